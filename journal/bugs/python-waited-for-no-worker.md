@@ -14,3 +14,6 @@ whether its workers allow programs. In any other case `wait` and `run` warn afte
 `test_a_job_that_comes_before_any_worker_runs`, `test_a_job_is_not_shipped_to_workers_that_will_not_take_it`, `test_a_wait_tells_of_a_task_that_no_worker_has`.
 
 **What it cost.** Without any worker, `submit` takes up to the client's `timeout`, and then warns. A long wait asks for the cluster's status every 5 s.
+
+**Workers that came after that `timeout`** and only allowed programs still never got the job, as the review of that fix found. `submit` now raises instead of guessing, unless `ship` or `ALLBACK_SHIP` says which it is.
+So a job for workers that have its task, and that come late, needs `ship=False`. The test is `test_a_client_does_not_guess_whether_to_ship_to_workers_that_have_not_come`.

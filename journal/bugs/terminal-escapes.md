@@ -9,3 +9,6 @@
 **Test.** `hostile_callers::a_name_forges_no_line_on_a_terminal`.
 
 **Cost.** Colours in a task's output are shown as text, and the last line of a traceback is indented.
+
+**Python** still gave them as they were, which the author of that fix noted. Its exceptions, `logs()` and `explain()` now do the same. `JobStatus` is data, and keeps the very text, and a `LocalCluster`'s tasks print as their
+program would. The test is `test_what_a_task_writes_forges_no_line_on_a_terminal`.

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
-from . import _modules, _native, _pickling, _shipping, _sources
+from . import _modules, _native, _output, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
 from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
@@ -172,10 +172,13 @@ class Client(Tables):
             return False
         if _shipping.is_in_notebook(task.function.__module__):
             return True
-        is_served = self._native.can_run(first) or self._native.allows_programs()
-        if not is_served and self._only_keeps_tables():
-            # Those that run tasks come when some wait, as under Slurm. Its `up` knows what they take.
-            return os.environ.get("ALLBACK_SHIP") != "false"
+        if not (self._native.can_run(first) or self._native.allows_programs()):
+            workers = self._first_workers()
+            if not workers:
+                return self._must_ship_to_newcomers(task)
+            if not any(worker["task_types"] for worker in workers):
+                # Those that run tasks come when some wait, as under Slurm, whose `up` tells of them.
+                return os.environ.get("ALLBACK_SHIP") != "false"
         is_in_doubt = _sources.edits > self._edits or not self._workers_have(task, needs)
         if is_in_doubt and self._native.allows_programs():
             return True
@@ -209,13 +212,23 @@ class Client(Tables):
 
         return all(has(*need) for need in needs)
 
-    def _only_keeps_tables(self) -> bool:
-        """Whether there are workers, and none runs tasks. It gives the first some time to join."""
+    def _must_ship_to_newcomers(self, task: Task[...]) -> bool:
+        """After a wrong guess, the job would wait for ever."""
+        if "ALLBACK_SHIP" not in os.environ:
+            raise AllbackError(
+                f"no worker has joined, so it is unclear whether to send the code of {task.name} "
+                "along. Start one, or use Client(ship=True) if they will allow programs, and "
+                "Client(ship=False) if they will have the task"
+            )
+        return os.environ["ALLBACK_SHIP"] != "false"
+
+    def _first_workers(self) -> list[Any]:
+        """The cluster's workers. It gives the first some time to join."""
         deadline = time.monotonic() + self._timeout
         while True:
             workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
             if workers or time.monotonic() > deadline:
-                return bool(workers) and not any(worker["task_types"] for worker in workers)
+                return workers
             time.sleep(0.1)
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
@@ -248,7 +261,7 @@ class Job:
         if status.verdict is None:
             raise TimeoutError(f"job {self.name} is still running")
         if check and status.verdict == "failed":
-            raise JobFailed(status.reason)
+            raise JobFailed(_output.indented(status.reason or ""))
         if check and status.verdict == "cancelled":
             raise JobCancelled(f"job {self.name} was cancelled")
         return status
@@ -273,11 +286,11 @@ class Job:
 
     def logs(self) -> list[str]:
         """What its tasks have printed lately, and their errors, each with its type and worker."""
-        return self._client.logs(self._job)
+        return [*map(_output.indented, self._client.logs(self._job))]
 
     def explain(self) -> str:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
-        return self._client.explain(self._job)
+        return _output.printable(self._client.explain(self._job))
 
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""

@@ -17,7 +17,7 @@ from typing import IO, TYPE_CHECKING
 
 from . import _modules, _output, _sources
 from ._client import Client, check_not_loading
-from ._task import TASKS
+from ._task import TASKS, Task
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -80,6 +80,10 @@ class LocalCluster(Client):
         """Ends the cluster's processes, and removes its folder but for the logs, unless that was given."""
         with self._cleanup:
             super().close()
+
+    def _must_ship_to_newcomers(self, task: Task[...]) -> bool:
+        """Its own workers allow programs."""
+        return True
 
     def _keep_logs(self) -> None:
         """Moves them out of a temporary folder, to those of the last few clusters."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import os
+import re
 import sys
 import threading
 from collections.abc import Callable
@@ -16,9 +17,20 @@ if TYPE_CHECKING:
 # These name the descriptors of a `LocalCluster`'s own program, which its workers inherit.
 STDOUT, STDERR = "ALLBACK_PYTHON_STDOUT", "ALLBACK_PYTHON_STDERR"
 LONGEST_LINE = 1 << 16
+CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 # Each thread's start of a line. Only whole ones are written, so that those of two tasks do not mix.
 unfinished: dict[tuple[_Lines, int], bytes] = {}
+
+
+def printable(text: str) -> str:
+    """Spells out what a terminal would obey, as the command line does, but for newlines and tabs."""
+    return CONTROL.sub(lambda found: f"\\u{ord(found[0]):04x}", text)
+
+
+def indented(text: str) -> str:
+    """The same for an error or a task's output, of which only the first line may be at the margin."""
+    return printable(text).replace("\n  ", "\n").replace("\n", "\n  ")
 
 
 def capture(log: Callable[[str], None] | None = None) -> None:

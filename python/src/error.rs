@@ -1,6 +1,7 @@
 //! Turns errors into the exceptions of `allback/errors.py`.
 
 use allback::{Error, Refusal, StoreError};
+use allback_protocol::text::indented;
 use pyo3::exceptions::PyValueError;
 use pyo3::{PyErr, import_exception};
 
@@ -14,7 +15,7 @@ import_exception!(allback.errors, UncountedReference);
 import_exception!(allback.errors, Unreachable);
 
 pub(crate) fn raise(error: Error) -> PyErr {
-    let text = error.to_string();
+    let text = indented(&error);
     match error {
         Error::Fenced => Fenced::new_err(text),
         Error::Cancelled => Cancelled::new_err(text),

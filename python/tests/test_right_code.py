@@ -2,6 +2,7 @@
 
 import os
 import py_compile
+import subprocess
 import sys
 import textwrap
 from pathlib import Path
@@ -438,3 +439,108 @@ def test_a_shipped_task_maps_more_small_tables_than_it_may_open_files(bare):
     views = "[cx.map(cx.put(b'%d' % n)) for n in range(100)]"
     put({"work.py": task(f"{limit}; return sum(map(int, map(bytes, {views})))")})
     assert client(bare, "import work; print(*client.run(work.solve).results)") == "4950"
+
+
+EDITS_EARLY = """
+    import importlib, os, sys, time, rules, other
+    if __name__ == "__main__":
+        time.sleep(0.05)
+        open(sys.argv[1], "a").write("\\nN = 1000")
+        if "fork" in sys.argv and (time.sleep(0.05) or os.fork()):
+            sys.exit(os.wait()[1] != 0)
+    import allback
+    if "reload" in sys.argv:
+        importlib.reload(rules)
+"""
+
+
+@pytest.mark.parametrize(
+    ("words", "expected"),
+    [
+        ("rules.py", "refused"),
+        ("rules.py fork", "refused"),
+        ("main.py", "refused"),
+        ("rules.py reload", "1000"),
+        ("other.py", "2"),
+    ],
+)
+def test_a_module_that_is_edited_before_allback_is_imported_is_not_sent(bare, words, expected):
+    end = """
+    try:
+        import work
+        print(*allback.Client().run(work.solve).results)
+    except allback.AllbackError as error:
+        print("refused" if "before `import allback`" in str(error) else error)
+    """
+    put({"rules.py": "N = 1 + 1", "other.py": "", "main.py": EDITS_EARLY + end})
+    put({"work.py": "import rules\n" + task("return rules.N")})
+    if "main" in words:
+        put({"main.py": textwrap.dedent(EDITS_EARLY) + task("return N")})
+        assert "before `import allback`" in run("main.py", words).stderr
+    else:
+        assert output("main.py", *words.split(), env=join_env(bare)) == expected
+
+
+def test_a_script_that_was_written_by_its_own_process_runs(bare):
+    main = (
+        task("return 2") + "if __name__ == '__main__': print(*allback.Client().run(solve).results)"
+    )
+    write = f"time.sleep(0.05); open('main.py', 'w').write({main!r})"
+    start = "os.execv(sys.executable, [sys.executable, 'main.py'])"
+    assert output("-c", f"import os, sys, time; {write}; {start}", env=join_env(bare)) == "2"
+
+
+# It declares what it needs of Python, whose headers may be missing.
+EXTENSION = """
+    void *PyModule_Create2(void *, int);
+    int PyModule_AddIntConstant(void *, const char *, long);
+    struct { long count; void *base[4]; const char *name, *doc; long size; void *rest[5]; }
+        definition = {1, {0}, "fast", 0, -1};
+    void *PyInit_fast(void) {
+        void *module = PyModule_Create2(&definition, 3);
+        PyModule_AddIntConstant(module, "N", NUMBER);
+        return module;
+    }
+"""
+
+
+def build(number):
+    put({"fast.c": EXTENSION})
+    flags = ["-shared", "-fPIC", f"-DNUMBER={number}"]
+    subprocess.run(["cc", *flags, "fast.c", "-o", "new"], check=True)
+    os.replace("new", "fast.abi3.so")
+
+
+@pytest.mark.parametrize("top", ["import fast\n", ""])
+def test_a_compiled_extension_is_part_of_a_version(top):
+    put({"work.py": top + task("import fast; return fast.N")})
+    build(2)
+    os.link("fast.abi3.so", "old")
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import work; print(*client.run(work.solve).results)"
+        build(1000)
+        assert list(cluster.submit_json("as the worker began", "solve", None).results()) == [2]
+        assert client(cluster, code) == "1000"
+        replace = "import fast, os; os.replace('old', 'fast.abi3.so')\n"
+        assert client(cluster, replace + code) == "1000"
+
+
+def test_a_module_that_another_worker_may_have_written_under_any_name_is_not_imported_as_it_was():
+    write = task("open(f'{name}.py', 'w').write('N = 1000')", "write").replace("cx", "cx, name")
+    put({"rules.py": "N = 0", "work.py": write + task("import rules; return rules.N")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        output("-c", "import work; work.write(None, 'rules')")
+        reason = cluster.submit_json("job", "solve", None).wait(check=False).reason
+        assert "rules.py has changed" in (reason or "")
+
+
+def test_what_a_task_writes_forges_no_line_on_a_terminal(bare):
+    put({"work.py": task(r"print('\x1b[2J'); raise ValueError('\x1b[2J\nforged')")})
+    code = """
+        import work
+        job = client.submit("escapes", work.solve)
+        try: job.wait()
+        except allback.JobFailed as failure: print(failure, *job.logs(), job.explain(), sep="\\n")
+    """
+    said = client(bare, code)
+    assert "\\u001b[2J" in said and "\x1b" not in said and "\nforged" not in said

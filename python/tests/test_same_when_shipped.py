@@ -4,6 +4,7 @@ import math
 import os
 import signal
 import subprocess
+import threading
 import time
 from base64 import b64encode
 
@@ -202,3 +203,20 @@ def test_a_job_that_comes_before_any_worker_runs(tmp_path):
             time.sleep(0.5)
             os.kill(worker, signal.SIGCONT)
             assert script.stdout.readline() == "done\n"
+
+
+def test_a_client_does_not_guess_whether_to_ship_to_workers_that_have_not_come(monkeypatch):
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        [worker] = pids(cluster.dir, "worker")
+        os.kill(worker, signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        with allback.Client(cluster.join, credentials=cluster.dir / "credentials") as client:
+            client._timeout = cluster._timeout = 0
+            with pytest.raises(allback.AllbackError, match="ship=True"):
+                client.submit("refused", tasks.echo, 1)
+            assert not client.jobs()
+            monkeypatch.setenv("ALLBACK_SHIP", "false")
+            client.submit("told", tasks.echo, 1).cancel()
+            monkeypatch.delenv("ALLBACK_SHIP")
+        threading.Timer(1, os.kill, [worker, signal.SIGCONT]).start()
+        assert cluster.run(tasks.echo, 1).results == [1]
