@@ -4,14 +4,13 @@
 
 use std::time::SystemTime;
 
-use allback::{Context, Place, Role, Task, TaskError, Worker};
+use allback::{Context, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 enum Late {
     /// Runs after the stretch, and says so in the counter `after`.
     After(String),
-    Nothing,
     /// Opens a scope that waits for this goal.
     Ask(Box<Late>),
     /// One goal of a graph in which each waits for 150 others.
@@ -19,8 +18,6 @@ enum Late {
         at: u32,
         goals: u32,
     },
-    /// So many scopes, one inside the other, and then one wait.
-    Nest(u32),
     Scope {
         members: u32,
         bytes: usize,
@@ -43,7 +40,6 @@ impl Task for Late {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let after = Late::After(String::new());
         match self {
-            Late::Nothing => return Ok(()),
             Late::After(_) => {
                 // Counted down from a day far ahead, so that the maximum is the earliest.
                 cx.max("after", 4_000_000_000_000 - now_ms()?);
@@ -55,10 +51,6 @@ impl Task for Late {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
                 }
             }
-            Late::Nest(0) => wait(cx, Role::Plain, 0, after)?,
-            Late::Nest(n) => cx.scope(&Late::Nothing, |cx| {
-                cx.spawn_at(Place::Key(n.into()), &Late::Nest(n - 1))
-            })?,
             Late::Scope { members, bytes } => {
                 let member = Late::After("x".repeat(bytes));
                 cx.scope(&after, |cx| (0..members).try_for_each(|_| cx.spawn(&member)))?;

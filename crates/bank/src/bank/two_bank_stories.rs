@@ -11,6 +11,8 @@ use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, WorkerId, codec};
 use bytes::Bytes;
 
+use super::scopes::Opening;
+use super::task::Task;
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -219,4 +221,50 @@ fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
     assert_eq!(refused, over);
     commit(&mut first, Commit { dropped: vec![outer], ..Commit::default() });
     assert!(matches!(ask(&mut first, open), Reply::Table(..)));
+}
+
+/// Has `to` take all that `sender` has for it.
+fn hop(sender: &mut Bank, to: &mut Bank) {
+    let from = sender.id;
+    for lane in Lane::ALL {
+        apply(sender, Command::Seal(lane));
+        let Some(channel) = sender.channels.get(to.id) else { return };
+        let outbox = &channel.outboxes()[lane as usize];
+        for seq in to.received(from, lane) + 1..=outbox.sealed() {
+            apply(to, Command::Batch { from, lane, seq, items: outbox.batch(seq).unwrap() });
+        }
+    }
+    let batches = Lane::ALL.map(|lane| to.received(from, lane));
+    apply(sender, Command::Trim { to: to.id, batches });
+}
+
+#[test]
+fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
+    const DEPTH: usize = 20_000;
+    let [mut first, mut second] = two_banks();
+    start(&mut first, &mut second, "job");
+    let id = identity(&second);
+    let tasks = &mut second.identities.committing(id).tasks;
+    let mut member = tasks.remove(tasks.ids()[0]).unwrap();
+    let mut banks = [&mut first, &mut second];
+    for _ in 0..DEPTH {
+        // The member opens a scope, and stands for its only member too.
+        let [here, there] = &mut banks;
+        let job = here.ledger.split(&mut member.job);
+        let mut continuation = Task::first(job, KIND, Vec::new(), &[], id);
+        member.leave_scope().into_iter().for_each(|scope| _ = continuation.enter_scope(scope));
+        let mut opening = Opening::default();
+        here.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+        opening.enclose(&mut member, &mut here.ledger);
+        hop(here, there);
+        banks.reverse();
+    }
+    second.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain), member);
+    let mut hops = 0;
+    while first.queues.len() == 0 {
+        hop(&mut second, &mut first);
+        hop(&mut first, &mut second);
+        hops += 2;
+        assert!(hops < DEPTH / 8, "the goal has not started");
+    }
 }

@@ -16,6 +16,8 @@ pub(in crate::bank) enum Step {
     Wait { key: GoalKey, role: Role, task: Task },
     /// The scope is a node of the graph from now on, and this is what follows it.
     Lift { scope: ScopeId, continuation: Task },
+    /// The task's scope is lifted by a [shortcut](super::shortcuts). The task only keeps it open meanwhile.
+    Idle { task: Task },
     /// A goal's own task was handed out, and is back without having run.
     Unstarted { task: Task },
     /// In place of a `Lift` whose continuation was cancelled on its way.
@@ -29,6 +31,7 @@ impl Step {
         match self {
             Step::Wait { task, .. }
             | Step::Lift { continuation: task, .. }
+            | Step::Idle { task }
             | Step::Unstarted { task } => task.job(),
             Step::Orphan { job, .. } | Step::Closed { job, .. } => job.account(),
         }
@@ -40,6 +43,7 @@ impl Step {
         match self {
             Step::Wait { task, .. }
             | Step::Lift { continuation: task, .. }
+            | Step::Idle { task }
             | Step::Unstarted { task } => Some(task),
             Step::Orphan { .. } | Step::Closed { .. } => None,
         }
@@ -55,7 +59,9 @@ impl Step {
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         let (job, results) = match self {
-            Step::Wait { .. } | Step::Lift { .. } | Step::Unstarted { .. } => (None, None),
+            Step::Wait { .. } | Step::Lift { .. } | Step::Idle { .. } | Step::Unstarted { .. } => {
+                (None, None)
+            }
             Step::Orphan { job, .. } => (Some(job), None),
             Step::Closed { job, results, .. } => (Some(job), Some(results)),
         };
@@ -68,6 +74,7 @@ impl Step {
         match self {
             Step::Wait { task, .. }
             | Step::Lift { continuation: task, .. }
+            | Step::Idle { task }
             | Step::Unstarted { task } => {
                 task.tables.into_iter().for_each(|share| ledger.give_back(share));
                 task.job

@@ -1,0 +1,79 @@
+//! Lets a long line of nested scopes be lifted in many places at once.
+//!
+//! A scope knows only the one around it, which may be at another bank. So a line of 50,000 would be lifted
+//! in as many hops, while no task runs. But about one scope in a few hundred is a **landmark**. As it is
+//! opened, a scout walks outwards to the next landmark, and reports that as its **shortcut**. A landmark
+//! that is lifted has its shortcut lifted at once, which would have been in the end anyway.
+//!
+//! These messages hold no credit. One that is lost costs only time.
+
+use allback_protocol::ScopeId;
+use allback_protocol::fleet::mix;
+use allback_protocol::message::Lane;
+use serde::{Deserialize, Serialize};
+
+use super::{GraphMessage, Step};
+use crate::Bank;
+
+/// One scope in so many is a landmark. A line of 50,000 then takes about 1,000 hops.
+const SPACING: u32 = 256;
+
+/// What the home of a scope is asked to do with it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::bank) enum Errand {
+    /// Go on from here to find a shortcut for this landmark.
+    Scout(ScopeId),
+    /// Note that this is its shortcut.
+    Report(ScopeId),
+    Lift,
+}
+
+impl Bank {
+    /// Sends out a scout if a new scope is a landmark.
+    pub(in crate::bank) fn find_shortcut(&mut self, id: ScopeId) {
+        if self.is_landmark(id)
+            && let Some(outer) = self.scopes.outer(id)
+        {
+            self.run_errand(outer, Errand::Scout(id));
+        }
+    }
+
+    /// Has the shortcut of a scope lifted, once the scope has one and is lifted itself.
+    pub(in crate::bank) fn follow_shortcut(&mut self, id: ScopeId) {
+        if let Some(shortcut) = self.scopes.shortcut_of_part(id) {
+            self.run_errand(shortcut, Errand::Lift);
+        }
+    }
+
+    pub(super) fn run_errand(&mut self, mut id: ScopeId, errand: Errand) {
+        while self.scopes.contains(id) {
+            match errand {
+                Errand::Scout(landmark) if self.is_landmark(id) => {
+                    return self.run_errand(landmark, Errand::Report(id));
+                }
+                Errand::Scout(_) => match self.scopes.outer(id) {
+                    Some(outer) => id = outer,
+                    None => return,
+                },
+                Errand::Report(shortcut) => {
+                    self.scopes.set_shortcut(id, shortcut);
+                    return self.follow_shortcut(id);
+                }
+                Errand::Lift => {
+                    let task = self.scopes.idle_member(id, self.events.now(), &mut self.ledger);
+                    return task
+                        .into_iter()
+                        .for_each(|task| self.shared.route(Step::Idle { task }));
+                }
+            }
+        }
+        if self.directory.successor(id.home()) != self.id {
+            self.send_graph_message(id.home(), Lane::Work, GraphMessage::Errand(id, errand));
+        }
+    }
+
+    /// Where entries may do only a little, as in the simulator, short lines have landmarks too.
+    fn is_landmark(&self, id: ScopeId) -> bool {
+        mix(id.serial()).is_multiple_of(self.rules.work_per_entry.clamp(2, SPACING).into())
+    }
+}
