@@ -69,11 +69,10 @@ The cost is a round trip to the bank for each of those. At first a run left its 
 | three runs of 12 MB, after a cut | 11.6 s | under 4 s |
 | the black-box check's `tail-results`: two runs of 80 MiB, replicas that send 200 Mbit/s (one run each, on a busy machine) | 28.3 s | under 0.4 s |
 
-**Children had the same fault.** None starts until the bank has all, and [ten million](fan-out.md) took 5 s to stage after their parent had returned. So they go ahead too, 8 MiB at a time, and wait at the worker's own bank.
+**Children had the same fault.** None starts until the bank has all, and [ten million](fan-out.md) took 5 s to stage after their parent had returned. So they go ahead too, 8 MiB at a time, and wait at the worker's own bank. So do [the members of a scope](bugs/huge-scope.md).
 
 ## What is left
 
-- **The members of one scope** still set out only when the scope is full, since an error while it is filled must undo them. Ten million take about 5 s, in which nothing of their job runs.
 - **Some bytes can always be on their way:** 8 MiB in a channel, and what each run holds at its end. That is 64 KiB of results, or a fifth of them up to 512 KiB, or up to 4 MiB if they are for a scope. So a link must carry
   some 3 MB/s, and more if very many such runs end together. We tried none slower than 4 MB/s.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.

@@ -14,14 +14,7 @@ enum Late {
     /// Opens a scope that waits for this goal.
     Ask(Box<Late>),
     /// One goal of a graph in which each waits for 150 others.
-    Dense {
-        at: u32,
-        goals: u32,
-    },
-    Scope {
-        members: u32,
-        bytes: usize,
-    },
+    Dense { at: u32, goals: u32 },
     /// Puts so many tiny tables.
     Hoard(usize),
 }
@@ -50,10 +43,6 @@ impl Task for Late {
                 for at in (1..=150).map(|k| (at * 7 + k) % goals) {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
                 }
-            }
-            Late::Scope { members, bytes } => {
-                let member = Late::After("x".repeat(bytes));
-                cx.scope(&after, |cx| (0..members).try_for_each(|_| cx.spawn(&member)))?;
             }
             Late::Hoard(count) => {
                 let tables: Vec<_> =

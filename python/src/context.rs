@@ -62,13 +62,14 @@ impl Context {
         self.with_loan(py, |loan| draw_on(loan, work))
     }
 
-    /// For calls that add a child. They seldom wait, and letting other threads run each time would be slow.
+    /// For calls that add children of up to so many `bytes`. They seldom wait, and letting other threads run each time would be slow.
     fn spawning(
         &self,
         py: Python,
+        bytes: usize,
         work: impl FnOnce(&mut allback::Context) -> Result<(), Error> + Send,
     ) -> PyResult<()> {
-        match self.with(py, |cx| Ok(cx.spawn_may_wait()))? {
+        match self.with(py, |cx| Ok(cx.spawn_may_wait(bytes)))? {
             true => self.wait(py, work),
             false => self.with(py, work),
         }
@@ -99,13 +100,13 @@ fn draw_on<R>(
 impl Context {
     fn spawn(&self, child: &Bound<PyAny>) -> PyResult<()> {
         let (py, child) = (child.py(), Child::extract(child, 0)?);
-        self.spawning(py, |cx| child.spawn(cx))
+        self.spawning(py, child.most_bytes, |cx| child.spawn(cx))
     }
 
     fn limit(&self, py: Python, seconds: f64, instead: Call) -> PyResult<()> {
         let time = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
         let (place, instead) = (instead.place(), instead.into_task());
-        self.spawning(py, |cx| cx.limit_at(time, place, &instead))
+        self.spawning(py, 0, |cx| cx.limit_at(time, place, &instead))
     }
 
     fn cancel_scope(&self, py: Python) -> PyResult<()> {

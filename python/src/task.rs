@@ -23,6 +23,12 @@ impl Call<'_> {
         self.4.map_or(Place::Anywhere, Place::Key)
     }
 
+    /// More than the task takes once it is encoded.
+    fn most_bytes(&self) -> usize {
+        let Call((name, _), arguments, tables, ..) = self;
+        256 + name.len() + arguments.as_bytes().len() + 128 * tables.len()
+    }
+
     pub fn into_task(self) -> Prioritized {
         let Call((name, shape), arguments, tables, priority, _) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(tables));
@@ -37,6 +43,8 @@ pub(crate) struct Child {
     members: Option<Vec<Child>>,
     /// With its role if a scope waits for it, and with none if it only runs once.
     goal: Option<(Option<Role>, Vec<u8>)>,
+    /// With its members.
+    pub most_bytes: usize,
 }
 
 impl Child {
@@ -50,8 +58,10 @@ impl Child {
         let goal = Option::map(goal, extract_goal).transpose()?;
         let extract = |member| Child::extract(member, scopes + 1);
         let members = members.as_ref().map(|members| members.iter().map(extract).collect());
-        let members = members.transpose()?;
-        Ok(Child { place: call.place(), task: call.into_task(), members, goal })
+        let members: Option<Vec<Child>> = members.transpose()?;
+        let of_members: usize = members.iter().flatten().map(|member| member.most_bytes).sum();
+        let most_bytes = call.most_bytes() + of_members;
+        Ok(Child { place: call.place(), task: call.into_task(), members, goal, most_bytes })
     }
 
     pub fn spawn(&self, cx: &mut Context) -> Result<(), Error> {

@@ -39,6 +39,8 @@ pub struct Commit<'a> {
     /// What unfinished tasks have made, for the bank to set aside.
     #[serde(borrow)]
     pub staged: Vec<Part<'a>>,
+    /// Running tasks that have ended a scope of which they had sent a part ahead. They have staged all of it.
+    pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
     pub flushed: Vec<(TaskId, u64)>,
     /// Logged tasks whose run ended in this error.
@@ -116,6 +118,15 @@ pub struct Part<'a> {
     /// Whether its run sends what it makes ahead. That counts only if the run flushes it or is
     /// [confirmed](Commit::confirmed), and results for the job go on to their home at once.
     pub goes_ahead: bool,
+}
+
+/// What came of a scope whose continuation was sent ahead before the number of its members was known.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ScopeEnd {
+    /// The last so many staged children are its members, and the one before them is its continuation.
+    pub members: u32,
+    /// If not, its opener has failed to fill it, and none of them is spawned.
+    pub is_filled: bool,
 }
 
 /// How much work a worker can use.

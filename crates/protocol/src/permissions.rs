@@ -32,7 +32,8 @@ impl Role {
         let Commit { logged, sent, claimed, reports, staged, crash, saved, .. } = commit;
         let Commit { finished, confirmed, flushed, erred, given_up, passed, hindrances, .. } =
             commit;
-        let made = logged.len() + sent.len() + claimed.len() + staged.len();
+        let made =
+            logged.len() + sent.len() + claimed.len() + staged.len() + commit.scope_ends.len();
         let ended = finished.len() + confirmed.len() + flushed.len() + erred.len();
         let moved = given_up.len() + passed.len() + hindrances.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());

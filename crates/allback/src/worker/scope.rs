@@ -2,10 +2,11 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits::{Limit, MAX_OPEN_SCOPES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Place};
-use allback_worker::{Emitted, Handle};
+use allback_worker::{Call, Emitted, Handle};
 use serde::de::DeserializeOwned;
 
 use super::context::{Context, Gathered};
@@ -21,8 +22,8 @@ impl Context {
     /// [`results`](Context::results), and not to the job. Their counters and failures still go to
     /// the job. `then` is a child of this task, so it is in this task's scope: scopes nest.
     ///
-    /// Nothing blocks, here or anywhere. Like any children, they all start after this task has
-    /// returned or flushed. If `members` errs or panics, none of them is spawned.
+    /// No thread waits for the members. Like any children, they all start after this task has
+    /// returned or flushed, and this may wait for the bank as [`spawn`](Context::spawn) does. If `members` errs or panics, none of them is spawned.
     ///
     /// ```no_run
     /// # use allback::{Context, Task, TaskError};
@@ -65,20 +66,57 @@ impl Context {
         if usize::from(self.spending.open_scopes) == MAX_OPEN_SCOPES {
             return Err(Error::OverLimit(Limit::OpenScopes).into());
         }
-        let (at, bytes) = (self.children().len(), self.spending.children_bytes);
-        self.spawn_at(FILLING, then)?;
+        let (at, bytes) = (self.count_children(), self.spending.children_bytes);
         self.spending.open_scopes += 1;
         // The task may catch a panic and go on. A scope that was left open would take in whatever came next.
-        let filled = catch_unwind(AssertUnwindSafe(|| members(self)));
+        let filled = catch_unwind(AssertUnwindSafe(|| {
+            self.spawn_at(FILLING, then)?;
+            members(self)
+        }));
         self.spending.open_scopes -= 1;
-        if !matches!(filled, Ok(Ok(()))) {
-            self.children().truncate(at);
-            self.spending.children_bytes = bytes;
-            return filled.unwrap_or_else(|panic| resume_unwind(panic));
+        let ended = match filled {
+            Ok(Ok(())) => self.finish_scope(at),
+            _ => self.undo_scope(at, bytes),
+        };
+        filled.unwrap_or_else(|panic| resume_unwind(panic))?;
+        Ok(ended?)
+    }
+
+    /// How many children it has spawned since its last flush.
+    fn count_children(&mut self) -> usize {
+        self.children().len() + self.spending.sent_children as usize
+    }
+
+    /// Makes all children after the one `at` its members.
+    fn finish_scope(&mut self, at: usize) -> Result<(), Error> {
+        let members = (self.count_children() - at - 1) as u32;
+        if let Some(unsent) = at.checked_sub(self.spending.sent_children as usize) {
+            self.effects.children[unsent].place = Place::After(Members(members));
+            return Ok(());
         }
-        let members = Members((self.children().len() - at - 1) as u32);
-        self.effects.children[at].place = Place::After(members);
-        Ok(())
+        let rest = std::mem::take(self.children());
+        self.spending.note_children_sent(rest.len());
+        self.end_scope_at_bank(rest, ScopeEnd { members, is_filled: true })
+    }
+
+    /// Drops the children from `at` on. Those before it have so many `bytes`.
+    fn undo_scope(&mut self, at: usize, bytes: usize) -> Result<(), Error> {
+        let sent = self.spending.sent_children as usize;
+        self.children().truncate(at.saturating_sub(sent));
+        self.spending.keep_children(at, bytes);
+        let Some(members) = sent.checked_sub(at + 1) else { return Ok(()) };
+        self.end_scope_at_bank(Vec::new(), ScopeEnd { members: members as u32, is_filled: false })
+    }
+
+    /// This fails only for a run that can no longer count.
+    #[cold]
+    fn end_scope_at_bank(&mut self, rest: Vec<Call>, end: ScopeEnd) -> Result<(), Error> {
+        let answer = self.identity.begin_asking(|worker, now| {
+            let mut burst = self.burst.lock();
+            let run = burst.single_out(worker, now);
+            worker.end_scope(run, rest, end, now)
+        });
+        self.await_bank(answer)
     }
 
     /// Drops the rest of the scope that this task is in, and of every scope nested in that.

@@ -14,6 +14,8 @@ pub(super) struct Spending {
     pub children_bytes: usize,
     /// How much of that it has sent ahead.
     sent_children_bytes: u32,
+    /// How many children that is.
+    pub sent_children: u32,
     /// How many scopes it is filling.
     pub open_scopes: u16,
     /// Whether it has a time limit.
@@ -46,16 +48,23 @@ impl Spending {
         is_time
     }
 
-    /// Whether it is time to send children ahead. Those of a scope that is being filled may yet be undone.
-    pub fn has_children_to_send(&self) -> bool {
+    /// Whether it is time to send children ahead, once it has so many bytes `more`.
+    pub fn has_children_to_send(&self, more: usize) -> bool {
         let is_void = self.sent_bytes == u32::MAX;
-        self.children_bytes >= self.sent_children_bytes as usize + CHILDREN_AHEAD_BYTES
-            && self.open_scopes == 0
+        self.children_bytes + more >= self.sent_children_bytes as usize + CHILDREN_AHEAD_BYTES
             && !is_void
     }
 
-    pub fn note_children_sent(&mut self) {
+    pub fn note_children_sent(&mut self, children: usize) {
         self.sent_children_bytes = self.children_bytes as u32;
+        self.sent_children += children as u32;
+    }
+
+    /// Only its first so many `children` are left, which have so many `bytes`.
+    pub fn keep_children(&mut self, children: usize, bytes: usize) {
+        self.children_bytes = bytes;
+        self.sent_children_bytes = self.sent_children_bytes.min(bytes as u32);
+        self.sent_children = self.sent_children.min(children as u32);
     }
 
     /// The effects so far are void. Any that went ahead would count again if more followed them.

@@ -2,7 +2,7 @@
 
 use allback_credit::{Ledger, Pool};
 use allback_protocol::pack::Pack;
-use allback_protocol::task::{Label, Place, Spawn};
+use allback_protocol::task::{Label, Members, Place, Spawn};
 use allback_protocol::{JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,32 @@ impl ChildBatch {
 
     pub fn len(&self) -> usize {
         self.tasks.len()
+    }
+
+    /// Makes the child `at` the continuation of so many that follow it.
+    pub(super) fn set_members(&mut self, at: usize, members: u32) {
+        let mut places = Vec::with_capacity(self.len());
+        self.places.visit(|&place| places.push(place));
+        places[at] = Place::After(Members(members));
+        (self.places, self.alike) = (places.into_iter().collect(), None);
+    }
+
+    /// Takes out the children from `at` on.
+    pub(super) fn split_off(&mut self, at: usize) -> ChildBatch {
+        let mut kept = Vec::from_iter(std::mem::replace(self, Self::of(Vec::new())).unpack());
+        let rest = Self::of(kept.split_off(at));
+        *self = Self::of(kept);
+        rest
+    }
+
+    fn of(children: Vec<Placed>) -> ChildBatch {
+        ChildBatch {
+            places: children.iter().map(|&(place, _)| place).collect(),
+            alike: None,
+            bytes: children.iter().map(|(_, task)| task.memory_size().1).sum(),
+            job: children.first().map(|(_, task)| task.job()),
+            tasks: children.into_iter().map(|(_, task)| task).collect(),
+        }
     }
 
     pub(super) fn unpack(self) -> impl Iterator<Item = Placed> {

@@ -136,6 +136,9 @@ impl Bank {
         }
 
         // Shares that only move.
+        for (parent, end) in commit.scope_ends {
+            identity.staged.entry(parent).and_modify(|staged| staged.end_scope(end, deferred));
+        }
         for (parent, name) in commit.flushed {
             unplaced.extend(flush(identity, parent, name, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);

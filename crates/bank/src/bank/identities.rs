@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::commit::{Reply, WorkerDemand};
+use allback_protocol::commit::{Reply, ScopeEnd, WorkerDemand};
 use allback_protocol::fleet::{self, Member};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
@@ -88,6 +88,25 @@ impl Staged {
     pub fn take_children(&mut self) -> Vec<ChildBatch> {
         self.unconfirmed = 0;
         std::mem::take(&mut self.children)
+    }
+
+    /// Tells the continuation of a scope how many members it has, or undoes them all.
+    pub fn end_scope(&mut self, end: ScopeEnd, deferred: &mut DeferredWork) {
+        let mut children = 0;
+        let Some(batch) = self.children.iter().rposition(|batch| {
+            children += batch.len();
+            children > end.members as usize
+        }) else {
+            return;
+        };
+        let at = children - end.members as usize - 1;
+        if end.is_filled {
+            return self.children[batch].set_members(at, end.members);
+        }
+        let first = self.children[batch].split_off(at);
+        let undone = std::iter::once(first).chain(self.children.drain(batch + 1..));
+        deferred.add(undone.map(Deferred::Discard));
+        self.unconfirmed = self.unconfirmed.min(self.children.len());
     }
 
     /// Decides whether what was sent ahead is to count.

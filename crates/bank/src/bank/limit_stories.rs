@@ -338,3 +338,18 @@ fn an_unpin_that_is_repeated_spares_a_pin_that_was_made_since() {
     };
     assert_eq!([&unpin, &pin, &unpin].map(&mut pins_after), [0, 1, 1]);
 }
+
+#[test]
+fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
+    let mut story = Story::new(Rules::default());
+    let (job, parent, payload) = (story.submit(0), TaskId::delivered(0), vec![0; 1_000_000]);
+    let family = Default::default();
+    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+    for place in [Place::After(Members(40))].into_iter().chain([Place::Anywhere; 40]) {
+        let children = vec![Spawn { label, place, tables: Default::default(), payload: &payload }];
+        let part = Part { parent, account: job, children, outputs: vec![], goes_ahead: false };
+        story.commit(Commit { staged: vec![part], ..Commit::default() });
+    }
+    story.commit(Commit { finished: vec![parent], ..Commit::default() });
+    assert!((30..40).contains(&story.bank.unplaced.len()), "{}", story.bank.unplaced.len());
+}

@@ -23,6 +23,14 @@ pub enum Emitter {
     /// Spawns 20 MB of children, and then does this.
     Spawning(Box<Emitter>),
     Child(String),
+    /// Opens scopes of 20 MB inside each other, and fails to fill some.
+    Scoping,
+    /// Emits its number.
+    Member(u64, String),
+    /// Notes the sum of its scope's results under this name.
+    Sum(String),
+    /// Opens a scope, and never stops filling it.
+    Filling,
 }
 
 impl Task for Emitter {
@@ -63,9 +71,41 @@ impl Task for Emitter {
                 then.run(cx)?
             }
             Emitter::Child(_) => cx.add("children", 1),
+            Emitter::Scoping => {
+                let undone = |cx: &mut Context| {
+                    let filled = cx.scope(&Emitter::Sum("undone".into()), |cx| {
+                        cx.scope(&Emitter::Sum("undone".into()), |cx| members(cx, 1 << 40))?;
+                        members(cx, 1 << 40).and(Err(Error::NoScope))
+                    });
+                    assert!(matches!(filled, Err(Error::NoScope)));
+                };
+                cx.spawn(&Emitter::Member(7, String::new()))?;
+                cx.scope(&Emitter::Sum("outer".into()), |cx| {
+                    cx.spawn(&Emitter::Member(1_000_000, String::new()))?;
+                    undone(cx);
+                    cx.scope(&Emitter::Sum("inner".into()), |cx| members(cx, 1))?;
+                    members(cx, 1000)
+                })?;
+                undone(cx);
+                cx.spawn(&Emitter::Member(7, String::new()))?
+            }
+            Emitter::Member(number, _) => cx.emit(&number)?,
+            Emitter::Sum(name) => cx.add(&name, cx.results::<u64>()?.iter().sum()),
+            Emitter::Filling => cx.scope(&Emitter::Instead, |cx| {
+                members(cx, 1)?;
+                while !cx.is_cancelled() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                Ok::<_, Error>(())
+            })?,
         }
         Ok(())
     }
+}
+
+/// Spawns 200 members, of 20 MB in all.
+fn members(cx: &mut Context, number: u64) -> Result<(), Error> {
+    (0..200).try_for_each(|_| cx.spawn(&Emitter::Member(number, "x".repeat(100_000))))
 }
 
 /// Every second result makes its run send both ahead.
@@ -103,4 +143,19 @@ fn children_that_went_ahead_count_once_or_not_at_all() {
         let job = client.submit(&format!("case-{case}"), &Emitter::Spawning(then.into())).unwrap();
         assert_eq!(done(&job).counters.get("children").copied().unwrap_or(0), children, "{case}");
     }
+}
+
+#[test]
+fn members_go_ahead_while_their_scope_is_filled_and_are_undone_if_it_is_not() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2");
+    let client = up.client();
+    let job = client.submit("scoping", &Emitter::Scoping).unwrap();
+    let sums = Vec::from_iter(done(&job).counters);
+    assert_eq!(sums, [("inner".into(), 200), ("outer".into(), 1_200_000)]);
+    assert_eq!(Vec::from_iter(job.results::<u64>().map(Result::unwrap)), [7, 7]);
+
+    let job = client.submit("filling", &Emitter::Filling).unwrap();
+    eventually("most members are at the bank", || total(&client, |bank| bank.tasks_staged) > 100);
+    job.cancel().unwrap();
 }

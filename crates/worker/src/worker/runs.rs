@@ -1,5 +1,6 @@
 //! A task's run, from its start to its end. The threads that run tasks call this.
 
+use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_sched::{Outlets, Situation};
@@ -194,7 +195,19 @@ impl Worker {
         emitted: Vec<Emitted>,
         now: Time,
     ) -> Ticket {
-        self.stage_during(run, children, emitted, Then::Resume, now)
+        self.stage_during(run, children, emitted, |ticket| Then::Resume(ticket, None), now)
+    }
+
+    /// The same for the last `children` of a scope whose continuation has gone ahead. The run must not
+    /// flush or finish with such a scope open.
+    pub fn end_scope(
+        &mut self,
+        run: &Run,
+        children: Vec<Call>,
+        end: ScopeEnd,
+        now: Time,
+    ) -> Ticket {
+        self.stage_during(run, children, Vec::new(), |ticket| Then::Resume(ticket, Some(end)), now)
     }
 
     fn stage_during(
