@@ -21,6 +21,9 @@ in the same line, and are held back by the commit that gives their task up. Unti
 
 That scenario has passed only once, on an easier set-up, in which the puts were spread by key. Its limit was raised from 400 to 700 s while it was being written. It has since failed in two full runs of the check, both times before its cancel: saving the tables takes too long on a busy machine.
 
-**Still open: the verdict waits for all of those commits.** In a later run it came 7.3 s after the cancel, with 18 processes on five cores. The 1.1 million tables need 11 commits, one after another, and no pace holds them up.
-Applying one took a replica 72 to 117 ms of processor time (one run), and the job's credit comes back only with the last task. A cure would return a task's share of its job at once, and its shares of tables later.
-The bank would then hold shares in a new place, which fences, recounts and `explain` must all know. That was not tried.
+**The verdict then waited for all of those commits.** In a later run it came 7.3 s after the cancel, with 18 processes on five cores. The 1.1 million tables needed 11 commits, one after another, and no pace holds them up.
+Applying one took a replica 72 to 117 ms of processor time (one run), and the job's credit comes back only with the last task.
+
+The first commit after a cancel now **disowns** the tasks for which it has no room. The bank gives back their shares of their job and scope, and moves them to a new account that is cancelled from the start.
+They stay their worker's tasks, so fences, recounts and `explain` needed nothing new. The tests are `the_first_commit_after_a_cancel_names_each_task_whatever_its_tables` in `cut.rs`, and
+`the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do` in `limit_stories.rs`. It costs one more field in a commit.

@@ -47,6 +47,9 @@ pub struct Commit<'a> {
     pub erred: Vec<(TaskId, String)>,
     /// Logged tasks for others to run.
     pub given_up: Vec<TaskId>,
+    /// Logged tasks that were cancelled, and are to be given up once a commit has room for their tables.
+    /// Their jobs and scopes need not wait for that.
+    pub disowned: Vec<TaskId>,
     /// Logged tasks to run in these places.
     pub passed: Vec<(TaskId, Place)>,
     /// Why the last runs of some of those were stopped.

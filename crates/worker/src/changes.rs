@@ -33,6 +33,8 @@ pub(crate) struct Changes {
     /// Cancelled tasks that carry tables. A commit that gives one up must list those of its tables
     /// that are still in use or on loan, so each takes only some of them.
     pub cancelled: VecDeque<Cancelled>,
+    /// How many of those, from the first, a commit has disowned.
+    pub disowned: usize,
     pub passed: Vec<(TaskId, Place)>,
     pub held_back: Vec<TableId>,
     /// More of those, for later commits. Until then their handles keep this worker's shares.

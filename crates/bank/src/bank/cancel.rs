@@ -3,7 +3,7 @@
 use allback_credit::Share;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
-use allback_protocol::{AccountId, JobId};
+use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -97,6 +97,32 @@ impl Bank {
                     self.channels.with(bank).push(Lane::Credit, &Item::Forget(account));
                 }
             }
+        }
+    }
+
+    /// Lets cancelled jobs and scopes end, though `worker` keeps these tasks of theirs for their tables' sake.
+    ///
+    /// The tasks move to an account of their own, which is cancelled from the start. So they are dropped
+    /// like any others, whether they are given up or their worker is fenced.
+    pub(super) fn disown(&mut self, worker: WorkerId, tasks: Vec<TaskId>) {
+        let mut account = None;
+        for id in tasks {
+            let identity = self.identities.committing(worker);
+            if !identity.tasks.get(&id).is_some_and(|task| self.cancelled.covers(&task.label())) {
+                continue;
+            }
+            let mut task = identity.take_back(id, &mut self.deferred).expect("it was just seen");
+            let share = account.get_or_insert_with(|| self.ledger.open());
+            let job = std::mem::replace(&mut task.job, self.ledger.split(share));
+            let scope = task.leave_scope();
+            task.keyed = false;
+            identity.tasks.insert(id, task);
+            scope.into_iter().for_each(|scope| self.abandon_scope(scope));
+            self.ledger.give_back(job);
+        }
+        if let Some(share) = account {
+            self.cancelled.add(share.account());
+            self.ledger.give_back(share);
         }
     }
 

@@ -167,6 +167,7 @@ impl Bank {
             }
             self.place(place, task);
         }
+        self.disown(worker, commit.disowned);
         let epoch = self.epochs.current();
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, epoch, task));
         let mut opening = Opening::default();

@@ -102,7 +102,8 @@ impl HeldTasks {
         self.logged += 1;
     }
 
-    fn insert(&mut self, id: TaskId, task: Task) {
+    /// The number is new, or that of a task which was just removed and is not keyed any more.
+    pub(super) fn insert(&mut self, id: TaskId, task: Task) {
         self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));

@@ -353,3 +353,30 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     story.commit(Commit { finished: vec![parent], ..Commit::default() });
     assert!((30..40).contains(&story.bank.unplaced.len()), "{}", story.bank.unplaced.len());
 }
+
+#[test]
+fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do() {
+    for is_fenced in [false, true] {
+        let mut story = Story::new(Rules::default());
+        let (job, tables) = (story.submit(0), story.open_tables(3));
+        let family = Default::default();
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let child = |place| Spawn { label, place, tables: tables[..].into(), payload: &[] };
+        let sent = [Place::After(Members(1)), Place::Anywhere, Place::Key(0)].map(child).into();
+        let (finished, dropped) = (vec![TaskId::delivered(0)], tables.clone());
+        story.commit(Commit { finished, sent, dropped, ..Commit::default() });
+        let ids = story.bank.identities.live[&story.worker].tasks.ids();
+        story.ask([Request::Cancel(job)]);
+        assert_eq!((ids.len(), story.bank.jobs.verdict(job)), (2, None));
+
+        story.commit(Commit { disowned: ids.clone(), ..Commit::default() });
+        assert_eq!(story.bank.jobs.verdict(job), Some(&Verdict::Cancelled));
+        assert_eq!(story.bank.catalog.len(), 3);
+        match is_fenced {
+            true => story.apply(Command::Fence(story.worker)),
+            false => _ = story.commit(Commit { given_up: ids, ..Commit::default() }),
+        }
+        assert_eq!((story.bank.catalog.len(), story.bank.queues.len()), (0, 0));
+        assert!(story.bank.cancelled.accounts().is_empty());
+    }
+}
