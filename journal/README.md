@@ -208,6 +208,7 @@ Each says what happened, what found it, and what fixed it.
 - [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).
 - [Nothing ran while 50,000 nested scopes were lifted](bugs/deep-scopes-lifted-slowly.md).
 - [Nothing ran while the members of a huge scope went to the bank](bugs/huge-scope.md).
+- [Nothing that was held back was freed while two banks were apart](bugs/two-banks-apart.md).
 - [Cancellations piled up for a bank that was down](bugs/cancellations-piled-up.md).
 - [A job hung for ever on a slow or shared link](bugs/slow-link-hung-a-job.md).
 - [Wrong bytes of a cached table outlived the run that was voided for them](bugs/kept-wrong-bytes.md).

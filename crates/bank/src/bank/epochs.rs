@@ -11,6 +11,9 @@
 //! The others draw a **circle** instead: each logs that neither it nor its workers will send anything
 //! outside. A table that is opened once all of them keep to that is unknown outside the circle, so only
 //! the circle has to clear its epoch. Older tables wait for every bank. `models/src/circles.rs` checks this.
+//!
+//! Banks that draw different circles hear different banks. They **relay** what those have cleared, so
+//! two that are apart still finish their epochs by way of a third.
 
 use std::collections::BTreeMap;
 
@@ -35,6 +38,10 @@ pub(crate) struct Epochs {
     told: EpochProgress,
     /// What each of them has last said.
     heard: BTreeMap<BankId, EpochProgress>,
+    /// What third banks have said that each has cleared, for all tables. That stays true however old it is.
+    hearsay: BTreeMap<BankId, Epoch>,
+    /// What this one last relayed of that and of what it has heard.
+    relayed: BTreeMap<BankId, Epoch>,
 }
 
 /// How far a bank has come.
@@ -69,6 +76,8 @@ pub(super) struct EpochNews {
     progress: EpochProgress,
     /// The banks whose workers its own may have lent to. The receiver may not know them all yet.
     banks: Vec<BankId>,
+    /// What others have cleared for all tables. If it lists any, it lists all to whose workers theirs may have lent.
+    relayed: BTreeMap<BankId, Epoch>,
 }
 
 impl Epochs {
@@ -118,11 +127,17 @@ impl Epochs {
         self.current = self.current.max(news.progress.current);
         news.banks.into_iter().for_each(|bank| _ = self.heard.entry(bank).or_default());
         self.heard.insert(from, news.progress);
+        for (bank, cleared) in news.relayed {
+            self.heard.entry(bank).or_default();
+            let known = self.hearsay.entry(bank).or_default();
+            *known = cleared.max(*known);
+        }
     }
 
     /// What a bank that is new must hear.
     pub(super) fn news(&self, directory: &Directory) -> Option<EpochNews> {
-        let news = || EpochNews { progress: self.told.clone(), banks: directory.ids().collect() };
+        let (progress, relayed) = (self.told.clone(), self.relayed.clone());
+        let news = || EpochNews { progress, banks: directory.ids().collect(), relayed };
         (self.told.current > 0).then(news)
     }
 
@@ -134,17 +149,18 @@ impl Epochs {
         workers: impl Iterator<Item = Cleared>,
         directory: &Directory,
     ) -> (Vec<Share>, Option<EpochNews>) {
+        let own = next.home();
+        let relayed = self.to_relay(own, directory);
         if self.held_back.is_empty()
             && self.circle.is_none()
             && self.told.cleared.all == self.current
+            && self.relayed == relayed
         {
             return Default::default();
         }
-        let (own, cleared_here) =
-            (next.home(), workers.fold(Cleared::at(self.current), Cleared::min));
-        let is_member = |bank: &BankId| !directory.removal(*bank).is_some_and(|it| it.is_out());
-        let members = directory.ids().chain(self.heard.keys().copied()).filter(is_member);
-        let cleared = self.cleared_by(members.filter(|&bank| bank != own), cleared_here).all;
+        let cleared_here = workers.fold(Cleared::at(self.current), Cleared::min);
+        let others = self.others(own, directory);
+        let cleared = others.map(|bank| self.cleared_at(bank)).fold(cleared_here.all, Epoch::min);
 
         let mut free = self.take_held_back(cleared);
         if cleared == self.current && !self.held_back.is_empty() {
@@ -157,8 +173,32 @@ impl Epochs {
             cleared: cleared_here,
             circle: self.circle.clone(),
         };
-        let is_news = std::mem::replace(&mut self.told, progress) != self.told;
+        let is_news = self.told != progress || self.relayed != relayed;
+        (self.told, self.relayed) = (progress, relayed);
         (free, is_news.then(|| self.news(directory)).flatten())
+    }
+
+    /// The other banks whose workers may have loans, some of them twice.
+    fn others(&self, own: BankId, directory: &Directory) -> impl Iterator<Item = BankId> {
+        let is_member = |bank| !directory.removal(bank).is_some_and(|it| it.is_out());
+        let known = directory.ids().chain(self.heard.keys().copied());
+        known.filter(move |&bank| bank != own && is_member(bank))
+    }
+
+    /// The last epoch that the workers of another bank are known to have cleared for all tables.
+    fn cleared_at(&self, bank: BankId) -> Epoch {
+        let said = self.heard.get(&bank).map_or(0, |it| it.cleared.all);
+        said.max(self.hearsay.get(&bank).copied().unwrap_or(0))
+    }
+
+    /// Nothing, as long as the banks in this one's circle have drawn the same.
+    fn to_relay(&self, own: BankId, directory: &Directory) -> BTreeMap<BankId, Epoch> {
+        let circle_of = |bank| Some(&self.heard.get(&bank)?.circle.as_ref()?.banks[..]);
+        let mut near = directory.ids().filter(|&bank| bank != own && !self.shuts_out(bank));
+        if near.all(|bank| circle_of(bank) == self.circle()) {
+            return BTreeMap::new();
+        }
+        self.others(own, directory).map(|bank| (bank, self.cleared_at(bank))).collect()
     }
 
     /// Gives the shares that can go without a word from outside, if all in the circle have drawn the same.
@@ -172,7 +212,8 @@ impl Epochs {
             since = since.max(theirs.since);
             new_tables.insert(bank, theirs.new_tables);
         }
-        let cleared = self.cleared_by(others(), cleared_here).inside;
+        let cleared_there = others().map(|bank| self.heard[&bank].cleared);
+        let cleared = cleared_there.fold(cleared_here, Cleared::min).inside;
         if cleared < since {
             return None;
         }
@@ -194,12 +235,6 @@ impl Epochs {
             self.current += 1;
         }
         Some(new)
-    }
-
-    /// The last epoch that the workers of these `others`, and those of this bank, have all cleared.
-    fn cleared_by(&self, others: impl Iterator<Item = BankId>, cleared_here: Cleared) -> Cleared {
-        let cleared_there = |bank| self.heard.get(&bank).map_or(Cleared::at(0), |it| it.cleared);
-        others.map(cleared_there).fold(cleared_here, Cleared::min)
     }
 
     fn take_held_back(&mut self, cleared: Epoch) -> Vec<Share> {

@@ -268,3 +268,31 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
         assert!(hops < DEPTH / 8, "the goal has not started");
     }
 }
+
+#[test]
+fn two_banks_that_are_apart_clear_their_epochs_by_way_of_a_third() {
+    let ids = [0, 1, 2].map(BankId);
+    let [mut between, mut left, mut right] = ids.map(Bank::new);
+    for bank in [&mut between, &mut left, &mut right] {
+        apply(bank, Command::Found { nonce: 1, rules: Rules::default() });
+        for id in ids {
+            apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
+        }
+    }
+    for bank in [&mut left, &mut right] {
+        apply(bank, Command::Circle(Some(vec![between.id, bank.id])));
+    }
+    let table = left.open_table(None);
+    left.epochs.hold_back([table]);
+    let mut talk = |bank: &mut Bank| {
+        hop(bank, &mut between);
+        hop(&mut between, bank);
+    };
+    (0..10).for_each(|_| talk(&mut left));
+    assert_eq!(left.catalog.len(), 1, "nobody has heard from the right");
+    for _ in 0..10 {
+        talk(&mut right);
+        talk(&mut left);
+    }
+    assert_eq!(left.catalog.len(), 0);
+}
