@@ -27,3 +27,6 @@ Applying one took a replica 72 to 117 ms of processor time (one run), and the jo
 The first commit after a cancel now **disowns** the tasks for which it has no room. The bank gives back their shares of their job and scope, and moves them to a new account that is cancelled from the start.
 They stay their worker's tasks, so fences, recounts and `explain` needed nothing new. The tests are `the_first_commit_after_a_cancel_names_each_task_whatever_its_tables` in `cut.rs`, and
 `the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do` in `limit_stories.rs`. It costs one more field in a commit.
+
+**The same at the bank.** Tasks that waited in its queue gave back all of their shares as they were dropped, which took 2 s for 50 million references on idle cores. Those of a task with many are now deferred.
+The test is `nor_does_it_wait_for_the_references_of_tasks_in_the_queue`.

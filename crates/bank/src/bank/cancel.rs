@@ -7,9 +7,12 @@ use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
-use super::deferred::Budget;
+use super::deferred::{Budget, Deferred};
 use super::task::Task;
 use super::task_report::TaskReport;
+
+/// Unpacking so many shares of a task takes about as long as dropping it.
+const SHARES_PER_UNIT: usize = 32;
 
 impl Bank {
     /// Has every bank drop the job's tasks, unless it is ending already.
@@ -66,11 +69,13 @@ impl Bank {
         {
             let spills = self.queues.all_mut().filter_map(|it| it.take_spill(account));
             spills.for_each(|spill| self.deferred.add(spill.into_deferred()));
+            let mut tasks = Vec::new();
             while !budget.is_spent() {
                 let Some(task) = self.queues.pop_next_of(account) else { break };
-                budget.spend(1, task.memory_size().1);
-                self.drop_task(task);
+                budget.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
+                tasks.push(task);
             }
+            self.drop_tasks(tasks);
             self.drop_continuations(account, budget);
             if budget.is_spent() {
                 self.cancelled.sweep_again(account);
@@ -86,7 +91,20 @@ impl Bank {
         if !budget.is_spent() {
             self.cancelled.swept_members();
         }
-        members.into_iter().for_each(|task| self.drop_task(task));
+        self.drop_tasks(members);
+    }
+
+    /// The tasks' jobs and scopes do not wait while many shares of tables are given back.
+    fn drop_tasks(&mut self, tasks: Vec<Task>) {
+        let mut later = Vec::new();
+        for mut task in tasks {
+            if task.tables.len() > SHARES_PER_UNIT {
+                task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
+                later.push(Deferred::GiveBack(std::mem::take(&mut task.tables).into_vec()));
+            }
+            self.drop_task(task);
+        }
+        self.deferred.add(later);
     }
 
     /// The account has closed, so none of its tasks can come any more.

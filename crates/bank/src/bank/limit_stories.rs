@@ -380,3 +380,23 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
         assert!(story.bank.cancelled.accounts().is_empty());
     }
 }
+
+#[test]
+fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
+    let mut story = Story::new(Rules::default());
+    let (job, tables) = (story.submit(0), story.open_tables(1000));
+    let family = Default::default();
+    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+    let child =
+        |_| Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
+    let (finished, sent) = (vec![TaskId::delivered(0)], (0..600).map(child).collect());
+    story.commit(Commit { finished, sent, dropped: tables.clone(), ..Commit::default() });
+    story.ask([Request::Cancel(job)]);
+    let given_up = story.bank.identities.live[&story.worker].tasks.ids();
+    story.commit(Commit { given_up, ..Commit::default() });
+    assert_eq!(story.bank.jobs.verdict(job), Some(&Verdict::Cancelled));
+    while story.bank.is_behind() {
+        story.bank.apply(&[]);
+    }
+    assert_eq!(story.bank.catalog.len(), 0);
+}
