@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use allback_protocol::activity::{MAX_ARGUMENTS_BYTES, cut};
 use allback_protocol::codec;
@@ -241,10 +242,14 @@ fn attempt(
     cx: &mut Context,
     code: impl FnOnce(&mut Context) -> Result<(), TaskError>,
 ) -> Result<(), Failure> {
-    match catch_unwind(AssertUnwindSafe(|| code(cx))) {
-        Ok(result) => result.map_err(Failure::Error),
-        Err(panic) => Err(Failure::Panic(panic)),
-    }
+    let failure = match catch_unwind(AssertUnwindSafe(|| code(cx))) {
+        Ok(Ok(())) => return Ok(()),
+        Ok(Err(error)) => Failure::Error(error),
+        Err(panic) => Failure::Panic(panic),
+    };
+    // Slurm and a terminal send their signal to every process, so it may have ended the task's children.
+    cx.was_hindered |= cx.identity.is_signalled.load(Relaxed);
+    Err(failure)
 }
 
 fn to_json<T: Task>(payload: &[u8], tables: &mut Handles) -> Option<String> {

@@ -32,6 +32,7 @@ mod time_limit;
 use std::convert::Infallible;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_net::Security;
@@ -202,10 +203,10 @@ impl Worker {
             if options.bank.is_none() {
                 identity.with(|state, _| state.worker.allow_relocation());
             }
-            let (mut is_stopping, mut is_restarting) = (false, false);
+            let mut is_restarting = false;
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
-                () = drain_on_signal(&identity, &mut signals, options.drain_timeout, &mut is_stopping) => Ok(()),
+                () = drain_on_signal(&identity, &mut signals, options.drain_timeout) => Ok(()),
                 () = async {
                     lookout.watch(&identity, &handlers, &options).await;
                     is_restarting = true;
@@ -217,7 +218,7 @@ impl Worker {
             witness.stand_down();
             reporting.abort();
             identity.end();
-            if is_stopping || result.is_err() {
+            if identity.is_signalled.load(Relaxed) || result.is_err() {
                 return result;
             }
             post.replicas = identity.with(|state, _| state.worker.replicas());
@@ -301,14 +302,9 @@ async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible
 }
 
 /// Returns only if the bank does not hear the worker leave.
-async fn drain_on_signal(
-    identity: &Arc<Identity>,
-    signals: &mut Signals,
-    timeout: Duration,
-    is_stopping: &mut bool,
-) {
+async fn drain_on_signal(identity: &Arc<Identity>, signals: &mut Signals, timeout: Duration) {
     signals.next().await;
-    *is_stopping = true;
+    identity.is_signalled.store(true, Relaxed);
     drain(identity, tokio::time::timeout(timeout, signals.next())).await;
 }
 

@@ -165,3 +165,27 @@ fn fail_a_program_s_disk(turn: &Turn) {
     assert_eq!(run(Command::new("mount").args(["-o", "remount,rw"]).arg(&disk)).code, Some(0));
     done(&job);
 }
+
+/// As when Slurm ends an allocation, and signals all of its processes.
+#[test]
+fn a_run_whose_child_is_stopped_with_its_worker_is_not_charged() {
+    let turn = Turn::take();
+    let (program, note) = (turn.path("solve.sh"), turn.path("note"));
+    let script = format!(
+        "echo allback 1 solve\nwhile read -r _; do\n\
+         sleep 60 & echo $PPID $! >>{note:?}\n\
+         [ $(wc -l <{note:?}) = 4 ] || wait $! && echo done || echo 'error : no solver'\ndone\n"
+    );
+    fs::write(&program, script).unwrap();
+    let up = Up::new(&turn, "--allow-programs --workers 4 --banks 1");
+    assert_eq!(ship(&up, "job solve 0", &program, &["sh", "solve.sh"]).code, Some(0));
+    for round in 0..3 {
+        let line = || Some(fs::read_to_string(&note).ok()?.lines().nth(round)?.to_owned());
+        eventually("the task runs", || line().is_some());
+        let pids: Vec<u32> = line().unwrap().split(' ').map(|it| it.parse().unwrap()).collect();
+        signal(pids[0], libc::SIGTERM);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        signal(pids[1], libc::SIGTERM);
+    }
+    done(&up.client().job("job").unwrap());
+}

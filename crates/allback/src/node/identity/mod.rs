@@ -4,6 +4,7 @@ mod tables;
 
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,8 @@ pub(crate) struct Identity {
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
     pub store: Store,
+    /// Whether its worker has been told to stop, by a signal.
+    pub is_signalled: AtomicBool,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
     stir: Notify,
@@ -98,6 +101,7 @@ impl Identity {
             born: Instant::now(),
             id: OnceLock::new(),
             store,
+            is_signalled: AtomicBool::new(false),
             mailbox,
             stir: Notify::new(),
             alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
