@@ -6,6 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -49,9 +50,9 @@ struct Idle {
 struct Unpacked {
     launch: Launch,
     used_at: Mutex<Instant>,
-    _folder: TempDir,
+    folder: TempDir,
     /// Tells other workers that the folder is not left over from a crash.
-    _lock: File,
+    lock: File,
 }
 
 impl Host {
@@ -79,11 +80,14 @@ impl Host {
         let program = self.unpacked(&table, cx)?;
         let start = |cx: &mut Context| {
             let started = Process::start(&program.launch, Some((cx, &task.name)));
-            started.inspect_err(|error| error.excuse(cx))
+            started.inspect_err(|error| match error {
+                Error::Start { cause, .. } if !program.is_to_blame_for(cause) => cx.excuse(),
+                _ => error.excuse(cx),
+            })
         };
         let (result, idle) =
             run::in_prover(self.take_idle(&program), start, &task, Some(&table), cx);
-        if result.is_err() && program.has_lost_its_disk() {
+        if result.is_err() && program.has_lost_its_files() {
             cx.excuse();
             self.programs.lock().remove(&(cx.worker(), table.id()));
             return result;
@@ -154,7 +158,7 @@ impl Host {
         }
         let launch =
             Launch { command, memory: self.memory, folder: Some(folder.path().into()), is_own };
-        Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), _folder: folder, _lock: lock })
+        Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), folder, lock })
     }
 
     fn tidy(&self) {
@@ -184,10 +188,35 @@ impl Host {
 }
 
 impl Unpacked {
-    /// Whether the disk of its files has failed, for which no task is to blame.
-    fn has_lost_its_disk(&self) -> bool {
-        let error = self.launch.folder.as_ref().and_then(|it| tempfile::tempfile_in(it).err());
-        error.is_some_and(|error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS)))
+    /// Whether their disk has failed or their folder was removed, for which no task is to blame.
+    fn has_lost_its_files(&self) -> bool {
+        let error = tempfile::tempfile_in(&self.folder).err();
+        let is_broken = error.is_some_and(|error| {
+            matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::ESTALE))
+        });
+        is_broken || self.folder.path().try_exists().is_ok_and(|exists| !exists)
+    }
+
+    /// Whether it failed to start because of the command that came with it. Any other reason, such
+    /// as a shortage of processes, is this worker's. So is the Python that runs a program.
+    fn is_to_blame_for(&self, cause: &io::Error) -> bool {
+        use libc::{E2BIG, EACCES, EISDIR, ELIBBAD, ELOOP, ENAMETOOLONG, ENOENT, ENOEXEC, ENOTDIR};
+        match cause.raw_os_error() {
+            _ if self.launch.is_own => false,
+            Some(EACCES) => !is_mounted_noexec(&self.lock),
+            Some(E2BIG | EISDIR | ELIBBAD | ELOOP | ENAMETOOLONG | ENOENT | ENOEXEC | ENOTDIR) => {
+                true
+            }
+            _ => cause.kind() == io::ErrorKind::InvalidInput,
+        }
+    }
+}
+
+fn is_mounted_noexec(folder: &File) -> bool {
+    // SAFETY: statvfs is plain integers, and fstatvfs writes only to this local.
+    unsafe {
+        let mut about: libc::statvfs = std::mem::zeroed();
+        libc::fstatvfs(folder.as_raw_fd(), &mut about) == 0 && about.f_flag & libc::ST_NOEXEC != 0
     }
 }
 
@@ -209,4 +238,13 @@ fn a_fifo_among_the_programs_is_not_waited_for() {
     let (sender, outcome) = std::sync::mpsc::channel();
     thread::spawn(move || sender.send(remove_if_left_over(&fifo)));
     assert!(outcome.recv_timeout(Duration::from_secs(30)).unwrap().is_err());
+}
+
+#[test]
+fn a_shortage_is_no_fault_of_a_program() {
+    let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
+    let program = host.unpack(Program::new(Start::Command(vec!["./prover".into()]))).unwrap();
+    let is_blamed = |number| program.is_to_blame_for(&io::Error::from_raw_os_error(number));
+    assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_blamed), [false; 3]);
+    assert_eq!([libc::ENOEXEC, libc::ENOENT].map(is_blamed), [true; 2]);
 }

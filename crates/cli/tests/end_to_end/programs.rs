@@ -189,3 +189,26 @@ fn a_run_whose_child_is_stopped_with_its_worker_is_not_charged() {
     }
     done(&up.client().job("job").unwrap());
 }
+
+#[test]
+fn a_worker_that_cannot_start_a_sound_program_does_not_fail_its_job() {
+    let turn = Turn::take();
+    let (program, python) = (turn.path("tasks.py"), turn.path("python"));
+    fs::write(&program, "").unwrap();
+    let worker = format!("ALLBACK_PYTHON={python:?} exec {ALLBACK} worker --allow-programs");
+    let up = Up::with_program(&turn, "--workers 1 --banks 1", &["sh", "-c", &worker]);
+    assert_eq!(ship(&up, "job tree 0", &program, &[]).code, Some(0));
+    eventually("it is said to be hindered", || {
+        let status = up.run("status job --json").json();
+        !status["verdict"].is_null() || status["waits"][0]["kind"] == "hindered"
+    });
+    // This one loses its folder too, the first time.
+    let (once, script) = (turn.path("once"), turn.path("script"));
+    let text = format!(
+        "#!/bin/sh\nmkdir {once:?} && rm -r \"$PWD\" && exit 1\n\
+         echo allback 1 tree\nwhile read -r _; do echo done; done\n"
+    );
+    fs::write(&script, text).unwrap();
+    assert_eq!(run(Command::new("install").arg(&script).arg(&python)).code, Some(0));
+    done(&up.client().job("job").unwrap());
+}
