@@ -15,7 +15,7 @@ use crate::local::{Program, Supervisor, allow_many_files, cores};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Imports from a shared file system can take this long to fail.
-const SLOWEST_START: Duration = Duration::from_secs(120);
+pub const SLOWEST_START: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {

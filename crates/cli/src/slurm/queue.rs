@@ -19,6 +19,12 @@ pub struct Queue {
     logs: PathBuf,
 }
 
+/// What Slurm says of an allocation.
+pub struct Listed {
+    pub limit: Option<TimeLimit>,
+    pub is_suspended: bool,
+}
+
 /// How long a running allocation may last, if there is a limit.
 #[derive(Clone, Copy)]
 pub struct TimeLimit {
@@ -45,7 +51,7 @@ impl Queue {
     }
 
     /// The allocations that have not ended.
-    pub fn list(&self) -> Result<BTreeMap<Id, Option<TimeLimit>>> {
+    pub fn list(&self) -> Result<BTreeMap<Id, Listed>> {
         let format = "--format=%i|%T|%l|%L|%j";
         let said = run(Command::new("squeue").args(["--me", "--all", "--noheader", format]))?;
         let read = |line: &str| {
@@ -54,7 +60,8 @@ impl Queue {
             };
             let times = read_time(whole).zip(read_time(left)).filter(|_| state == "RUNNING");
             let limit = times.map(|(whole, left)| TimeLimit { whole, left });
-            (name == self.name).then_some((id.parse().ok()?, limit))
+            let is_suspended = matches!(state, "SUSPENDED" | "STOPPED");
+            (name == self.name).then_some((id.parse().ok()?, Listed { limit, is_suspended }))
         };
         Ok(said.lines().filter_map(read).collect())
     }

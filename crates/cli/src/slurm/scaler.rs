@@ -7,7 +7,7 @@ use allback::status::ClusterStatus;
 use anyhow::Result;
 
 use super::demand::{Demand, Load};
-use super::queue::{Id, Queue, TimeLimit};
+use super::queue::{Id, Listed, Queue, TimeLimit};
 use super::{Options, allocation};
 use crate::local::last_lines;
 use crate::output::note;
@@ -16,6 +16,8 @@ use crate::output::note;
 const LIST_EVERY: Duration = Duration::from_secs(10);
 /// For the signal to arrive before a drain, and the goodbye after it.
 const MARGIN: Duration = Duration::from_secs(10);
+/// An allocation that has had no worker for so long, as when it is suspended, may be replaced.
+const ABSENCE: Duration = Duration::from_secs(10);
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 
@@ -38,6 +40,15 @@ struct Allocation {
     has_joined: bool,
     is_leaving: bool,
     drain_at: Option<Instant>,
+    is_suspended: bool,
+    /// Since when it has had no worker, if it is suspended or has had one before.
+    empty_since: Option<Instant>,
+}
+
+impl Allocation {
+    fn has_been_empty_for(&self, time: Duration, now: Instant) -> bool {
+        self.empty_since.is_some_and(|since| now >= since + time)
+    }
 }
 
 impl Scaler {
@@ -61,15 +72,19 @@ impl Scaler {
         }
         // The workers and tasks of a bank that is away would seem to have vanished.
         if !status.unreachable.is_empty() {
+            self.allocations.values_mut().for_each(|it| it.empty_since = None);
             return Ok(());
         }
-        let have = self.staying().count();
-        let target = self.demand.target(load, have, now);
-        let mut idle: Vec<_> = self.staying().filter(|(_, it)| it.held == 0).collect();
+        self.cancel_empty(now)?;
+        let working = || self.staying().filter(|(_, it)| !it.has_been_empty_for(ABSENCE, now));
+        let have = working().count();
+        let mut idle: Vec<_> = working().filter(|(_, it)| it.held == 0).collect();
         // A running allocation is worth more than a place in the queue.
         idle.sort_by_key(|(_, it)| it.has_joined);
-        let spare = idle.into_iter().take(have.saturating_sub(target)).map(|(id, _)| id);
-        spare.collect::<Vec<_>>().into_iter().try_for_each(|id| self.release(id, "is idle"))?;
+        let idle: Vec<_> = idle.into_iter().map(|(id, _)| id).collect();
+        let target = self.demand.target(load, have, now);
+        let mut spare = idle.into_iter().take(have.saturating_sub(target));
+        spare.try_for_each(|id| self.release(id, "is idle"))?;
         let room = self.most.saturating_sub(self.allocations.len());
         if self.pause.is_none_or(|(_, until)| now >= until) {
             (0..room.min(target.saturating_sub(have))).try_for_each(|_| self.submit(now))?;
@@ -96,11 +111,12 @@ impl Scaler {
                 last_lines(&log),
             ));
         }
-        for (id, limit) in listed {
+        for (id, Listed { limit, is_suspended }) in listed {
             // However short the limit, half of it is for work.
             let lead = |whole: Duration| (self.drain_timeout + MARGIN).min(whole / 2);
             let drain_at = |TimeLimit { whole, left }| now + left.saturating_sub(lead(whole));
-            self.allocations.entry(id).or_default().drain_at = limit.map(drain_at);
+            let allocation = self.allocations.entry(id).or_default();
+            (allocation.drain_at, allocation.is_suspended) = (limit.map(drain_at), is_suspended);
         }
         Ok(())
     }
@@ -129,6 +145,21 @@ impl Scaler {
         })
     }
 
+    /// Gives up those that have had no worker for longer than a restart takes, so that they leave room.
+    fn cancel_empty(&mut self, now: Instant) -> Result<()> {
+        for (&id, it) in &mut self.allocations {
+            let is_empty = it.slots == 0 && (it.has_joined || it.is_suspended);
+            it.empty_since = is_empty.then(|| it.empty_since.unwrap_or(now));
+            if it.has_been_empty_for(allocation::SLOWEST_START, now) {
+                it.empty_since = None;
+                self.queue.cancel([id])?;
+                it.is_leaving = true;
+                note(format_args!("Allocation {id} is suspended or hangs: letting it go."));
+            }
+        }
+        Ok(())
+    }
+
     fn staying(&self) -> impl Iterator<Item = (Id, &Allocation)> {
         self.allocations.iter().filter(|(_, it)| !it.is_leaving).map(|(&id, it)| (id, it))
     }
@@ -145,7 +176,7 @@ impl Scaler {
 
     fn release(&mut self, id: Id, why: &str) -> Result<()> {
         let allocation = self.allocations.get_mut(&id).expect("it was just listed");
-        match allocation.has_joined {
+        match allocation.has_joined && !allocation.is_suspended {
             true => self.queue.drain(id)?,
             false => self.queue.cancel([id])?,
         }

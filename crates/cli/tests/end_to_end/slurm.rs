@@ -186,3 +186,17 @@ fn mistakes_are_explained_and_not_repeated_at_once() {
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert_eq!(slurm.jobs("broken", "all").len(), 1);
 }
+
+#[test]
+fn an_allocation_whose_worker_is_stopped_is_replaced() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let (_up, client) = slurm.up(&turn, "cluster", "--max-allocations 2", "");
+    let gate = Gate::new(&turn, "gate");
+    let job = wait_at(&client, &gate, "job", 1);
+    let pid = gate.first_arrival();
+    signal(pid, libc::SIGSTOP);
+    gate.open();
+    within(60, "the task runs elsewhere", || gate.arrived().len() == 2);
+    done(&job);
+    signal(pid, libc::SIGCONT);
+}
