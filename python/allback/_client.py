@@ -163,8 +163,7 @@ class Client(Tables):
             return first
         modules, files = _shipping.gather(task, (args, kwargs))
         folder = None if isinstance(self._ship, bool) else self._ship
-        name, arguments = _pickling.word(task.name), _pickling.to_line(arguments)
-        shipped = self._native.ship(modules, files, folder, name, list(tables))
+        shipped = self._native.ship(modules, files, folder, _pickling.word(task.name), list(tables))
         return shipped[0], arguments, shipped[1], priority, key
 
     def _must_ship(self, task: Task[...], first: Call, needs: Needs) -> bool:

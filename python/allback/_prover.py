@@ -432,7 +432,7 @@ def _place(call: Call) -> str:
 
 def _result(start: str, value: object) -> bytes:
     if _pickling.is_plain(value):
-        return _line(start, json.dumps(value, ensure_ascii=False).encode())
+        return _line(start, json.dumps(value, ensure_ascii=False, separators=(",", ":")).encode())
     data, tables = _pickling.dumps(value)
     return _line(f"{start} pickle {_tables(tables)}", _pickling.to_line(data))
 

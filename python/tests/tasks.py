@@ -613,3 +613,10 @@ def interrupt_once():
 def emit_fragile(cx):
     for result in "first", Fragile(), "last":
         cx.emit(result)
+
+
+@allback.task
+def repeat(cx, item, times, through=None):
+    if through is None:
+        return item * times
+    cx.spawn(repeat, through, 1)

@@ -116,6 +116,18 @@ def test_a_forked_child_ends_with_its_worker(tmp_path):
         job.wait(60)
 
 
+@pytest.mark.parametrize(
+    ("item", "times"), [([False], 1_040_000), ([-6.097555160522461e-05], 340_000), (b"\n", 1_040_000)]
+)
+def test_a_result_may_be_as_large_as_its_limit(client, item, times):
+    assert client.run(tasks.repeat, item, times).results == [item * times]
+
+
+def test_arguments_may_be_as_large_as_their_limit(client):
+    data = b"\n\x1b0a\x1b" * 208_000
+    assert client.run(tasks.repeat, None, None, data).results == [data]
+
+
 def test_results_go_on_after_ctrl_c(cluster):
     job = cluster.submit("fragile", call, tasks.emit_fragile)
     results = job.results()

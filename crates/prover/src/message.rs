@@ -215,7 +215,7 @@ fn bytes_of(word: &str) -> Vec<u8> {
 }
 
 /// Like [`unescape`], but the digits stand for any byte.
-fn unescape_bytes(mut text: &[u8]) -> Vec<u8> {
+pub(crate) fn unescape_bytes(mut text: &[u8]) -> Vec<u8> {
     let digit = |byte: &u8| char::from(*byte).to_digit(16);
     let mut bytes = Vec::with_capacity(text.len());
     while let [first, rest @ ..] = text {

@@ -42,7 +42,8 @@ const GLANCE: Duration = Duration::from_micros(100);
 /// How every task's line starts, in its two parts.
 const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
 const PIECE_BYTES: u64 = 256 << 10;
-const MAX_LINE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+/// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
+const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 
 /// How to start a prover.
 pub(crate) struct Launch {
@@ -51,7 +52,8 @@ pub(crate) struct Launch {
     pub memory: Option<u64>,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
-    /// Whether it is this project's own, for which nothing reads ahead.
+    /// Whether it is this project's own, for which nothing reads ahead. Its arguments may be any
+    /// bytes, and are escaped only on the line, so that their limit is that of an installed task.
     pub is_own: bool,
 }
 
@@ -69,7 +71,7 @@ pub(crate) struct Process {
     is_prompted: bool,
     /// It gets no task before this time, so that a line until then is found to be late.
     silent_until: Instant,
-    is_own: bool,
+    pub is_own: bool,
     /// Its own end of the socket, unless it is known to be no pipeline.
     pipeline: Option<Channel>,
     pub stderr: Stderr,
@@ -236,7 +238,10 @@ impl Process {
         let mut line = Vec::new();
         while line.pop_if(|last| *last == b'\n').is_none() {
             if line.len() >= MAX_LINE_BYTES {
-                return Err(breach(&line, "the line is too long: put it in a table".into()));
+                let problem = format!(
+                    "the line is over the limit of {MAX_LINE_BYTES} bytes: put it in a table"
+                );
+                return Err(breach(&line, problem));
             }
             self.patiently(is_cancelled, |socket| {
                 socket.take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut line)

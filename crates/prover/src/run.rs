@@ -62,7 +62,9 @@ fn converse(
     program: Option<&TableRef>,
     cx: &mut Context,
 ) -> Result<(), Error> {
-    if task.arguments.contains(&b'\n') {
+    let escaped = process.is_own.then(|| message::escape(&task.arguments));
+    let arguments = escaped.as_ref().unwrap_or(&task.arguments);
+    if arguments.contains(&b'\n') {
         return Err(Error::Arguments);
     }
     if !process.types.contains_key(&task.name) {
@@ -70,7 +72,7 @@ fn converse(
     }
     process.stderr.attribute_to(&task.name, cx);
     let words = format!("{} {} : ", task.name, task.tables.len());
-    process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
+    process.give_task(&[words.as_bytes(), arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
     Conversation { process, program, tables, mapped: Vec::new(), copies: None }.obey(cx, 0)
 }
@@ -285,7 +287,8 @@ impl Conversation<'_> {
     fn task(&self, line: &[u8], child: Child) -> Result<Prioritized, Error> {
         let Child { name, tables, priority, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
-        let (types, arguments) = (&self.process.types, arguments.into());
+        let Process { types, is_own, .. } = &*self.process;
+        let arguments = if *is_own { message::unescape_bytes(arguments) } else { arguments.into() };
         let task = match self.program.filter(|_| types.contains_key(name)) {
             Some(program) => program::task(name.into(), arguments, tables, program),
             None => {
