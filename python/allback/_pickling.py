@@ -77,7 +77,9 @@ def is_plain(value: Any, depth: int = 32) -> bool:
     if kind is dict:
         # With those keys, it could be mistaken for a result that is pickled or refers to tables.
         has_plain_keys = all(type(key) is str and key not in ("tables", "$pickle") for key in value)
-        return has_plain_keys and is_plain([*value, *value.values()], depth)
+        # With these, it would be refused as a table reference that was read as plain data.
+        is_mention = value.keys() == {"table_index", "len", "nesting"}
+        return has_plain_keys and not is_mention and is_plain([*value, *value.values()], depth)
     if kind is list:
         return depth > 0 and all(is_plain(item, depth - 1) for item in value)
     if kind is str:

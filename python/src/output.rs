@@ -4,33 +4,49 @@
 use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString};
-use serde::{Deserialize, Deserializer, Serialize, de};
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::table::{self, TableRef};
 
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
+#[derive(Clone, Serialize)]
+#[serde(untagged)]
 pub(crate) enum Output {
     Pickled {
         #[serde(rename = "$pickle", serialize_with = "serde_bytes::serialize")]
-        #[serde(deserialize_with = "only_bytes")]
         pickle: Vec<u8>,
         tables: Vec<allback::TableRef>,
     },
     /// From a prover.
     WithTables {
         value: Value,
-        #[serde(deserialize_with = "some_tables")]
         tables: Vec<allback::TableRef>,
     },
     Plain(Value),
 }
 
-/// With none, it is a plain object that happens to have those two keys.
-fn some_tables<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<allback::TableRef>, D::Error> {
-    let tables = Vec::deserialize(from)?;
-    if tables.is_empty() { Err(de::Error::custom("no tables")) } else { Ok(tables) }
+/// By hand, since the derived one cannot read an integer beyond 64 bits.
+impl<'de> Deserialize<'de> for Output {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Output, D::Error> {
+        let mut value = Value::deserialize(from)?;
+        let Some([a, b]) = value.as_map_mut().map(Vec::as_mut_slice) else {
+            return Ok(Output::Plain(value));
+        };
+        let (other, tables) = if a.0.as_text() == Some("tables") { (b, a) } else { (a, b) };
+        let tables =
+            (tables.0.as_text() == Some("tables")).then(|| tables.1.deserialized::<Vec<_>>());
+        Ok(match (other.0.as_text(), &mut other.1, tables) {
+            // Unpickling runs code, and JSON may be anybody's data. But it has no bytes.
+            (Some("$pickle"), Value::Bytes(pickle), Some(Ok(tables))) => {
+                Output::Pickled { pickle: std::mem::take(pickle), tables }
+            }
+            // With none, it is a plain object that happens to have those two keys.
+            (Some("value"), inner, Some(Ok(tables))) if !tables.is_empty() => {
+                Output::WithTables { value: std::mem::replace(inner, Value::Null), tables }
+            }
+            _ => Output::Plain(value),
+        })
+    }
 }
 
 /// The value of a bound: an `int` or a `float`.
@@ -63,6 +79,9 @@ impl<'py> IntoPyObject<'py> for Score {
 
 /// Deeper data may be cyclic.
 const PLAIN_DEPTH: u32 = 32;
+/// CBOR's tags for integers beyond 64 bits.
+const BIG_POSITIVE: u64 = 2;
+const BIG_NEGATIVE: u64 = 3;
 
 impl Output {
     pub fn encode(value: &Bound<PyAny>) -> PyResult<Output> {
@@ -93,12 +112,6 @@ impl Output {
     }
 }
 
-/// Unpickling runs code, and JSON may be anybody's data. It has no bytes, but `serde_bytes` would
-/// take a string or an array for them.
-fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
-    Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
-}
-
 /// The value, if it would come back exactly as it is. A tuple or a subclass would not.
 fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
     let depth = depth.checked_sub(1)?;
@@ -124,7 +137,13 @@ fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
                 .filter(|key| key.as_text().is_some_and(|k| !["tables", "$pickle"].contains(&k)));
             Some((key?, plain(&value, depth)?))
         };
-        Value::Map(value.cast_exact::<PyDict>().ok()?.iter().map(entry).collect::<Option<_>>()?)
+        let dict = value.cast_exact::<PyDict>().ok()?;
+        // With these, it would be refused as a table reference that was read as plain data.
+        let has = |key| dict.contains(key).unwrap_or(false);
+        if dict.len() == 3 && ["table_index", "len", "nesting"].into_iter().all(has) {
+            return None;
+        }
+        Value::Map(dict.iter().map(entry).collect::<Option<_>>()?)
     })
 }
 
@@ -135,6 +154,12 @@ fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
         Value::Float(float) => float.into_bound_py_any(py),
         Value::Text(text) => text.into_bound_py_any(py),
         Value::Bytes(bytes) => bytes.into_bound_py_any(py),
+        Value::Tag(BIG_POSITIVE, _) if let Ok(int) = value.deserialized::<u128>() => {
+            int.into_bound_py_any(py)
+        }
+        Value::Tag(BIG_NEGATIVE, _) if let Ok(int) = value.deserialized::<i128>() => {
+            int.into_bound_py_any(py)
+        }
         Value::Tag(_, value) => object(py, *value),
         Value::Array(items) => {
             let items: PyResult<Vec<_>> = items.into_iter().map(|item| object(py, item)).collect();
@@ -143,10 +168,21 @@ fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
         Value::Map(entries) => {
             let dict = PyDict::new(py);
             for (key, value) in entries {
-                dict.set_item(object(py, key)?, object(py, value)?)?;
+                dict.set_item(hashable(py, key)?, object(py, value)?)?;
             }
             Ok(dict.into_any())
         }
         _ => Ok(py.None().into_bound(py)),
     }
+}
+
+/// A dict's key. A list in it becomes a tuple, and a dict a tuple of its pairs.
+fn hashable(py: Python, key: Value) -> PyResult<Bound<PyAny>> {
+    let items = match key {
+        Value::Array(items) => items,
+        Value::Map(entries) => entries.into_iter().map(|(a, b)| Value::Array(vec![a, b])).collect(),
+        other => return object(py, other),
+    };
+    let items: PyResult<Vec<_>> = items.into_iter().map(|item| hashable(py, item)).collect();
+    Ok(PyTuple::new(py, items?)?.into_any())
 }

@@ -128,6 +128,11 @@ def test_arguments_may_be_as_large_as_their_limit(client):
     assert client.run(tasks.repeat, None, None, data).results == [data]
 
 
+def test_a_result_may_have_the_keys_of_a_reference(client):
+    result = [{"table_index": 0, "len": 1, "nesting": 2}]
+    assert client.run(tasks.repeat, result, 1).results == [result]
+
+
 def test_results_go_on_after_ctrl_c(cluster):
     job = cluster.submit("fragile", call, tasks.emit_fragile)
     results = job.results()

@@ -151,11 +151,14 @@ pub(crate) fn result_to_json(payload: &[u8]) -> Result<serde_json::Value, Error>
     serde_json::to_value(value).map_err(encoding)
 }
 
-/// Makes strings of the numbers that JSON values cannot hold.
+/// Makes strings of the numbers and the keys that JSON values cannot hold.
 fn spell_out(value: &mut Value) {
     let text = match value {
         Value::Array(items) => return items.iter_mut().for_each(spell_out),
-        Value::Map(all) => return all.iter_mut().flat_map(|(a, b)| [a, b]).for_each(spell_out),
+        Value::Map(entries) => {
+            entries.iter_mut().flat_map(|(a, b)| [a, b]).for_each(spell_out);
+            return spell_out_keys(entries);
+        }
         Value::Float(float) if !float.is_finite() => Some(float.to_string()),
         Value::Integer(int) if i128::from(*int) < i64::MIN.into() => {
             Some(i128::from(*int).to_string())
@@ -170,18 +173,25 @@ fn spell_out(value: &mut Value) {
     }
 }
 
+/// A key that is no string becomes its JSON. So do all, if `None` and `"null"` would otherwise be one.
+fn spell_out_keys(entries: &mut [(Value, Value)]) {
+    let json = |key: &Value| serde_json::to_string(key).expect("it has been spelled out");
+    let others = entries.iter().filter(|(key, _)| !key.is_text()).map(|(key, _)| json(key));
+    let others: std::collections::HashSet<_> = others.collect();
+    let clashes = entries.iter().filter_map(|(key, _)| key.as_text()).any(|it| others.contains(it));
+    for (key, _) in entries.iter_mut().filter(|(key, _)| clashes || !key.is_text()) {
+        *key = Value::Text(json(key));
+    }
+}
+
 /// A value in a format that names its fields, of which the type must know every one. Serde would skip
 /// the others, and so take an optional field that was renamed for one that is not there.
 pub(crate) struct Strict<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Strict<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut unknown = None;
-        let value = serde_ignored::deserialize(Finite(deserializer), |path| {
-            if matches!(path, serde_ignored::Path::Map { .. }) {
-                unknown.get_or_insert_with(|| path.to_string());
-            }
-        })?;
+        let (value, unknown) = finite::noting_skips(|| T::deserialize(Finite(deserializer)));
+        let value = value?;
         match unknown {
             Some(field) => Err(de::Error::custom(format!("the type has no field `{field}`"))),
             None => Ok(Strict(value)),

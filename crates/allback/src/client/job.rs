@@ -136,7 +136,8 @@ impl Job {
     }
 
     /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot
-    /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits.
+    /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
+    /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
         self.outputs().map(|output| payload::result_to_json(&output?.payload))
     }

@@ -1,17 +1,32 @@
 //! A `serde_json::Value` takes an infinity or NaN for `null`. Wherever in a result one is read, this makes that an error.
+//! On its way it notes the fields that a type skips.
 
 use std::any::{TypeId, type_name};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 
 use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+    DeserializeSeed, Deserializer, EnumAccess, Error, IgnoredAny, MapAccess, SeqAccess,
+    VariantAccess, Visitor,
 };
 
 /// Wraps a deserializer, and then each of serde's helpers on the way down to a number.
 pub(super) struct Finite<T>(pub T);
 
-thread_local!(static WAS_COPIED: Cell<bool> = const { Cell::new(false) });
+thread_local! {
+    static WAS_COPIED: Cell<bool> = const { Cell::new(false) };
+    /// The start of the last text that was read. Before a field's value, that is its name.
+    static LAST_TEXT: RefCell<String> = const { RefCell::new(String::new()) };
+    static FIRST_SKIPPED: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+const NAME_BYTES: usize = 100;
+
+/// Also gives the name of the first field whose value was skipped.
+pub(super) fn noting_skips<T>(read: impl FnOnce() -> T) -> (T, Option<String>) {
+    let outer = FIRST_SKIPPED.take();
+    (read(), FIRST_SKIPPED.replace(outer))
+}
 
 /// Also says whether serde has put such a number in a copy of its own, from which any type may read it.
 pub(super) fn noting_copies<T>(read: impl FnOnce() -> T) -> (T, bool) {
@@ -39,6 +54,16 @@ macro_rules! unchanged {
     ($($method:ident($($value:ident: $type:ty)?))*) => {$(
         fn $method<E: Error>(self, $($value: $type)?) -> Result<Self::Value, E> {
             self.0.$method($($value)?)
+        }
+    )*};
+}
+
+macro_rules! texts {
+    ($($method:ident($type:ty))*) => {$(
+        fn $method<E: Error>(self, text: $type) -> Result<Self::Value, E> {
+            let start = &text[..text.floor_char_boundary(NAME_BYTES)];
+            LAST_TEXT.with_borrow_mut(|last| start.clone_into(last));
+            self.0.$method(text)
         }
     )*};
 }
@@ -76,9 +101,10 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
         visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32)
         visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
         visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
-        visit_str(it: &str) visit_borrowed_str(it: &'de str) visit_string(it: String)
         visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
     }
+
+    texts! { visit_str(&str) visit_borrowed_str(&'de str) visit_string(String) }
 
     with_parts! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)
@@ -90,7 +116,7 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
     type Error = T::Error;
 
     with_visitor! {
-        deserialize_any() deserialize_ignored_any() deserialize_identifier()
+        deserialize_any() deserialize_identifier()
         deserialize_unit() deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
@@ -99,6 +125,11 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, len: usize)
         deserialize_struct(name: Name, fields: Names) deserialize_enum(name: Name, variants: Names)
+    }
+
+    /// Nothing inside is read, and so nothing in it is a field that the type lacks.
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
+        self.0.deserialize_ignored_any(visitor)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -138,6 +169,10 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, T::Error> {
+        if typeid::of::<S::Value>() == TypeId::of::<IgnoredAny>() {
+            let name = || LAST_TEXT.with_borrow(String::clone);
+            FIRST_SKIPPED.with_borrow_mut(|first| _ = first.get_or_insert_with(name));
+        }
         self.0.next_value_seed(Finite(seed))
     }
 

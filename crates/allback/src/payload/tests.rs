@@ -328,3 +328,15 @@ fn a_float_in_json_keeps_its_last_bit() {
     let Strict(float): Strict<f64> = serde_json::from_str("0.9662636808280649").unwrap();
     assert_eq!(float, 0.9662636808280649);
 }
+
+#[test]
+fn a_result_with_keys_of_any_type_can_be_shown() {
+    use std::collections::BTreeMap as Map;
+    let options = Map::from([(None, 1), (Some("null"), 2)]);
+    let result = (Map::from([((1, 2), 3)]), Map::from([(7, 8)]), options);
+    let payload = encode_result(&result).unwrap().payload;
+    type Read = (Map<(i32, i32), i32>, Map<i32, i32>, Map<Option<String>, i32>);
+    assert_eq!(decode_result::<Read>(&payload, Handles::new()).unwrap().0, result.0);
+    let shown = result_to_json(&payload).unwrap();
+    assert_eq!(shown, json!([{"[1,2]": 3}, {"7": 8}, {"null": 1, "\"null\"": 2}]));
+}
