@@ -10,17 +10,19 @@ import time
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
 from . import _modules, _native, _output, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
 from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
-from .errors import AllbackError, JobCancelled, JobFailed
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
@@ -71,14 +73,24 @@ class Client(Tables):
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it."""
-        job = self.submit(f"{checked(task).name}-{uuid.uuid4().hex}", task, *args, **kwargs)
+        name = f"{checked(task).name}-{uuid.uuid4().hex}"
+        # The latest try. It carries on after Ctrl-C, and so may yet start the job.
+        submission: Future[Job] | None = None
+
+        def submit(first: Call) -> Job:
+            nonlocal submission
+            submission = Future()
+            _settle(submission, lambda: self._submit(name, first))
+            return submission.result()
+
         try:
+            job = self._start(submit, task, args, kwargs)
             status = job.wait()
             results = list(job.results())
             best = {name: offer for name in status.bounds if (offer := job.best(name))}
         except KeyboardInterrupt:
             # The cluster may be the very thing that the user is tired of waiting for.
-            tidying = threading.Thread(target=_discard, args=[job], daemon=True)
+            tidying = threading.Thread(target=_discard, args=[submission], daemon=True)
             tidying.start()
             tidying.join(2)
             raise
@@ -95,8 +107,7 @@ class Client(Tables):
         if it began with a different task. Tables are compared by their bytes and by what they
         contain, so a program that starts again may put its own anew.
         """
-        first = self._call(task, args, kwargs)
-        return Job(self._native, self._native.submit(name, first, False), name)
+        return self._start(partial(self._submit, name), task, args, kwargs)
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
     # stay on the first bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
@@ -105,8 +116,7 @@ class Client(Tables):
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
-        first = self._call(task, args, kwargs)
-        return Job(self._native, self._native.submit(name, first, True), name)
+        return self._start(partial(self._submit, name, keeps_lemmas=True), task, args, kwargs)
 
     def submit_json(self, name: str, task: str, arguments: object) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
@@ -151,6 +161,25 @@ class Client(Tables):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _start(
+        self,
+        submit: Callable[[Call], Job],
+        task: Task[...],
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+    ) -> Job:
+        while True:
+            first = self._call(task, args, kwargs)
+            try:
+                return submit(first)
+            except Fenced:
+                # A fence has voided its tables. A program can be put anew, but the caller's cannot.
+                if not first[2] or _pickling.dumps((args, kwargs))[1]:
+                    raise
+
+    def _submit(self, name: str, first: Call, *, keeps_lemmas: bool = False) -> Job:
+        return Job(self._native, self._native.submit(name, first, keeps_lemmas), name)
+
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
         """A task for the workers' own code, or else with its program."""
         task = checked(task)._newest()
@@ -186,7 +215,7 @@ class Client(Tables):
         if self._native.allows_programs():
             # Unless the worker that allows it has joined just now, and has the task too.
             return is_in_doubt or not self._native.can_run(first)
-        warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=4)
+        warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=5)
         return False
 
     def _workers_have(self, task: Task[...], needs: Needs) -> bool:
@@ -401,7 +430,22 @@ class Outcome:
     best: dict[str, Best] = field(default_factory=dict)
 
 
-def _discard(job: Job) -> None:
+def _settle(future: Future[Job], work: Callable[[], Job]) -> None:
+    """On a thread that the program need not wait for as it exits, unlike an executor's."""
+
+    def settle() -> None:
+        try:
+            future.set_result(work())
+        except BaseException as error:  # noqa: BLE001
+            future.set_exception(error)
+
+    threading.Thread(target=settle, daemon=True).start()
+
+
+def _discard(submission: Future[Job] | None) -> None:
+    if not submission or submission.exception():
+        return
+    job = submission.result()
     with suppress(AllbackError):
         job.cancel()
         job.wait(check=False)

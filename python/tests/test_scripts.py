@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -105,6 +106,50 @@ def test_ctrl_c_cancels_a_run_and_the_client_carries_on(cluster, tmp_path):
         cluster.run(tasks.until_cancelled, note)
     within(5, lambda: note.read_text() == "noticed")
     within(5, lambda: cluster.jobs() == [])
+
+
+class Meddler:
+    """A client's native part, which calls `before` ahead of each submission."""
+
+    def __init__(self, native, before):
+        self.native, self.before, self.submitted = native, before, 0
+
+    def __getattr__(self, name):
+        return getattr(self.native, name)
+
+    def submit(self, *args):
+        self.before()
+        job = self.native.submit(*args)
+        self.submitted += 1
+        return job
+
+
+def test_ctrl_c_cancels_a_run_whose_submission_is_under_way(tmp_path):
+    with allback.LocalCluster(1) as cluster:
+
+        def interrupt():
+            for pid in pids(cluster.dir, "bank"):
+                os.kill(pid, signal.SIGSTOP)
+            threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
+
+        cluster._native = Meddler(cluster._native, interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            cluster.run(tasks.until_cancelled, tmp_path / "note")
+        for pid in pids(cluster.dir, "bank"):
+            os.kill(pid, signal.SIGCONT)
+        within(30, lambda: cluster._native.submitted and cluster.jobs() == [])
+
+
+def test_a_program_that_a_fence_has_voided_is_put_anew(cluster, monkeypatch):
+    fences = [allback.Fenced("fenced")]
+
+    def fence():
+        if fences:
+            raise fences.pop()
+
+    monkeypatch.setattr(cluster, "_ship", True)
+    monkeypatch.setattr(cluster, "_native", Meddler(cluster._native, fence))
+    assert cluster.run(tasks.repeat, "a", 2).results == ["aa"]
 
 
 def test_the_tests_of_ctrl_c_pass_where_sigint_is_ignored():
