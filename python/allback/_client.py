@@ -185,7 +185,7 @@ class Client(Tables):
         task = checked(task)._newest()
         # A module that it imports may have been reloaded.
         task._type = task._type_now()
-        arguments, tables, needs = pickle_arguments(task, args, kwargs)
+        arguments, tables, needs = pickle_arguments(task, args, kwargs, is_first=True)
         priority, key = task._priority, task._key
         first = task._type, arguments, tables, priority, key
         if not (self._must_ship(task, first, needs) if self._ship is None else self._ship):

@@ -9,14 +9,18 @@ import io
 import json
 import math
 import pickle
+import pickletools
 import re
 from collections.abc import Callable, Sequence
-from typing import Any
+from contextlib import suppress
+from typing import Any, ClassVar
 
 from ._native import TableRef
 from .errors import UncountedReference
 
 PROTOCOL = 5
+# Sets are left as they are if it takes more than so many objects' pickles to order them.
+MOST_TO_ORDER = 2_000_000
 
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
@@ -34,6 +38,22 @@ def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, 
     pickler.tables, pickler.note = [], note
     pickler.dump(value)
     return file.getvalue(), pickler.tables
+
+
+def dumps_in_order(
+    value: object, note: Callable[[object], None]
+) -> tuple[bytes, Sequence[TableRef]]:
+    """Like `dumps_noting`, but slower, and alike in every process, which a set's order is not."""
+    with suppress(RecursionError, _TooMuch):
+        return _Order().dumps(value, note)
+    return dumps_noting(value, note)
+
+
+def has_sets(data: bytes) -> bool:
+    """Whether a pickle has any. Each is noted in its memo at once, which spares reading most."""
+    if not any(code + pickle.MEMOIZE in data for code in (pickle.EMPTY_SET, pickle.FROZENSET)):
+        return False
+    return any(code.name in ("EMPTY_SET", "FROZENSET") for code, _, _ in pickletools.genops(data))
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
@@ -105,6 +125,60 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         self.tables.append(value)
         return table, (len(self.tables) - 1,)
+
+
+class _TooMuch(Exception):
+    pass
+
+
+class _Set(list[object]):
+    """Stands for one in a pickle, and keeps it so that no other gets its `id`."""
+
+    original: object
+
+
+class _FrozenSet(_Set):
+    pass
+
+
+class _Order:
+    """That of the sets in one value. Their members are sorted by their own pickles."""
+
+    def __init__(self) -> None:
+        self.sets: dict[int, _Set] = {}
+        self.left = MOST_TO_ORDER
+
+    def dumps(
+        self, value: object, note: Callable[[object], None] = lambda _: None
+    ) -> tuple[bytes, Sequence[TableRef]]:
+        file = io.BytesIO()
+        pickler = _OrderlyPickler(file, PROTOCOL)
+        pickler.order, pickler.tables, pickler.note = self, [], note
+        pickler.dump(value)
+        return file.getvalue(), pickler.tables
+
+    def of(self, members: set[object] | frozenset[object]) -> _Set:
+        if id(members) not in self.sets:
+            # It is empty meanwhile, for a member that refers back to it.
+            listed = self.sets[id(members)] = _Set() if type(members) is set else _FrozenSet()
+            listed.original = members
+            listed += sorted(members, key=lambda member: self.dumps(member)[0])
+        return self.sets[id(members)]
+
+
+# Python's fast pickler does not show its sets to a subclass.
+_Slow: Any = pickle._Pickler
+
+
+class _OrderlyPickler(_Slow):  # type: ignore[misc]
+    dispatch: ClassVar = {**_Slow.dispatch, _Set: _Slow.save_set, _FrozenSet: _Slow.save_frozenset}
+    reducer_override = _Pickler.reducer_override
+
+    def save(self, value: Any, save_persistent_id: bool = True) -> None:
+        self.order.left -= 1
+        if self.order.left < 0:
+            raise _TooMuch
+        super().save(self.order.of(value) if type(value) in (set, frozenset) else value)
 
 
 class _Unpickler(pickle.Unpickler):

@@ -544,3 +544,25 @@ def test_what_a_task_writes_forges_no_line_on_a_terminal(bare):
     """
     said = client(bare, code)
     assert "\\u001b[2J" in said and "\x1b" not in said and "\nforged" not in said
+
+
+@pytest.mark.parametrize("ship", [False, True])
+def test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets(ship):
+    work = """
+        import allback, dataclasses
+        @dataclasses.dataclass(frozen=True)
+        class Rule:
+            names: frozenset
+        @allback.task
+        def count(cx, names, again, rules): return names is again and len(names) + len(rules)
+    """
+    put({"work.py": work})
+    code = """
+        import work
+        names = {"assoc", "comm", "unit", "inverse", "distrib"}
+        rules = {work.Rule(frozenset(names - {name})) for name in names}
+        print(*client.submit("job", work.count, names, names, rules).results())
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for seed in "123":
+            assert client(cluster, code, ship, env={"PYTHONHASHSEED": seed}) == "10"

@@ -117,7 +117,8 @@ def test_a_forked_child_ends_with_its_worker(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("item", "times"), [([False], 1_040_000), ([-6.097555160522461e-05], 340_000), (b"\n", 1_040_000)]
+    ("item", "times"),
+    [([False], 1_040_000), ([-6.097555160522461e-05], 340_000), (b"\n", 1_040_000)],
 )
 def test_a_result_may_be_as_large_as_its_limit(client, item, times):
     assert client.run(tasks.repeat, item, times).results == [item * times]
