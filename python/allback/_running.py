@@ -34,6 +34,8 @@ def run(
     try:
         if _sources.unversioned:
             _sources.forget_edited()
+        if _sources.strays and not TASKS[name].version:
+            _sources.refuse_edited()
         args, kwargs, *needs = (
             _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
         )

@@ -1,7 +1,8 @@
 """The user's own source files that a module depends on.
 
 Their digest is a task's version, and they are what is shipped. They are found by reading `import`
-statements, since a client and its workers have not run the same ones.
+statements, since a client and its workers have not run the same ones. No reading finds them all, so
+a worker also watches each module of the user's that it has loaded and that is in no digest.
 """
 
 from __future__ import annotations
@@ -19,6 +20,7 @@ import sys
 import sysconfig
 import time
 import traceback
+import zipfile
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
@@ -26,6 +28,7 @@ from itertools import dropwhile
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, TypeVar
+from zipimport import zipimporter
 
 from . import _early, _modules
 from .errors import AllbackError
@@ -37,6 +40,11 @@ TEXTS = "ALLBACK_PYTHON_SOURCES"
 OWN = Path(__file__).absolute().parent
 # Stands for a module that is imported by a name which the code computes.
 COMPUTED = "?"
+# The functions that import by a name, with their parameters.
+IMPORTERS = {
+    "import_module": ["name", "package"],
+    "__import__": ["name", "globals", "locals", "fromlist", "level"],
+}
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 WRITES_A_FILE = re.compile(
     rb"""\bopen\(.*["'][rbt]*[wax+][bt+]*["']|\.write_(text|bytes)\b|\.py["']"""
@@ -50,8 +58,10 @@ edits = 0
 is_pinned = False
 # In a worker: a digest of each module that a task has imported with another text than that.
 rewritten: dict[str, str] = {}
-# In a worker: the modules that tasks have imported from folders which they added to the path.
+# In a worker: the user's modules that tasks have imported, and that are in no task's version.
 unversioned: dict[str, Path] = {}
+# In a worker: the files of such modules that were loaded with the tasks, and when each had changed.
+strays: dict[Path, int] = {}
 
 _read: dict[Path, Source] = {}
 # In a worker: the text of each file that has been read for an import or for a digest.
@@ -62,8 +72,8 @@ _imported: dict[Path, int] = {}
 _written: set[str] | None = None
 # In a worker: whether its tasks have started a process since then, which may have written others.
 _has_children = False
-# In a worker: the folders of its path before any task ran, and when to look at `unversioned` again.
-_first_folders: set[Path] | None = None
+# In a worker: the files in its tasks' versions, and when to look at `unversioned` again.
+_versioned: set[Path] | None = None
 _look_at = 0.0
 # In a client: the user's files as they were loaded, each with the load that it is of.
 # There is no text of one that may have been edited before this package was imported.
@@ -78,6 +88,8 @@ class Source:
         self.digest = hashlib.blake2b(text).digest()
         self.is_package = path.name.startswith("__init__.")
         self.is_compiled = path.suffix == ".so"
+        # Those in which a computed name may lie. `_names` finds them.
+        self._guessed_packages: set[str] = set()
 
     @property
     def name(self) -> str:
@@ -97,6 +109,11 @@ class Source:
             # Nothing tells which module it is, so it may be any that lies beside this one.
             prefix = self._package and f"{self._package}."
             names.update(_modules_in([str(self.path.parent)], prefix))
+            for package in self._guessed_packages:
+                folders = [
+                    it for it in _folders_of(package) if not _is_installed(package, Path(it))
+                ]
+                names.update([package, *_modules_in(folders, f"{package}.")])
         own = self.module.split(".")[0]
         return [
             name
@@ -112,7 +129,12 @@ class Source:
     def _names(self) -> set[str]:
         names = [self._package]
         with suppress(SyntaxError, ValueError, RecursionError):
-            for node in ast.walk(ast.parse(b"" if self.is_compiled else self.text)):
+            nodes = [*ast.walk(ast.parse(b"" if self.is_compiled else self.text))]
+            called = {node.func for node in nodes if isinstance(node, ast.Call)}
+            for node in nodes:
+                if node not in called and _last_word(node) in IMPORTERS:
+                    # It is passed on or renamed, so its calls cannot be seen.
+                    names.append(COMPUTED)
                 with suppress(ImportError):
                     names += self._imported_by(node)
         return with_parents(names)
@@ -126,14 +148,32 @@ class Source:
                 if aliases[0].name == "*":
                     return [base, *_parts(base)]
                 return [base, *(f"{base}.{alias.name}" for alias in aliases)]
-            case ast.Call(func=ast.Name(id=function) | ast.Attribute(attr=function), args=args) if (
-                function in ("import_module", "__import__")
-            ):
-                match args:
-                    case [ast.Constant(str(name)), *_]:
-                        return [importlib.util.resolve_name(name, self._package)]
-                return [COMPUTED]
+            case ast.Call(func=function) if _last_word(function) in IMPORTERS:
+                return self._imported_by_call(node)
         return []
+
+    def _imported_by_call(self, call: ast.Call) -> list[str]:
+        """Whatever is not certain counts as computed."""
+        parameters = IMPORTERS[_last_word(call.func)]
+        given: dict[str | None, Any] = dict(zip(parameters, call.args, strict=False))
+        given |= {keyword.arg: keyword.value for keyword in call.keywords}
+        own = {"__package__": self._package, "__name__": self.module}
+
+        def value(parameter: str, default: Any) -> Any:
+            node = given.get(parameter, ast.Constant(default))
+            return own[node.id] if isinstance(node, ast.Name) else ast.literal_eval(node)
+
+        with suppress(ImportError, KeyError, TypeError, ValueError):
+            if None not in given and not any(isinstance(it, ast.Starred) for it in call.args):
+                name = "." * value("level", 0) + value("name", None)
+                base = importlib.util.resolve_name(name, value("package", self._package))
+                parts = value("fromlist", None) or []
+                return [base, *(_parts(base) if "*" in parts else (f"{base}.{it}" for it in parts))]
+        # A text in it may begin with the package, as in `f"plugins.{name}"`.
+        texts = (it.value for it in ast.walk(call) if isinstance(it, ast.Constant))
+        starts = (re.findall(r"^\w+(?:\.\w+)*", it) for it in texts if isinstance(it, str))
+        self._guessed_packages.update(with_parents(it for start in starts for it in start))
+        return [COMPUTED]
 
 
 def of(module: str, *, is_new: bool = False) -> Source | None:
@@ -160,7 +200,7 @@ def of(module: str, *, is_new: bool = False) -> Source | None:
         if is_pinned:
             text = _pinned_text(path)
         else:
-            text = _loaded_text(path, load) if is_as_loaded and load else path.read_bytes()
+            text = _loaded_text(path, load) if is_as_loaded and load else _read_file(path)
     except OSError:
         return None
     if known and (known.text, known.module) == (text, module):
@@ -237,13 +277,16 @@ def pin(texts: dict[Path, bytes]) -> None:
     # It may import, and so must not be called for the first time during an import.
     _installed_folders()
     from_disk, open_extension = SourceFileLoader.get_code, ExtensionFileLoader.create_module
+    from_zip = zipimporter.get_code
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
         text = None if _modules.is_loading else _text_for_task(path)
         _imported[path] = os.stat(path).st_ctime_ns
         rewritten.pop(name, None)
-        if _is_in_added_folder(name, path):
+        strays.pop(path, None)
+        is_imported = getattr(sys.modules.get(name), "__loader__", None) is loader
+        if is_imported and _versioned and path not in _versioned and not _is_installed(name, path):
             unversioned[name] = path
         if text is not None:
             rewritten[name] = hashlib.blake2b(text, digest_size=8).hexdigest()
@@ -251,6 +294,13 @@ def pin(texts: dict[Path, bytes]) -> None:
         if path not in _texts and _is_installed(name, path):
             return from_disk(loader, name)
         return loader.source_to_code(_pinned_text(path), loader.path)
+
+    def get_zipped_code(loader: zipimporter, name: str) -> CodeType | None:
+        path = Path(loader.get_filename(name)).absolute()
+        if path.suffix != ".py" or _is_installed(name, path):
+            return from_zip(loader, name)
+        _note_stray(path)
+        return compile(_pinned_text(path), path, "exec", dont_inherit=True)
 
     def create_module(loader: ExtensionFileLoader, spec: ModuleSpec) -> ModuleType:
         path = Path(loader.path).absolute()
@@ -265,19 +315,35 @@ def pin(texts: dict[Path, bytes]) -> None:
                 file.write(text)
             spec = ModuleSpec(spec.name, loader, origin=f"/proc/self/fd/{copy}")
         _imported[path] = os.stat(path).st_ctime_ns
+        _note_stray(path)
         module = open_extension(loader, spec)
         module.__file__ = loader.path
         return module
 
+    zipimporter.get_code = get_zipped_code  # type: ignore[assignment, method-assign]
     ExtensionFileLoader.create_module = create_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
-def begin_tasks() -> None:
-    """In a worker, once it has its tasks' versions."""
-    global _first_folders
-    _first_folders = {Path(folder).absolute() for folder in sys.path}
+def begin_tasks(modules: Iterable[str]) -> None:
+    """In a worker, once it has the versions of the tasks of these modules."""
+    global _versioned
+    _versioned = {source.path for source in closure(modules)}
+    # A lazy module would be imported for any of its attributes.
+    loaded = (vars(it) for it in list(sys.modules.values()) if type(it) is ModuleType)
+    files = (file for it in loaded if isinstance(file := it.get("__file__"), str))
+    for path in {*_imported, *(Path(file).absolute() for file in files)}:
+        _note_stray(path)
     _watch_unimported()
+
+
+def _note_stray(path: Path) -> None:
+    is_own = not _is_installed("", path) and OWN not in path.parents
+    if is_own and _versioned and path not in _versioned:
+        with suppress(OSError):
+            _imported.setdefault(path, _changed_at(path))
+            _pinned_text(path)
+            strays[path] = _imported[path]
 
 
 def forget_edited() -> None:
@@ -302,12 +368,16 @@ def forget_edited() -> None:
         _look_at = began + 100 * (time.monotonic() - began)
 
 
-def _is_in_added_folder(module: str, path: Path) -> bool:
-    depth = module.count(".") + (path.name == "__init__.py")
-    if _first_folders is None or depth >= len(path.parents) or _is_installed(module, path):
-        return False
-    folder = path.parents[depth]
-    return folder not in _first_folders and any(Path(it).absolute() == folder for it in sys.path)
+def refuse_edited() -> None:
+    """In a worker, before a task: it fails rather than run the old text of one of `strays`."""
+    for path, changed_at in list(strays.items()):
+        with suppress(OSError):
+            if (now := _changed_at(path)) != changed_at and _read_file(path) != _texts[path]:
+                raise AllbackError(
+                    f"{path} has changed since this worker loaded it, and is in no task's version, "
+                    "since no `import` statement names it. Add one, or restart the workers"
+                )
+            strays[path] = now
 
 
 def _watch_unimported() -> None:
@@ -354,7 +424,11 @@ def closure(modules: Iterable[str], *, with_guesses: bool = True) -> list[Source
 @cached_in_workers
 def digest(module: str) -> str:
     """Changes with the module and with all of the user's that it imports, wherever they lie."""
-    digests = sorted(source.digest for source in closure([module]))
+    sources = closure([module])
+    # With their names, since two may swap their texts. A script's own is not the same everywhere.
+    names = sorted({name for source in sources for name in source.imports(with_guesses=True)})
+    digests = [source.digest for source in sources[:1]]
+    digests += [b"%b\0%b" % (os.fsencode(name), it.digest) for name in names if (it := of(name))]
     if is_pinned and not _modules.is_loading:
         _watch_unimported()
     return hashlib.blake2b(b"".join(digests), digest_size=8).hexdigest()
@@ -378,7 +452,7 @@ def _load_of(module: ModuleType) -> object:
 def _loaded_text(path: Path, load: object) -> bytes:
     noted, text = _loaded.get(path, (None, b""))
     if noted is not load:
-        return path.read_bytes()
+        return _read_file(path)
     if text is None:
         raise AllbackError(
             f"{path} was imported before `import allback`, and has changed since this process "
@@ -411,12 +485,34 @@ def _text_for_task(path: Path) -> bytes | None:
 
 def _pinned_text(path: Path) -> bytes:
     if path not in _texts:
-        text, changed_at = path.read_bytes(), os.stat(path).st_ctime_ns
+        text, changed_at = _read_file(path), _changed_at(path)
         # A package was installed anew after this process had imported it.
         if _imported.get(path, changed_at) != changed_at:
             text += b"\n# This is not what was imported.\n"
         _texts[path] = text
     return _texts[path]
+
+
+def _file_with(path: Path) -> Path:
+    """The archive that it lies in, or else itself."""
+    return next((it for it in (path, *path.parents) if os.path.isfile(it)), path)
+
+
+def _read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except NotADirectoryError:
+        file = _file_with(path)
+        with suppress(KeyError, zipfile.BadZipFile), zipfile.ZipFile(file) as archive:
+            return archive.read(str(path.relative_to(file)))
+        raise
+
+
+def _changed_at(path: Path) -> int:
+    try:
+        return os.stat(path).st_ctime_ns
+    except NotADirectoryError:
+        return os.stat(_file_with(path)).st_ctime_ns
 
 
 @functools.cache
@@ -427,6 +523,14 @@ def _installed_folders() -> tuple[str, ...]:
 
 def _is_installed(module: str, path: Path) -> bool:
     return module.split(".")[0] == "allback" or str(path).startswith(_installed_folders())
+
+
+def _last_word(node: ast.AST) -> str:
+    """Of a name or an attribute, or of what is imported under another name."""
+    match node:
+        case ast.Name(id=word) | ast.Attribute(attr=word) | ast.alias(name=word, asname=str()):
+            return word
+    return ""
 
 
 def _parts(package: str) -> list[str]:
@@ -456,6 +560,10 @@ def _find(module: str) -> importlib.machinery.ModuleSpec | None:
         finders = [*dropwhile(lambda it: it is not usual, sys.meta_path)] or [usual]
         specs = (it.find_spec(name, None) for it in finders if hasattr(it, "find_spec"))
         return next(filter(None, specs), None)
-    folders = getattr(sys.modules.get(parent), "__path__", None)
-    folders = folders or getattr(_find(parent), "submodule_search_locations", None)
-    return importlib.machinery.PathFinder.find_spec(name, list(folders)) if folders else None
+    folders = _folders_of(parent)
+    return importlib.machinery.PathFinder.find_spec(name, folders) if folders else None
+
+
+def _folders_of(package: str) -> list[str]:
+    folders = getattr(sys.modules.get(package), "__path__", None)
+    return list(folders or getattr(_find(package), "submodule_search_locations", None) or [])

@@ -13,6 +13,7 @@ import threading
 import time
 import traceback
 from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
 
 from . import _modules, _native, _output, _sources, _threads
@@ -49,7 +50,9 @@ def main(modules: list[str]) -> NoReturn:
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     types = [task._type for task in TASKS.values()]
-    _sources.begin_tasks()
+    # One that is named here and has no task is versioned by the arguments that refer to it.
+    named = [Path(it).stem if os.sep in it or it.endswith(".py") else it for it in modules]
+    _sources.begin_tasks({*named, *(task.function.__module__ for task in TASKS.values())})
     try:
         _native.work(types, run, restart)
     except AllbackError as error:

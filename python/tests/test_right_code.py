@@ -5,6 +5,7 @@ import py_compile
 import subprocess
 import sys
 import textwrap
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -566,3 +567,48 @@ def test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets(sh
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         for seed in "123":
             assert client(cluster, code, ship, env={"PYTHONHASHSEED": seed}) == "10"
+
+
+LOADS = [
+    "import importlib; it = importlib.import_module('.fast', 'solvers')",
+    "import importlib; it = importlib.import_module(package='solvers', name='.fast')",
+    "import importlib; NAME = 'fast'; it = importlib.import_module(f'plugins.{NAME}')",
+    "from importlib import import_module as load; it = load('solvers.fast')",
+    "it = __import__('solvers', fromlist=['fast']).fast",
+    "import sys; sys.path.append('lib.zip'); import packed as it",
+    "import current as it, candidate",
+]
+
+
+def test_an_edit_changes_a_version_however_its_module_is_imported():
+    def write(n, other):
+        text = f"N = {n}"
+        put({"solvers/__init__.py": "", "solvers/fast.py": text, "plugins/fast.py": text})
+        put({"current.py": text, "candidate.py": f"N = {other}"})
+        with zipfile.ZipFile("lib.zip", "w") as archive:
+            archive.writestr("packed.py", text)
+
+    for load in LOADS:
+        put({"work.py": load + "\n" + task("return it.N")})
+        versions = []
+        for numbers in (2, 1000), (1000, 2):
+            write(*numbers)
+            versions.append(output("-Bc", "import work; print(work.solve._type)"))
+        assert versions[0] != versions[1], load
+
+
+@pytest.mark.parametrize("is_at_top", [True, False])
+def test_a_module_that_is_in_no_version_never_runs_its_old_text(is_at_top):
+    load = "import pkgutil; rules = pkgutil.resolve_name('rules')"
+    work = f"{load}\n" + task("return rules.N") if is_at_top else task(f"{load}; return rules.N")
+    put({"rules.py": "N = 2", "work.py": work})
+    code = """
+        import work
+        try: print(*client.run(work.solve).results)
+        except allback.JobFailed as failure: print("rules.py has changed" in str(failure))
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        put({"rules.py": "N = 2"})
+        assert client(cluster, code) == "2"
+        put({"rules.py": "N = 1000"})
+        assert client(cluster, code) == ("True" if is_at_top else "1000")

@@ -1,0 +1,16 @@
+# An edited Python task ran its old code, in four more ways
+
+**What happened.** An edit left a task's digest as it was, so its job went to the old workers and was `done` with their answer: for a module that was imported by
+`import_module(".fast", "solvers")` or by `__import__` with a `fromlist`, for one in a zip, and when two modules swapped their texts.
+
+**What found it.** A tester of the clients.
+
+**The fix.** A digest has each module's name with its text, and reads zips. A call that imports is resolved with all of its arguments, and counts as computed unless that is certain.
+No reading finds every import, so there is a second rule that needs none: a worker watches every file of the user's that it has loaded and that is in no task's version.
+After an edit it imports that anew if a task had imported it. Otherwise it fails the run, and names the file.
+
+**What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks. A file that is read and given to `exec` is data.
+
+**Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.
+
+**Cost.** Every Python task's digest has changed. Each file that is watched costs a `stat` for each task, and its edit fails a running job unless the tasks have a `version`.
