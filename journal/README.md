@@ -193,6 +193,10 @@ Each says what happened, what found it, and what fixed it.
 - [A watcher stalled a bank, or filled its memory](bugs/watcher-stalled-a-bank.md).
 - [A client kept a table from being freed, or a bank from retiring](bugs/client-blocked-a-free.md).
 - [A stranger at one replica's address failed clients and starting workers](bugs/stranger-at-one-address.md).
+- [`up` never started again if it was killed while it made credentials](bugs/half-made-credentials.md).
+- [`revoke` took the credential of a running replica whose bank had no leader](bugs/revoked-a-running-replica.md).
+- [`status` counted no table as short though a failure domain was gone](bugs/short-tables-not-counted.md).
+- [A disk that came back stayed written off](bugs/written-off-for-good.md).
 - [`up` went on waiting for a bank that had been written off](bugs/up-waited-for-a-bank-that-was-written-off.md).
 - [One address in `--join` that had passed to another bank shut callers out](bugs/address-of-another-bank.md).
 - [While the first bank was down, healthy workers were sent away and arrived nowhere](bugs/evened-out-into-nothing.md).

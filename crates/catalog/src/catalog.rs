@@ -27,6 +27,7 @@ pub struct Catalog {
     orphans: BTreeSet<TableId>,
     /// Lost homes of which any table may be an orphan, since those are not all known yet.
     unsettled: BTreeSet<BankId>,
+    /// Without the disks that have come back since.
     written_off: WrittenOff,
 }
 
@@ -46,7 +47,7 @@ pub struct Record {
 pub enum Change {
     /// A put or a repair saved these copies.
     Saved(Copies),
-    /// This disk turned out to have these tables.
+    /// This disk turned out to be there, even if it was written off, and to have these tables.
     Found(DiskId, Vec<TableId>),
     /// This disk no longer has these tables.
     Lost(DiskId, Vec<TableId>),
@@ -91,7 +92,10 @@ impl Catalog {
                 }
             }
             Change::Absent(absences) => self.absences = absences,
-            Change::Found(disk, tables) => self.update(tables, |record| record.add(disk)),
+            Change::Found(disk, tables) => {
+                self.written_off.disks.remove(&disk);
+                self.update(tables, |record| record.add(disk));
+            }
             Change::Lost(disk, tables) => {
                 self.update(tables, |record| record.disks.retain(|&other| other != disk));
             }
@@ -146,9 +150,14 @@ impl Catalog {
             || self.unsettled.contains(&table.home()) && !self.contains(table)
     }
 
-    /// Takes all that operators have written off so far.
-    pub fn write_off(&mut self, written_off: WrittenOff) {
-        self.written_off = written_off;
+    /// Notes that an operator has given up on these.
+    pub fn write_off(&mut self, disks: impl Iterator<Item = DiskId>, tables: &BTreeSet<TableId>) {
+        self.written_off.disks.extend(disks);
+        self.written_off.tables.extend(tables);
+    }
+
+    pub(crate) fn has_given_up_on(&self, disk: DiskId) -> bool {
+        self.written_off.disks.contains(&disk)
     }
 
     /// Whether readers are to give up on `table` when none of its copies is in reach.

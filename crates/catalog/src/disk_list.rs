@@ -91,6 +91,12 @@ impl DiskList {
         self.disks.contains_key(&disk)
     }
 
+    /// In how many failure domains the live ones of these disks are.
+    pub fn domains(&self, disks: &[DiskId]) -> usize {
+        let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
+        live.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
+    }
+
     pub fn by_worker(&self, worker: WorkerId) -> Option<&DiskOwner> {
         let owners = self.banks.get(&worker.bank)?;
         owners.get(owners.binary_search_by_key(&worker, |(worker, _)| *worker).ok()?)

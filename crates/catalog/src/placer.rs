@@ -43,6 +43,10 @@ pub struct Placer {
     frees: BTreeMap<WorkerId, Vec<TableId>>,
     /// So does word of the copies that have just been recorded. Their workers then need no home to read them.
     recorded: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
+    /// When each disk that is written off has first been heard of again.
+    returning: BTreeMap<DiskId, Time>,
+    /// The disks that were chosen for each table after their write-off. One that saves it is back.
+    trials: BTreeMap<TableId, BTreeSet<DiskId>>,
     sweep: Sweep,
     repairs_begin: Time,
     actions: VecDeque<Action>,
@@ -75,6 +79,8 @@ const RECORDS_PER_TIMEOUT: usize = 1024;
 const HOLDER_MEMORY: Time = Time::from_secs(30);
 /// After this long without a new reader, the old ones may well have evicted the table.
 const TREE_MEMORY: Time = Time::from_secs(3);
+/// A disk that is written off is back once it has been heard for this long.
+const RETURN: Time = Time::from_secs(3);
 
 impl Placer {
     /// A placer that keeps `copies` copies of each table whose home is `bank`.
@@ -96,6 +102,8 @@ impl Placer {
             announced: BTreeMap::new(),
             frees: BTreeMap::new(),
             recorded: BTreeMap::new(),
+            returning: BTreeMap::new(),
+            trials: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
             repairs_begin: now + WARM_UP,
             actions: VecDeque::new(),
@@ -135,7 +143,10 @@ impl Placer {
                 } else if record.disks.len() >= self.copies {
                     return self.answer(from, table, Answer::Recorded);
                 }
-                self.place(from, table, covered, &avoid, now);
+                let chosen = self.place(from, table, covered, &avoid, now);
+                for disk in chosen.into_iter().filter(|&disk| catalog.has_given_up_on(disk)) {
+                    self.trials.entry(table).or_default().insert(disk);
+                }
             }
             ToCatalog::Checksum(table) => {
                 let recorded = self.look_up(from, table, catalog).and_then(|it| it.digest);
@@ -143,6 +154,9 @@ impl Placer {
                 self.answer(from, table, Answer::Checksum(digest));
             }
             ToCatalog::Saved(copies) => {
+                let tried = self.trials.remove(&copies.table).into_iter().flatten();
+                let back = tried.filter(|disk| copies.disks.contains(disk));
+                self.actions.extend(back.map(|disk| Action::Propose(Change::Found(disk, vec![]))));
                 if let Some(record) = self.look_up(from, copies.table, catalog) {
                     self.record(from, copies, record);
                 }
@@ -200,7 +214,11 @@ impl Placer {
                 }
                 std::slice::from_ref(&copies.table)
             }
-            Change::Found(_, tables) | Change::Lost(_, tables) => tables,
+            Change::Found(disk, tables) => {
+                self.returning.remove(disk);
+                tables
+            }
+            Change::Lost(_, tables) => tables,
             Change::Absent(_) => return,
         };
         for &table in changed {
@@ -221,6 +239,7 @@ impl Placer {
         self.trees.remove(&table);
         self.savers.remove(&table);
         self.announced.remove(&table);
+        self.trials.remove(&table);
     }
 
     /// Does the regular work. Call it about every 50 ms.
@@ -250,7 +269,7 @@ impl Placer {
         self.shortage.need()
     }
 
-    /// How many saved tables had too few copies on live workers, a few seconds ago.
+    /// How many saved tables had live copies in too few failure domains, a few seconds ago.
     pub fn short_of_copies(&self) -> u64 {
         self.short_of_copies
     }
@@ -258,7 +277,7 @@ impl Placer {
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
     pub fn remembered(&self) -> usize {
         let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
-        lists + self.announced.len() + self.repairs.remembered()
+        lists + self.announced.len() + self.trials.len() + self.repairs.remembered()
     }
 
     /// The next thing to do.
@@ -287,7 +306,7 @@ impl Placer {
         mut covered: Vec<String>,
         avoid: &[(DiskId, Trouble)],
         now: Time,
-    ) {
+    ) -> Vec<DiskId> {
         for &(disk, _) in avoid {
             self.disk_list.shun(disk, now);
         }
@@ -322,7 +341,9 @@ impl Placer {
             covered.push(disk.domain.clone());
             disks.push(disk.clone());
         }
+        let chosen = disks.iter().map(|disk| disk.id).collect();
         self.answer(from, table, Answer::Placement { disks, copies: self.copies });
+        chosen
     }
 
     /// Notes that no disk is left outside the `covered` domains, but for those to `avoid`.
@@ -409,7 +430,10 @@ impl Placer {
                 found.push(table);
             }
         }
-        if let Some(disk) = disk.filter(|_| !found.is_empty()) {
+        if let Some(disk) = disk
+            && self.is_believed(disk, catalog, now)
+            && (!found.is_empty() || catalog.has_given_up_on(disk))
+        {
             self.actions.push_back(Action::Propose(Change::Found(disk, found)));
         }
         for table in cached {
@@ -419,15 +443,20 @@ impl Placer {
         }
     }
 
+    /// Whether an audit shows that `disk` is there. The first from one that is written off may have
+    /// been on its way since before its loss, and must not undo the write-off.
+    fn is_believed(&mut self, disk: DiskId, catalog: &Catalog, now: Time) -> bool {
+        !catalog.has_given_up_on(disk) || now >= *self.returning.entry(disk).or_insert(now) + RETURN
+    }
+
     /// Takes `disk` off these tables' records, and tells its worker which need nothing from it any more.
     fn lose(&mut self, from: WorkerId, disk: DiskId, tables: Vec<TableId>, catalog: &Catalog) {
         let (mut lost, mut replaced) = (Vec::new(), Vec::new());
         for table in tables {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
-            let live = record.disks.iter().filter(|&&disk| self.disk_list.contains(disk));
             if record.disks.contains(&disk) {
                 lost.push(table);
-            } else if live.count() >= self.copies {
+            } else if self.disk_list.domains(&record.disks) >= self.copies {
                 replaced.push(table);
             }
         }
@@ -477,7 +506,7 @@ impl Placer {
                 None => absent.push(disk),
             }
         }
-        let is_short = record.disks.len() - absent.len() < self.copies;
+        let is_short = self.disk_list.domains(&record.disks) < self.copies;
         self.sweep.short_of_copies += u64::from(is_short && record.digest.is_some());
         if absent.len() > self.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));

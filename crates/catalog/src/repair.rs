@@ -229,7 +229,7 @@ impl Repairs {
                 None => expected_back += usize::from(self.absences.is_expected_back(disk)),
             }
         }
-        let domains = live.iter().map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len();
+        let domains = disk_list.domains(&record.disks);
         // With one copy left there is no grace: the next loss may be the table's.
         let counted = if domains > 1 { domains + expected_back } else { domains };
         (domains > 0 && counted < self.copies).then_some(live)

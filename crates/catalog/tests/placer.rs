@@ -223,6 +223,54 @@ fn a_last_copy_gets_no_grace() {
 }
 
 #[test]
+fn two_copies_in_one_domain_count_as_one() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(0..3, |n| n.min(1));
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.placer.short_of_copies(), 1);
+}
+
+#[test]
+fn a_disk_that_has_come_back_is_waited_for_until_it_is_written_off_again() {
+    let mut bank = Bank::with_a_table();
+    let write_off = |bank: &mut Bank| bank.catalog.write_off((0..3).map(DiskId), &[].into());
+    let is_lost_after = |bank: &mut Bank, audits| {
+        bank.disk_list(0..10, |n| n);
+        for _ in 0..audits {
+            for action in bank.tell(0, ToCatalog::Audit { saved: vec![table(0)], cached: vec![] }) {
+                if let Action::Propose(change) = action {
+                    bank.catalog.apply(change.clone());
+                    bank.placer.handle_applied(&change, &bank.catalog);
+                }
+            }
+            bank.wait(Time::from_secs(5));
+        }
+        bank.disk_list(3..10, |n| n);
+        let lost = Action::Send(worker(5), FromCatalog::Answer(table(0), Answer::Lost));
+        bank.tell(5, ToCatalog::Find(table(0))).contains(&lost)
+    };
+    write_off(&mut bank);
+    assert!(!is_lost_after(&mut bank, 2));
+    write_off(&mut bank);
+    assert!(is_lost_after(&mut bank, 1), "a late audit has undone the write-off");
+}
+
+#[test]
+fn a_copy_shows_that_its_disk_is_back_only_if_it_was_placed_after_the_write_off() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..3, |n| n);
+    let is_back = [false, true].map(|is_after| {
+        let (table, digest) = (table(is_after.into()), DIGEST);
+        bank.catalog.open(table);
+        bank.tell(0, ToCatalog::Place { table, digest, covered: vec![], avoid: vec![] });
+        bank.catalog.write_off((0..3).map(DiskId), &[].into());
+        let saved = ToCatalog::Saved(Copies { table, digest, disks: vec![DiskId(0)] });
+        bank.tell(0, saved).contains(&Action::Propose(Change::Found(DiskId(0), vec![])))
+    });
+    assert_eq!(is_back, [false, true]);
+}
+
+#[test]
 fn tables_that_are_short_of_copies_are_counted() {
     let mut bank = Bank::with_a_table();
     bank.catalog.open(table(1));

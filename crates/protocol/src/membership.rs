@@ -37,6 +37,8 @@ pub struct Membership {
     pub removals: BTreeMap<BankId, Removal>,
     /// The disks and tables that nobody is to wait for.
     pub written_off: WrittenOff,
+    /// The version in which each of those disks was last written off. One may come back, and be lost again.
+    pub written_off_in: BTreeMap<DiskId, u64>,
     /// The credentials that nobody is to accept.
     pub revoked: BTreeSet<Credential>,
 }

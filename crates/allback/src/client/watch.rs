@@ -162,6 +162,12 @@ impl Client {
         Ok(asked.into_iter().map(wait).collect())
     }
 
+    /// The addresses of all banks' replicas, even of banks that do not answer.
+    pub fn replica_addresses(&self) -> Result<Vec<String>, Error> {
+        let Answer::Banks(banks) = self.ask(Query::Directory)? else { return Err(Error::Protocol) };
+        Ok(banks.into_iter().flat_map(|bank| bank.replicas).collect())
+    }
+
     fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
         let Answer::Banks(banks) = self.ask(Query::Directory)? else { return Err(Error::Protocol) };
         let (client, mut lines) = (&self.0, self.0.other_banks.lock());

@@ -1,5 +1,6 @@
 //! `allback credentials` and `allback revoke`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use allback::credential::{Credential, Role};
@@ -71,12 +72,14 @@ fn ensure_unused(
     security: &Security,
 ) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    for replica in client.status()?.banks.iter().flat_map(|bank| &bank.replicas) {
-        let dialed = allback_net::connect(&replica.address, Service::Bank, security);
+    // Only a bank's leader knows of its newest spares, and only the first bank of one without a leader.
+    let heard = client.status()?.banks.into_iter().flat_map(|bank| bank.replicas);
+    let addresses = heard.map(|replica| replica.address).chain(client.replica_addresses()?);
+    for address in BTreeSet::from_iter(addresses) {
+        let dialed = allback_net::connect(&address, Service::Bank, security);
         ensure!(
             !runtime.block_on(dialed).is_ok_and(|it| it.credential() == credential),
-            "the replica at {} runs with {}: stop it, or restart it with another, first",
-            replica.address,
+            "the replica at {address} runs with {}: stop it, or restart it with another, first",
             folder.display(),
         );
     }

@@ -121,7 +121,11 @@ impl Owner {
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
         let credentials = dir.join("credentials");
         if options.needs_tls() && !credentials.exists() {
-            allback_net::make_credentials(&credentials)?;
+            // They appear whole or not at all, since the next start takes what it finds.
+            let unfinished = credentials.with_extension("new");
+            _ = fs::remove_dir_all(&unfinished);
+            allback_net::make_credentials(&unfinished)?;
+            fs::rename(unfinished, &credentials)?;
         }
         let mut layout = Layout::open(&dir, &options, &mut ports)?;
         nodes::create_banks(&mut layout, &dir)?;

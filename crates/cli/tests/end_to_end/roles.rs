@@ -132,6 +132,36 @@ fn a_replica_is_shut_out_once_its_credential_is_revoked_and_returns_with_another
 }
 
 #[test]
+fn a_running_replicas_credential_is_not_revoked_though_its_bank_has_no_leader() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let (operator, own) = (client(&up, &folder(&up, "")), add(&up, "own", "replica"));
+    let addresses = [(); 3].map(|()| free_address());
+    let mut create = allback(&format!("bank create --bank 1 --peers {}", addresses.join(",")));
+    assert_eq!(run(create.arg("--dir").arg(turn.path(&addresses[0]))).code, Some(0));
+    let start = |address: &String| {
+        let peers = addresses.join(",");
+        let mut bank = up.command(&format!("bank --bank 1 --listen {address} --peers {peers}"));
+        Process::start(bank.arg("--dir").arg(turn.path(address)).arg("--credentials").arg(&own))
+    };
+    let mut replicas = Vec::from_iter(addresses.iter().map(start));
+    eventually("the bank has joined", || operator.status().unwrap().banks.len() == 2);
+    replicas.truncate(1);
+    eventually("it is missed", || operator.status().unwrap().unreachable.len() == 1);
+    revoke(&up, "own").assert_error("stop it, or restart it with another");
+}
+
+#[test]
+fn a_first_start_that_is_killed_leaves_no_half_made_credentials() {
+    let turn = Turn::take();
+    let dir = turn.path("cluster");
+    let first = Process::start(allback("up --banks 1 --workers 1 --tls --dir").arg(&dir));
+    while !dir.join("credentials").exists() {}
+    drop(first);
+    drop(Up::new(&turn, "--banks 1 --workers 1 --tls"));
+}
+
+#[test]
 fn a_process_that_starts_while_its_bank_is_down_lets_no_revoked_caller_in() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 1 --tls");

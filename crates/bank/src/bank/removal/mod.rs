@@ -172,6 +172,8 @@ impl Bank {
             }
             Order::WriteOffBytes(more) => {
                 let mut membership = self.directory.next_membership();
+                let version = membership.version;
+                membership.written_off_in.extend(more.disks.iter().map(|&disk| (disk, version)));
                 membership.written_off.disks.extend(more.disks);
                 membership.written_off.tables.extend(more.tables);
                 self.adopt(membership);
@@ -219,7 +221,9 @@ impl Bank {
         let own = self.id;
         membership.banks.iter().filter(|it| it.id != own).for_each(|it| self.learn(it.clone()));
         self.queues.note_change();
-        self.catalog.write_off(membership.written_off.clone());
+        let new =
+            membership.written_off_in.iter().filter(|(_, version)| **version > before.version);
+        self.catalog.write_off(new.map(|(&disk, _)| disk), &membership.written_off.tables);
         for (&bank, &stage) in &membership.removals {
             if bank != own && before.removals.get(&bank) != Some(&stage) {
                 self.part_from(bank, stage);
