@@ -96,6 +96,7 @@ Each says what happened, what found it, and what fixed it.
 
 - [`Place::Away` tasks ran on their parent's worker](bugs/away-tasks-fed-back-to-their-parent.md).
 - [A borrowed table was freed when the bank with all its credit was written off](bugs/borrowed-from-a-lost-bank.md).
+- [Verdicts waited for the saves of many puts](bugs/late-verdict-after-puts.md).
 - [A task crashed four workers, not three, if it was on loan](bugs/crash-on-loan.md).
 - [A time limit ran out while its worker was crashing](bugs/limit-ran-out-during-a-crash.md).
 - [Loans waited for names to be looked up](bugs/loans-waited-for-names.md).

@@ -1,5 +1,7 @@
 # One put for a table of any size
 
+Large puts have since been made to [wait for their saves again](bugs/late-verdict-after-puts.md), and the measure of the disks is gone.
+
 ## The problem, and how we knew
 
 A slice of the customer's job used 48% of 4,000 slots. One step of a chain in eight puts a table of 10 to 500 MB, and waited seconds for its three copies. [Drafts](drafts.md) and
@@ -22,7 +24,7 @@ A [**hold**](../crates/worker/src/tasks/holds.rs) is a loan from a worker to its
 - **Returns may carry stubs.** That was a flaw of the model while it could hold up the owner's commit for ever. A hold can be given up, which only runs its task again.
 - **A datagram lists two levels of references,** and a stub stands for all below. Its saver says when that is saved. So a line of tables that each contain the last carries the same on every hop.
 - **[Renewals](../crates/worker/src/tasks/renewals.rs) go down the line,** which would otherwise halt a second ahead of the log. They had gained nothing while saves took milliseconds.
-- **A put waits for what exceeds three seconds of saving,** by its worker's [own measure](../crates/worker/src/backlog.rs). That bounds the work that dies with the worker, and the wait for the verdict after the last task.
+- **A put waits for what exceeds three seconds of saving,** by its worker's own measure. That bounds the work that dies with the worker, and the wait for the verdict after the last task.
 
 ## Figures
 
@@ -87,7 +89,6 @@ Each home bank has its own measure and its own turns to save. Before, one table 
 ## What is left
 
 - **A table that leaves as a stub is always saved,** even if it dies a hop later. Its saver cannot know who still has the stub.
-- **The three seconds rest on the last measure of the disks,** and on at least 2 MB/s. If they become many times slower after a put has returned, the verdict waits for the rest of the save.
 - **The model's table contains nothing.** Stubs that stand for other stubs are tried only by the simulator and the black-box check.
 
 ## What failed, and wrong guesses

@@ -17,12 +17,3 @@ ends() { # SECONDS TYPE TASK
     "$ALLBACK" wait job --timeout "$1s" >/dev/null 2>&1
     [ $? != 5 ] || { echo "no verdict after $1 s"; return 1; }
 }
-# Fails if over 5 s pass between the counter `before` of the task `late`, and the next task or else the verdict.
-is_never_idle() { # TASK
-    local idle has_ended=true
-    ends 200 late "$1" || has_ended=false
-    idle=$("$ALLBACK" status job --json | jq '.counters | (if .after then 4e12 - .after else now * 1000 end) - .before | round') || exit 2
-    echo "nothing ran for $idle ms"
-    ((idle <= 5000)) || return 1
-    $has_ended || exit 2
-}

@@ -15,8 +15,6 @@ enum Late {
     Ask(Box<Late>),
     /// One goal of a graph in which each waits for 150 others.
     Dense { at: u32, goals: u32 },
-    /// Puts so many tiny tables.
-    Hoard(usize),
 }
 
 fn wait(cx: &mut Context, role: Role, key: u32, goal: Late) -> Result<(), allback::Error> {
@@ -42,14 +40,6 @@ impl Task for Late {
             Late::Dense { at, goals } => {
                 for at in (1..=150).map(|k| (at * 7 + k) % goals) {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
-                }
-            }
-            Late::Hoard(count) => {
-                let tables: Vec<_> =
-                    (0..count).map(|_| cx.put(vec![7; 100])).collect::<Result<_, _>>()?;
-                for inner in tables.chunks(100_000) {
-                    let outer = cx.put_with("outer", inner)?;
-                    cx.emit(&outer)?;
                 }
             }
         }

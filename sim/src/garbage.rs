@@ -101,7 +101,14 @@ pub fn pester_server(script: &[u8]) -> u64 {
 pub fn pester_worker(script: &[u8]) -> Report {
     let (bank, replicas) = (BankId::FIRST, vec![String::new()]);
     let profile = Profile { inbox: Some(inbox()), ..profile(0) };
-    let config = WorkerConfig { bank, replicas, cluster: None, profile, cores: 1 };
+    let config = WorkerConfig {
+        bank,
+        replicas,
+        cluster: None,
+        profile,
+        cores: 1,
+        unsaved_bytes: allback_worker::UNSAVED_BYTES,
+    };
     let (mut worker, mut now, mut link) = (Worker::new(config), Time::ZERO, LinkId::Dialed(0));
     let (mut runs, mut delivered, mut peers) = (Vec::new(), 0, Peers::default());
     let mut report = Report { seeds: 1, ..Report::default() };
@@ -179,7 +186,8 @@ struct Peers {
 
 impl Peers {
     fn news() -> FromBank<'static> {
-        let member = |n| Member { id: peer(n), inbox: Some(inbox()), takes_tasks: true };
+        let member =
+            |n| Member { id: peer(n), inbox: Some(inbox()), takes_tasks: true, domain: None };
         let version = Version { origin: 0, change: 1 };
         let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
         let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];

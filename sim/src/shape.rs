@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_bank::Rules;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
+use allback_worker::UNSAVED_BYTES;
 use fastrand::Rng;
 
 use crate::{ms, one_in, pick};
@@ -57,6 +58,8 @@ pub struct Shape {
     pub bandwidth: Option<u32>,
     /// How many bytes of tables each worker can save in a second, if there is a limit.
     pub save_rate: Option<u32>,
+    /// How much may be unsaved after its put has returned, for each failure domain.
+    pub unsaved_bytes: usize,
     /// The longest that a write takes on a healthy disk.
     pub sync_time: Duration,
     /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
@@ -99,6 +102,7 @@ impl Default for Shape {
             delay: ms(1),
             bandwidth: None,
             save_rate: None,
+            unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
             datagram_trouble: None,
             has_dice: false,
@@ -145,6 +149,7 @@ impl Shape {
             window_bytes: [Rules::default().window_bytes, 300, 3000][(seed >> 16) as usize % 3],
             bandwidth: None,
             save_rate: None,
+            unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_dice: false,
             forces_bursts: true,

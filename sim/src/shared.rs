@@ -28,6 +28,7 @@ pub(crate) struct Shared {
     pub forces_bursts: bool,
     pub forces_sending_ahead: bool,
     pub save_rate: Option<u32>,
+    pub unsaved_bytes: usize,
     rng: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
@@ -45,6 +46,7 @@ impl Shared {
             forces_bursts: shape.forces_bursts,
             forces_sending_ahead: shape.forces_sending_ahead,
             save_rate: shape.save_rate,
+            unsaved_bytes: shape.unsaved_bytes,
             rng: rng.into(),
             checker: checker.into(),
         }

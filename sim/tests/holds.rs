@@ -89,7 +89,7 @@ fn a_line_runs_only_a_few_seconds_ahead_of_a_save() {
 
 #[test]
 fn a_line_through_other_workers_does_not_wait_for_a_save_of_seconds() {
-    let shape = Shape { workers: vec![None; 4], keepers: 4, copies: 4, ..Shape::default() };
+    let shape = Shape { workers: vec![None; 4], keepers: 4, copies: 4, ..lenient() };
     let mut world = World::new(shape);
     world.inject(Fault::PowerOff(world.worker(3)));
     let mut line = world.task([]);
@@ -106,8 +106,7 @@ fn a_line_through_other_workers_does_not_wait_for_a_save_of_seconds() {
 
 #[test]
 fn a_flush_below_an_unsaved_table_does_not_keep_its_slot_for_long() {
-    let shape =
-        Shape { workers: vec![None; 3], keepers: 3, copies: 3, slots: 1, ..Shape::default() };
+    let shape = Shape { workers: vec![None; 3], keepers: 3, copies: 3, slots: 1, ..lenient() };
     let mut world = World::new(shape);
     world.inject(Fault::PowerOff(world.worker(2)));
     let leaf = world.task([]);
@@ -135,6 +134,11 @@ fn a_task_that_always_crashes_before_its_parents_table_is_saved_is_convicted() {
     world.run(ms(20_000));
     assert_eq!(world.report().crashes, 1, "after that, the child waits for the save");
     assert_eq!(world.settle().convicted, 1);
+}
+
+/// A put of 5 MiB returns at once, for the stories that need a hold to wait for a long save.
+fn lenient() -> Shape {
+    Shape { unsaved_bytes: 16 << 20, ..Shape::default() }
 }
 
 /// A table needs both disks, so none is saved until the world is healed.
@@ -182,6 +186,42 @@ fn a_verdict_does_not_wait_for_slow_disks_to_save_large_tables() {
 fn a_verdict_does_not_wait_for_slow_disks_to_save_many_small_tables() {
     let took = verdict_with_slow_disks(1000, 100);
     assert!(took < ms(4000), "{took:?}");
+}
+
+/// Sixteen workers share three disks, and so each gets a sixteenth of their 4 MB/s.
+#[test]
+fn a_verdict_does_not_wait_for_the_tables_that_many_workers_put_at_once() {
+    for len in [400_000, 2_000_000, 5 << 20] {
+        let (workers, save_rate) = (vec![None; 16], Some(250_000));
+        let shape = Shape { workers, keepers: 3, slots: 1, save_rate, ..Shape::default() };
+        let mut world = World::new(shape);
+        let putter = [Step::Work(ms(1000)), Step::UnsavedTable(len), EMIT];
+        let mut steps = vec![Step::Work(ms(1000))];
+        steps.extend((0..16).map(|_| with_table(world.task(putter))));
+        let root = world.task(steps);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.is_done(root));
+        let took = world.longest_wait_for_a_verdict(ms(0));
+        assert!(took < ms(4000), "{len}: {took:?}");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_task_runs_only_a_few_tables_ahead_of_its_saves_however_quick_they_were() {
+    let mut world = short_of_disks();
+    let puts = std::iter::repeat_n(Step::UnsavedTable(100), 3000);
+    let root = world.task([Step::Work(ms(1000))].into_iter().chain(puts));
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 1);
+    world.inject(Fault::Start(world.worker(1)));
+    world.run_until(|world| world.report().unsaved_tables >= 1000);
+    world.inject(Fault::PowerOff(world.worker(1)));
+    let before = world.report().unsaved_tables;
+    world.run(ms(900));
+    let ahead = world.report().unsaved_tables - before;
+    assert!(ahead < 200, "{ahead}");
+    world.settle();
 }
 
 /// A line passes small tables from one bank's worker to the other's, and the putter's bank stops.
@@ -253,7 +293,7 @@ fn overfill_a_hold(save_rate: u32) {
         snapshot_after_bytes: 1 << 30,
         chunk_bytes: 512 << 10,
         note_units: u32::MAX,
-        ..Shape::default()
+        ..lenient()
     };
     let (mut world, mut keys) = (World::new(shape), 0..);
     let mut keyed = |child| Step::spawn_at(Place::Key(keys.next().unwrap()), child);

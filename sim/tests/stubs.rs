@@ -157,7 +157,8 @@ fn every_table_in_a_result_of_a_done_job_has_its_copies() {
 fn come_back_twice(keys: [u64; 3], lead_in: u64) {
     let (workers, save_rate) = (vec![None; 3], Some(2_500_000));
     let shape = Shape { workers, keepers: 3, copies: 3, slots: 4, save_rate, ..Shape::default() };
-    let mut world = World::new(Shape { forces_bursts: false, ..shape });
+    // The large put must return before its save.
+    let mut world = World::new(Shape { forces_bursts: false, unsaved_bytes: 6_000_000, ..shape });
     let at = |n: usize, child, tables| Step::Spawn {
         child,
         place: Place::Key(keys[n]),
@@ -213,7 +214,7 @@ fn cluster() -> World {
 
 fn cluster_of(seed: u64) -> World {
     let shape = Shape { workers: vec![None; 3], keepers: 3, copies: 3, ..Shape::default() };
-    let mut world = World::new(Shape { seed, ..shape });
+    let mut world = World::new(Shape { seed, unsaved_bytes: 6_000_000, ..shape });
     (1..3).for_each(|n| world.inject(Fault::PowerOff(world.worker(n))));
     world
 }

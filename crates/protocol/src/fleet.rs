@@ -24,6 +24,8 @@ pub struct Member {
     pub inbox: Option<Inbox>,
     /// False while it drains, or is silent.
     pub takes_tasks: bool,
+    /// The failure domain of its disk, if it keeps tables.
+    pub domain: Option<String>,
 }
 
 /// The other bank that a key maps to, if tasks can go there. `banks` is as in [`News`](crate::feed::News).

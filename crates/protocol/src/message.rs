@@ -90,8 +90,6 @@ pub enum ToBank<'a> {
     ToWorker(WorkerId, FromCatalog),
     /// For the status: so many of a worker's runs were abandoned a while ago, and still have their slots.
     Stuck(u32),
-    /// A worker has just saved a large table, and the disks took so many MB a second from it meanwhile.
-    SaveRate(u32),
     /// The jobs and scopes of the tasks that a worker has borrowed, in place of its last such list. Its
     /// bank does not know of those tasks, and would not tell it that they are cancelled.
     Watch(Vec<AccountId>),
@@ -134,8 +132,6 @@ pub enum FromBank<'a> {
         pace_us: u32,
         /// How many of every hundred slots in the cluster have no task. It is a hint.
         idle_percent: u8,
-        /// The recent mean of what its workers have said in [`ToBank::SaveRate`], or 0.
-        save_rate: u32,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },

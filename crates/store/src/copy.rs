@@ -43,7 +43,7 @@ pub(crate) type Progress = AtomicUsize;
 pub(crate) struct Partner {
     disk: Disk,
     /// How many chunks have been taken, for either of the two.
-    pub taken: Arc<AtomicUsize>,
+    taken: Arc<AtomicUsize>,
 }
 
 /// A smaller table has been sent twice by the time that partners have connected to each other.

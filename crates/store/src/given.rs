@@ -38,8 +38,6 @@ pub(crate) struct Spool {
     pub manifest: Arc<Manifest>,
 }
 
-/// A larger file is saved from where it is. Its put would have to wait for most of that anyway.
-const MAX_COPIED_BYTES: u64 = 512 << 20;
 /// All that was written is lost when a spool's disk is given up, so this is longer than others wait.
 pub(crate) const SPOOL_PATIENCE: Duration = Duration::from_secs(10);
 /// No copy can begin before all is hashed, so a large table is hashed on this many threads.
@@ -89,14 +87,14 @@ impl TableBytes {
                 Some(Bytes::copy_from_slice(bytes).into())
             }
             Place::Memory(_) | Place::Spool(_) => Some(self.clone()),
-            Place::File(_, len) if *len <= MAX_COPIED_BYTES => {
+            Place::File(_, len) => {
                 let mut writer = writer();
                 for index in 0..len.div_ceil(CHUNK_BYTES as u64) as usize {
                     writer.write_all(&self.read(index).ok()?).ok()?;
                 }
                 Some(TableBytes::from(writer)).filter(|it| !matches!(it.0, Place::Spilled(_)))
             }
-            Place::File(..) | Place::Spilled(_) => None,
+            Place::Spilled(_) => None,
         }
     }
 

@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::blocking::joined;
 use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
-use crate::manifest::CHUNK_BYTES;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
@@ -26,8 +25,6 @@ use crate::{StoreError, TableBytes};
 const RETRY: Duration = Duration::from_millis(200);
 /// How often a put looks how far its copies have come.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
-/// So much of a copy that has been passed on may still be in sockets, or written and not synced.
-const BUFFERED_BYTES: u64 = 32 << 20;
 /// How long a put waits for frees to make room on disks that refuse it.
 const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
@@ -37,7 +34,6 @@ pub(crate) async fn save(
     node: Arc<StoreState>,
     table: TableId,
     bytes: TableBytes,
-    report: impl Fn(u64),
 ) -> Result<Copies, StoreError> {
     let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
     let digest = manifest.digest(table);
@@ -56,7 +52,7 @@ pub(crate) async fn save(
         stall: Stall::default(),
         node: node.clone(),
     };
-    let disks = put.run(report).await?;
+    let disks = put.run().await?;
     // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
     if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
         folder.confirm(table, digest);
@@ -104,8 +100,6 @@ struct Attempt {
     task: AbortHandle,
     began: Instant,
     progress: Arc<Progress>,
-    /// If it has a partner: how many chunks the two have taken, each of which both are to get.
-    shared: Option<Arc<Progress>>,
     /// How far it had come when that was last seen to change, and when.
     seen: (usize, Instant),
     /// Why a spare is wanted for it.
@@ -114,7 +108,7 @@ struct Attempt {
 
 impl Put {
     /// Goes on until enough failure domains have a copy, and returns their disks.
-    async fn run(mut self, report: impl Fn(u64)) -> Result<Vec<DiskId>, StoreError> {
+    async fn run(mut self) -> Result<Vec<DiskId>, StoreError> {
         let (began, mut patience) = (Instant::now(), Patience::new());
         let mut next_question = began;
         while self.saved.len() < self.copies {
@@ -141,9 +135,6 @@ impl Put {
                 // At random, so that puts which have got in each other's way do not again.
                 next_question = Instant::now() + RETRY.mul_f32(0.5 + fastrand::f32());
             }
-            if let Some(left) = self.unsaved_bytes().filter(|&left| left < self.bytes.len()) {
-                report(left);
-            }
             match timeout(LOOK_INTERVAL, self.tasks.join_next_with_id()).await {
                 Ok(Some(Err(ended))) if ended.is_cancelled() => {}
                 Ok(Some(ended)) => self.conclude(joined(ended).await)?,
@@ -157,17 +148,6 @@ impl Put {
             .filter(|it| it.lag.is_some())
             .for_each(|it| self.node.peers.suspect(it.disk.id));
         Ok(self.saved.iter().map(|disk| disk.id).collect())
-    }
-
-    /// How much the slowest of the copies that are needed may still lack, if all of them are under way.
-    fn unsaved_bytes(&self) -> Option<u64> {
-        let passed_on = |it: &Attempt| {
-            (it.shared.as_ref().unwrap_or(&it.progress).load(Relaxed) * CHUNK_BYTES) as u64
-        };
-        let mut sizes = Vec::from_iter(self.running.iter().map(passed_on));
-        sizes.sort_unstable();
-        let slowest = sizes.iter().nth_back(self.copies.checked_sub(self.saved.len() + 1)?)?;
-        Some((self.bytes.len() + BUFFERED_BYTES).saturating_sub(*slowest))
     }
 
     /// The failure domains that have a copy, or will soon.
@@ -240,18 +220,9 @@ impl Put {
     fn start(&mut self, disk: Disk, partner: Option<Partner>) {
         let (progress, began) = (Arc::<Progress>::default(), Instant::now());
         let (node, original) = (self.node.clone(), self.original.clone());
-        let shared = partner.as_ref().map(|partner| partner.taken.clone());
         let copy = original.copy_to(node, disk.clone(), self.table, progress.clone(), partner);
         let task = self.tasks.spawn(copy);
-        self.running.push(Attempt {
-            disk,
-            task,
-            began,
-            progress,
-            shared,
-            seen: (0, began),
-            lag: None,
-        });
+        self.running.push(Attempt { disk, task, began, progress, seen: (0, began), lag: None });
     }
 
     fn conclude(&mut self, (task, outcome): (Id, Result<(), Failure>)) -> Result<(), StoreError> {

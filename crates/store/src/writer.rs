@@ -6,7 +6,6 @@ use std::mem::take;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -14,7 +13,6 @@ use tokio::time::timeout;
 use crate::drive::{Drive, check_room};
 use crate::given::{Place, SPOOL_PATIENCE, Spool, TableBytes};
 use crate::manifest::{CHUNK_BYTES, Manifest};
-use crate::unsaved::AT_ONCE_BYTES;
 
 /// Takes a table's bytes a piece at a time. Give it to `put` once they are all written.
 ///
@@ -46,28 +44,6 @@ const BATCH_BYTES: usize = 16 * CHUNK_BYTES;
 impl TableWriter {
     pub(crate) fn new(runtime: Handle, folders: Vec<(PathBuf, Drive)>) -> TableWriter {
         TableWriter { runtime, folders, batch: Vec::new(), spooling: None }
-    }
-
-    /// Moves a whole table from memory to a file, and hashes it meanwhile. A small one is not worth a file.
-    pub(crate) fn spool(self, bytes: Bytes) -> Option<TableBytes> {
-        (bytes.len() as u64 > AT_ONCE_BYTES).then_some(())?;
-        let spool = async move {
-            let Spooled { mut file, drive, .. } = Spooled::create(self.folders).await?;
-            let write = async {
-                for batch in bytes.chunks(BATCH_BYTES).map(|it| bytes.slice_ref(it)) {
-                    let append = drive.write(move || {
-                        check_room(&file, batch.len() as u64)?;
-                        file.write_all(&batch).map(|()| file)
-                    });
-                    file = timeout(SPOOL_PATIENCE, append).await??;
-                }
-                Ok(file)
-            };
-            let table = TableBytes::from(bytes.clone());
-            let (file, manifest) = tokio::try_join!(write, table.manifest())?;
-            io::Result::Ok(TableBytes(Place::Spool(Arc::new(Spool { file, drive, manifest }))))
-        };
-        pollster::block_on(self.runtime.spawn(spool)).ok()?.ok()
     }
 
     fn spool_batch(&mut self) {

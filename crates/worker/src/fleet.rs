@@ -11,7 +11,7 @@ use allback_protocol::loan::{self, Datagram, Epoch, LoanId};
 use allback_protocol::{BankId, WorkerId, codec};
 use allback_sched::Prospect;
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A worker that did not answer is lent nothing for this long, and each further time for twice as long.
 const SHUN: Duration = Duration::from_secs(2);
@@ -21,6 +21,8 @@ const PING: Duration = Duration::from_millis(20);
 const MAX_PING: Duration = Duration::from_secs(2);
 /// How many workers are drawn in search of one that is not known to be busy.
 const DRAWS: usize = 4;
+/// A worker may run its first tasks before it has heard of the others, and one without an inbox never does.
+const UNHEARD_DOMAINS_PER_WORKER: f64 = 0.125;
 /// No bank has so many workers.
 const MAX_BUCKETS: u32 = 1 << 20;
 
@@ -36,6 +38,8 @@ pub(crate) struct Fleet {
     peers: FxHashMap<WorkerId, OtherWorker>,
     /// Every worker, to draw from.
     all: Vec<WorkerId>,
+    /// How many failure domains have disks, for each worker that takes tasks.
+    domains_per_worker: f64,
     draws: u64,
     /// While no datagram is known to get through: when to ping next, and how long to wait after that.
     doubt: Option<(Time, Duration)>,
@@ -52,6 +56,7 @@ struct Buckets {
 struct OtherWorker {
     inbox: Option<Arc<Inbox>>,
     takes_tasks: bool,
+    domain: Option<String>,
     busy_until: Time,
     shunned: Shunned,
     /// Its loans up to this serial number are no longer remembered, so a repeat could not be told.
@@ -75,6 +80,7 @@ impl Fleet {
             buckets,
             peers,
             all,
+            domains_per_worker: UNHEARD_DOMAINS_PER_WORKER,
             draws: seed,
             doubt: Some((Time::ZERO, PING)),
             outbox,
@@ -105,6 +111,11 @@ impl Fleet {
         if self.peers.len() > self.all.len() {
             let mut old = std::mem::take(&mut self.peers);
             self.peers = self.all.iter().filter_map(|id| old.remove_entry(id)).collect();
+        }
+        let domains: FxHashSet<_> = self.peers.values().flat_map(|it| &it.domain).collect();
+        let takers = self.peers.values().filter(|it| it.takes_tasks).count();
+        if takers > 0 {
+            self.domains_per_worker = domains.len() as f64 / takers as f64;
         }
     }
 
@@ -146,9 +157,10 @@ impl Fleet {
             let Fact::Bucket(bucket @ ..MAX_BUCKETS, member) = fact else { continue };
             workers.resize(workers.len().max(bucket as usize + 1), None);
             (workers[bucket as usize], has_changed) = (member.as_ref().map(|it| it.id), true);
-            if let Some(Member { id, inbox, takes_tasks }) = member {
+            if let Some(Member { id, inbox, takes_tasks, domain }) = member {
                 let peer = self.peers.entry(id).or_default();
                 (peer.inbox, peer.takes_tasks) = (inbox.map(Arc::new), takes_tasks);
+                peer.domain = domain;
             }
         }
         // The bank does the same, and the number of buckets decides where each key goes.
@@ -189,6 +201,10 @@ impl Fleet {
     /// How many workers it knows of, this one included.
     pub fn len(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn domains_per_worker(&self) -> f64 {
+        self.domains_per_worker
     }
 
     /// Whether tasks may go to and from that bank's workers. A bank that may have been rolled back
@@ -284,8 +300,10 @@ mod tests {
         let changes = [NEAR, FAR].map(|id| {
             let inbox = Some(Inbox { address: id.to_string(), secret: [0; 16] });
             let version = Version { origin: 0, change: 1 };
-            let facts =
-                vec![(version, Fact::Bucket(0, Some(Member { id, inbox, takes_tasks: true })))];
+            let facts = vec![(
+                version,
+                Fact::Bucket(0, Some(Member { id, inbox, takes_tasks: true, domain: None })),
+            )];
             (id.bank, Changes { version, facts, ..Changes::default() })
         });
         let banks = vec![(NEAR.bank, false), (FAR.bank, true)];

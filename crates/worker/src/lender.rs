@@ -440,7 +440,13 @@ mod tests {
             let version = Version { origin: 0, change: 1 };
             let member = |(bucket, id)| {
                 let inbox = Some(Inbox { address: String::new(), secret: [0; 16] });
-                (version, Fact::Bucket(bucket, Some(Member { id, inbox, takes_tasks: true })))
+                (
+                    version,
+                    Fact::Bucket(
+                        bucket,
+                        Some(Member { id, inbox, takes_tasks: true, domain: None }),
+                    ),
+                )
             };
             let facts = [(0, BORROWER), (1, ME)].map(member).into();
             let changes = Changes { version, facts, ..Changes::default() };

@@ -17,7 +17,14 @@ fn joined() -> (Worker, LinkId) {
     let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
     let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
     let replicas = vec!["leader:7400".into()];
-    let mut worker = Worker::new(WorkerConfig { bank, replicas, cluster: None, profile, cores: 1 });
+    let mut worker = Worker::new(WorkerConfig {
+        bank,
+        replicas,
+        cluster: None,
+        profile,
+        cores: 1,
+        unsaved_bytes: 0,
+    });
     worker.handle_timeout(NOW);
     let Some(LinkCommand::Dial(link, _)) = worker.poll_link() else { panic!("it did not dial") };
     let id = WorkerId { bank, serial: 0 };

@@ -149,7 +149,8 @@ impl Identities {
         self.buckets.iter().map(|bucket| {
             let (id, identity) = bucket.map(|id| (id, &self.live[&id]))?;
             let (inbox, takes_tasks) = (identity.profile.inbox.clone(), identity.demand.want > 0);
-            Some(Member { id, inbox, takes_tasks })
+            let domain = identity.profile.disk.as_ref().map(|disk| disk.domain.clone());
+            Some(Member { id, inbox, takes_tasks, domain })
         })
     }
 

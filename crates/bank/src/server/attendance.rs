@@ -75,15 +75,11 @@ impl WorkerLink {
         position: u64,
         pace_us: u32,
         idle_percent: u8,
-        save_rate: u32,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(
-            self.link,
-            &FromBank::Receipt { seq, position, pace_us, idle_percent, save_rate, replies },
-        );
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, idle_percent, replies });
     }
 
     pub fn send_deliveries(

@@ -35,8 +35,6 @@ pub(super) struct Leader {
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Rebalancing,
-    /// How many MB a second its workers have lately saved, for those that have yet to find out.
-    pub save_rate: u32,
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,

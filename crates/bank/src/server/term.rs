@@ -27,7 +27,6 @@ impl Leader {
             proposals: Proposals::new(bank),
             workers: BTreeMap::new(),
             deliveries_due: Time::MAX,
-            save_rate: 0,
             peers: BTreeMap::new(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Rebalancing::default(),

@@ -115,10 +115,6 @@ impl Leader {
                 self.reports.add(worker, &identity.profile.host, report, state.bank.position, now)
             }
             ToBank::Stuck(runs) => line.stuck = runs,
-            ToBank::SaveRate(rate) => {
-                let last = if self.save_rate > 0 { self.save_rate } else { rate };
-                self.save_rate = (u64::from(last) * u64::from(rate)).isqrt() as u32;
-            }
             ToBank::Usage(usage) => attendance.usage = usage,
             // A client holds a table that is not saved yet only if it is that table's putter.
             ToBank::ForCatalog {
@@ -270,7 +266,6 @@ impl Leader {
                             bank.position,
                             pace_us,
                             self.balance.idle_percent,
-                            self.save_rate,
                             identity,
                         );
                         attendance.shedding.0 = 0;

@@ -165,19 +165,12 @@ async fn a_file_that_changes_while_it_is_put_is_an_error() {
 }
 
 #[tokio::test]
-async fn a_table_with_no_room_in_memory_waits_in_a_file_and_is_saved_from_there() {
+async fn a_table_with_no_room_in_memory_is_not_taken_over() {
     let cluster = Cluster::new();
-    let _others = cluster.workers(2).await;
     let options = Options { memory_budget: 8 * MB as u64, ..cluster.options("putter") };
     let putter = cluster.start(options).await;
-    let [small, large] = [2 * MB, 9 * MB + 1].map(|len| Table::new(cluster.open(), len));
-    let take_over = |table: &Table| putter.store.take_over(&table.bytes.clone().into()).unwrap();
-    assert!(take_over(&small).in_memory().is_some());
-
-    let unsaved = take_over(&large);
-    assert!(unsaved.in_memory().is_none());
-    putter.store.save(large.id, unsaved.bytes().clone()).await.unwrap();
-    assert_eq!(cluster.sound_copies(&large), 3);
+    let take_over = |len| putter.store.take_over(&vec![0; len].into());
+    assert!(take_over(2 * MB).is_some() && take_over(9 * MB + 1).is_none());
 }
 
 #[tokio::test]

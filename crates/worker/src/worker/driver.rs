@@ -46,22 +46,12 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt {
-                seq,
-                position,
-                pace_us,
-                idle_percent,
-                save_rate,
-                replies,
-            }) => {
+            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
                     self.bank_stats.record_idle(idle_percent);
-                    if let Some(me) = self.session.id() {
-                        self.tasks.tables.unsaved_tables.backlog(me.bank).hear_rate(save_rate);
-                    }
                     self.handle_replies(replies);
                 }
             }

@@ -12,7 +12,7 @@ mod tables;
 mod time_limits;
 mod waiting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use allback_protocol::commit::{Refusal, Request, WorkerDemand};
@@ -66,7 +66,9 @@ pub struct Worker {
     reserved_ids: ReservedIds,
     backoff: Backoff,
     /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
-    overdue_homes: Vec<BankId>,
+    overdue_homes: BTreeSet<BankId>,
+    /// As in [`WorkerConfig::unsaved_bytes`].
+    unsaved_bytes: usize,
     /// Until when it makes no unsaved tables, because the disks had no room for one.
     short_of_room_until: Time,
     /// Sends each task that is given up somewhere else.
@@ -96,6 +98,8 @@ pub struct WorkerConfig {
     pub profile: Profile,
     /// How many threads run at once while tasks are tiny.
     pub cores: u32,
+    /// How much may be unsaved for each failure domain: [`UNSAVED_BYTES`](crate::UNSAVED_BYTES), but in a simulation.
+    pub unsaved_bytes: usize,
 }
 
 /// What a worker tells its driver.
@@ -158,7 +162,7 @@ impl Worker {
 
     /// The same with another scheduler. It may be slower, but keeps every promise of safety.
     pub fn with_policy(config: WorkerConfig, policy: Box<dyn Policy>) -> Self {
-        let WorkerConfig { bank, replicas, cluster, profile, cores } = config;
+        let WorkerConfig { bank, replicas, cluster, profile, cores, unsaved_bytes } = config;
         let slots = profile.slots;
         Worker {
             tasks: Tasks::new(profile.nonce, profile.types.clone()),
@@ -180,7 +184,8 @@ impl Worker {
             watch: Watch::default(),
             bounds: Arc::default(),
             reserved_ids: ReservedIds::default(),
-            overdue_homes: Vec::new(),
+            overdue_homes: BTreeSet::new(),
+            unsaved_bytes,
             short_of_room_until: Time::ZERO,
             keep: None,
             told: Told {

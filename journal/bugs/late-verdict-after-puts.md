@@ -1,0 +1,24 @@
+# Verdicts waited for the saves of many puts
+
+**Found by** the review of f82361c, and by the black-box check's `tail-cancel` and `large-stubs`.
+
+**How it showed.** With no fault:
+
+- Sixteen workers each put 100 MB at once, for three disks behind links of 1 Gbit/s. The verdict came 10 to 24 s after the last task.
+- One task put 300,000 tiny tables, and its verdict took 5 to 9 s.
+- A short job's last table waited 13 s behind another job's thousands on the same worker.
+
+**Cause.** A put returned if its worker's unsaved tables would take under 3 s at the rate that saves had lately shown. But every worker had 3 s of the same disks, and a rate
+of the past says little: others begin to save, or tiny tables come more slowly than their first batch did.
+
+**Fix.** The measure is gone, with the messages that spread it. A worker may have a fixed amount unsaved: 2.25 MiB, in which a table counts for 32 KiB besides its bytes and references,
+so at most 72 tables. If more workers run tasks than failure domains have disks, each has only its part of 2.25 MiB a domain. Any other put opens and saves its table before it returns, as a client's does.
+Such a save waits in no queue behind the worker's others. With three copies, a disk has at most 7 MB to take once the last task has ended.
+
+**Tests.** `a_verdict_does_not_wait_for_the_tables_that_many_workers_put_at_once` and `a_task_runs_only_a_few_tables_ahead…` in `sim/tests/holds.rs`.
+The stories that need a put of 5 MiB to return before its save now say so in their `Shape`, and half of the seeds allow 64 MiB.
+
+**Cost.** A line that puts large tables waits for each save again, as it did before [one put for any size](../one-put.md), and a large table that is soon dropped is saved all the same.
+With over 72 workers for each domain that has disks, every put waits for its save.
+
+**What is left.** Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.
