@@ -12,10 +12,14 @@ use crate::harness::*;
 pub enum Putter {
     /// A line of so many steps. Each drops the last one's table, and puts 1.2 MB for the next, elsewhere.
     Line(u64, Option<TableRef>),
+    /// The same with 2 MB, inside a table that is small but travels as a stub.
+    Wrapped(u64, Option<TableRef>),
     /// Emits a table of this size.
     Emit(usize),
     /// Spawns so many tasks that each save a table of 900 KB and drop it.
     Crowd(u32),
+    /// The same with outside objects.
+    Objects(u32),
 }
 
 impl Task for Putter {
@@ -23,7 +27,19 @@ impl Task for Putter {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
-            Putter::Line(0, _) => {}
+            Putter::Line(0, _) | Putter::Wrapped(0, None) => {}
+            Putter::Wrapped(0, Some(table)) => cx.emit(&table)?,
+            Putter::Wrapped(steps, _) => {
+                let inner = cx.put(vec![1; 2_000_000])?;
+                let table = cx.put_with(vec![1; 100_000], &[inner])?;
+                cx.spawn_at(Place::Key(steps), &Putter::Wrapped(steps - 1, Some(table)))?;
+            }
+            Putter::Objects(0) => drop(cx.put_object(vec![1; 900_000], &Putter::Line(0, None))?),
+            Putter::Objects(tasks) => {
+                for key in 0..tasks {
+                    cx.spawn_at(Place::Key(key.into()), &Putter::Objects(0))?;
+                }
+            }
             Putter::Line(steps, _) => {
                 let table = cx.put(vec![1; 1_200_000])?;
                 cx.spawn_at(Place::Key(steps), &Putter::Line(steps - 1, Some(table)))?;
@@ -67,6 +83,26 @@ fn a_cancel_frees_a_table_that_waits_for_room() {
     let log = |n| std::fs::read_to_string(up.dir.join(format!("logs/worker-{n}.log"))).unwrap();
     within(60, "no put waits", || !up.run("status").stdout.contains("operator"));
     assert!((0..3).all(|n| !log(n).contains("fenced")));
+}
+
+#[test]
+fn a_cancel_frees_a_table_that_waits_for_room_inside_a_promised_one() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=1000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    let client = up.client();
+    let job = client.submit("job", &Putter::Wrapped(3, None)).unwrap();
+    eventually("the put waits", || up.run("status").stdout.contains("operator"));
+    job.cancel().unwrap();
+    within(60, "no put waits", || !up.run("status").stdout.contains("operator"));
+}
+
+#[test]
+fn objects_that_each_have_some_of_their_copies_do_not_wait_for_each_other_for_ever() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 1 ALLBACK_DISK_BUDGET=1000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    done(&up.client().submit("job", &Putter::Objects(6)).unwrap());
 }
 
 #[test]
