@@ -7,6 +7,9 @@ one more slot. A put that opens its table's account itself waited in the same wa
 
 **Fix:** such a put leaves its slot after 250 ms, as a flush does, and gives `Cancelled` once its run is abandoned.
 
-**Test:** `puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel` in the end-to-end tests' `outages.rs`.
+Only `--waiting-tasks` runs can be out of their slots on one worker, since each keeps a thread or a prover. The next still waited in theirs, as its author saw by reading.
+A run that has waited in its slot for a table's home for 3 s, while its worker has a lease, is now abandoned, and its task runs again without blame.
 
-**Cost:** none. Like runs that wait for bytes, only so many of these can be out of their slots on one worker. The simulator's puts still wait in theirs.
+**Tests:** `puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel` and `more_puts_that_wait…` in the end-to-end tests' `outages.rs`.
+
+**Cost:** such runs lose what they had done, and take their turns in the slots for as long as the bank is down. The simulator's puts still wait in theirs.

@@ -28,6 +28,13 @@ pub struct Leave {
     has_bytes_since: Option<Time>,
 }
 
+impl Leave {
+    /// Whether its run waits in its slot, because too many are out.
+    pub(crate) fn keeps_slot(&self) -> bool {
+        self.keeps_slot
+    }
+}
+
 /// After this long a run goes on without a slot. It may hold a lock that those in the slots wait for.
 const MAX_WAIT_FOR_SLOT: Time = Time::from_secs(1);
 

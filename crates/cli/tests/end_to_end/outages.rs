@@ -224,11 +224,12 @@ fn resident_mb(pid: u32) -> u64 {
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
-/// Builds a tower of tables at the second bank. A task in each of four slots puts one more on it, or `opens` it.
+/// Builds a tower of tables at the second bank. Each of its `users` puts one more on it, or `opens` it.
 #[derive(Serialize, Deserialize)]
 pub enum Tower {
     Build {
         key: u64,
+        users: u32,
         opens: bool,
         gates: [Gate; 2],
     },
@@ -245,17 +246,17 @@ impl Task for Tower {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
-            Tower::Build { key, opens, gates } => {
+            Tower::Build { key, users, opens, gates } => {
                 let mut tower = cx.put("ground")?;
                 if tower.id().home().0 != 1 {
-                    let again = Tower::Build { key: key + 1, opens, gates };
+                    let again = Tower::Build { key: key + 1, users, opens, gates };
                     return Ok(cx.spawn_at(Place::Key(key), &again)?);
                 }
                 for _ in 0..70 {
                     tower = cx.put_with("floor", &[tower])?;
                 }
                 let user = Tower::Use { tower, opens, gates };
-                (0..4).try_for_each(|_| cx.spawn(&user))?;
+                (0..users).try_for_each(|_| cx.spawn(&user))?;
                 Ok(cx.flush(0)?)
             }
             Tower::Use { tower, opens, gates: [before, cancelled] } => {
@@ -275,21 +276,26 @@ impl Task for Tower {
 
 #[test]
 fn puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel() {
-    wait_for_a_stopped_home(false);
+    wait_for_a_stopped_home(4, false);
 }
 
 #[test]
 fn tasks_that_ask_a_stopped_bank_for_references_keep_no_slot_and_end_at_a_cancel() {
-    wait_for_a_stopped_home(true);
+    wait_for_a_stopped_home(4, true);
 }
 
-fn wait_for_a_stopped_home(opens: bool) {
+#[test]
+fn more_puts_that_wait_for_a_stopped_bank_than_may_leave_their_slots_stop_no_other_job() {
+    wait_for_a_stopped_home(60, false);
+}
+
+fn wait_for_a_stopped_home(users: u32, opens: bool) {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
     let (client, before, cancelled) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     cancelled.open();
     let gates = [before.clone(), cancelled.clone()];
-    let job = client.submit("tower", &Tower::Build { key: 0, opens, gates }).unwrap();
+    let job = client.submit("tower", &Tower::Build { key: 0, users, opens, gates }).unwrap();
     eventually("every slot is taken", || before.arrived().len() == 4);
 
     let is_stopped = |it: &Value| it["role"] == "bank" && it["bank"] == 1;

@@ -12,7 +12,7 @@ mod tables;
 mod time_limits;
 mod waiting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use allback_protocol::commit::{Refusal, Request, WorkerDemand};
@@ -53,6 +53,8 @@ pub struct Worker {
     saves: Saves,
     lifecycle: Lifecycle,
     slots: Slots,
+    /// The runs that wait in their slots for a table's home, and until when they may.
+    seated_for_homes: BTreeMap<usize, Time>,
     cancellations: Cancellations,
     policy: Box<dyn Policy>,
     timing: TaskStats,
@@ -177,6 +179,7 @@ impl Worker {
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
             slots: Slots::default(),
+            seated_for_homes: BTreeMap::new(),
             cancellations: Cancellations::default(),
             policy,
             timing: TaskStats::new(slots, cores),
