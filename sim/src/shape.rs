@@ -64,6 +64,8 @@ pub struct Shape {
     pub sync_time: Duration,
     /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
     pub datagram_trouble: Option<u32>,
+    /// Whether some tables count as so deep that one around them must have the same home.
+    pub has_deep_tables: bool,
     /// Whether the workers' scheduler chooses at random.
     pub has_dice: bool,
     /// Whether threads also run tasks in bursts when their worker advises against it.
@@ -105,6 +107,7 @@ impl Default for Shape {
             unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
             datagram_trouble: None,
+            has_deep_tables: true,
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: false,
@@ -151,6 +154,7 @@ impl Shape {
             save_rate: None,
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
+            has_deep_tables: true,
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: true,

@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
+    pub has_deep_tables: bool,
     pub has_dice: bool,
     pub forces_bursts: bool,
     pub forces_sending_ahead: bool,
@@ -42,6 +43,7 @@ impl Shared {
             unsaved: RefCell::default(),
             orders: RefCell::default(),
             clock,
+            has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
             forces_bursts: shape.forces_bursts,
             forces_sending_ahead: shape.forces_sending_ahead,

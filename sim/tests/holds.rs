@@ -17,6 +17,7 @@ fn a_run_that_waits_for_a_bank_that_is_down_costs_no_other_run() {
         first_workers: 2,
         copies: 1,
         slots: 2,
+        has_deep_tables: false,
         ..Shape::default()
     };
     // The inner table is put at the second bank, and the outer at the first.
