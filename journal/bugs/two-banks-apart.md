@@ -14,3 +14,4 @@ To make the circles agree would have cut a healthy bank off from the first.
 **Cost.** While circles differ, each bank's news has an entry for every bank, and is sent more often. Snapshots have two more fields.
 
 **What is left.** Only news is relayed, and no credit. A worker that keeps a borrowed table of the bank that its own cannot hear gets no share of it, and clears no epoch until the link is mended.
+[A cut under load](../../known/banks/two_banks_apart_under_load.sh) still leaves tables, probably for that reason. Nor does the relay help while a fourth bank is down.

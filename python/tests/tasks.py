@@ -620,3 +620,14 @@ def repeat(cx, item, times, through=None):
     if through is None:
         return item * times
     cx.spawn(repeat, through, 1)
+
+
+def large_scope(cx):
+    with cx.scope(total):
+        for _ in range(200):
+            cx.spawn(count_bytes, bytes(100_000))
+
+
+@allback.task
+def count_bytes(cx, data):
+    return len(data)

@@ -20,6 +20,11 @@ def test_scopes_nest_in_one_task(cluster):
     assert cluster.run(call, tasks.nest).results == [5, ("outer", False, inside)]
 
 
+def test_scopes_that_go_to_the_bank_in_parts_are_exact(cluster):
+    jobs = [cluster.submit(f"large-scope-{n}", call, tasks.large_scope) for n in range(4)]
+    assert [list(job.results()) for job in jobs] == [[20_000_000]] * 4
+
+
 def test_a_scope_is_cancelled_alone(cluster):
     [(_, was_cancelled, [proof])] = cluster.run(call, tasks.either).results
     assert was_cancelled and cluster.map(proof) == b"qed"
