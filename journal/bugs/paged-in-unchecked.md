@@ -5,14 +5,23 @@
 **Cause.** A cached file was checked once, when it was filled. Its stamp and lease guard against writers, and not against the disk.
 
 **Fix, in part.** Each worker maps the file a second time, as a witness (`store/src/cache/witness.rs`), and touches that mapping only to check a chunk. The kernel takes a page that it drops out of the witness too, so
-`/proc/self/pagemap` tells which chunks are no longer the memory that was checked. A `read` checks those that it has copied. At the end of a run that mapped the table, all of them that are in memory are checked,
-and the others too if the run lasted long enough to have read them at 2 GB/s. If one is wrong the run does not count, and the copy is fetched anew. The same happens if the file can no longer be opened,
+`/proc/self/pagemap` tells which chunks are no longer the memory that was checked. A `read` checks those that it has copied. At the end of a run that mapped the table, all of them are checked.
+Only if the last such check showed that the table does not stay in memory are those on the disk left out, for a run that was too short to have read them at 2 GB/s. At first that held for every table, and a kernel
+before 5.14 checked nothing; a chunk is now mapped by reading it through `/proc/self/mem`, which any kernel can do. If one is wrong the run does not count, and the copy is fetched anew. The same happens if the file can no longer be opened,
 which used to be charged to a prover's task.
 
-**What is left.** A page that is read wrong and dropped again within a short run; a disk that gives wrong bytes once, for a page that is then dropped; a change while a client holds its mapping ([the other mappings that outlive a run](kept-wrong-bytes.md) are covered); Linux before 5.14.
-To check a page *before* its reader sees it takes `userfaultfd`, which containers often forbid and which does not reach a prover's own mapping, or fs-verity, which the file system must have been made with.
-To check every dropped chunk after every run would have each short task read all of a table that is larger than memory.
+**What is left.** A change while a client holds its mapping, which is on disk only if those that it holds exceed a quarter of the memory ([the other mappings that outlive a run](kept-wrong-bytes.md) are covered); a disk that gives wrong bytes once, for a page that is then dropped; and a page that comes and goes
+within a short run on a table that is larger than memory. The first two leave nothing to find or to undo afterwards, so a page would have to be checked *before* its reader sees it, or never leave memory. We tried, as an ordinary user on Linux 7.3:
 
-**Test.** `cache::witness::a_page_that_comes_back_changed…` in `crates/store`.
+| | |
+|---|---|
+| `userfaultfd`, to fill and check each page ourselves | Refused, except for faults in user mode. With only those, `write` of mapped bytes fails with `EFAULT`, and a forked child reads zeros. It does not reach a prover's own mapping either. |
+| `mlock` | Refused for 64 MB, and no help for a table that is larger than memory. |
+| fs-verity | It would do, but this kernel lacks it, and the file system must have been made with it. |
+
+Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
+
+**Tests.** `cache::witness::a_page_that_comes_back_changed…` and `a_wrong_page_that_has_left_memory_again…` in `crates/store`. None ran on a kernel before 5.14.
 
 **Cost.** Only for tables that are cached on disk: 0.7 ms for each run that maps one of 100 MB, where an empty run took 0.04 (one run each, on a busy machine), and in proportion for larger ones. Each worker that adopts such a copy hashes it once, and the witness counts in its resident size.
+The first run after the kernel has dropped a table's pages reads them all again, however few it needed. Without `/proc/self/pagemap`, every run hashes all that it has mapped.

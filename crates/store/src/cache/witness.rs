@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use allback_protocol::TableId;
@@ -22,6 +22,8 @@ pub(super) struct Witness {
     memory: MmapRaw,
     /// One who has adopted a copy works it out from the file.
     manifest: Option<Arc<Manifest>>,
+    /// Whether the last check of all of it ended with some of it out of memory again.
+    outgrows_memory: bool,
 }
 
 /// What a reader may have seen of a copy.
@@ -33,22 +35,23 @@ pub(crate) enum Sight {
     Mapped(Duration),
 }
 
-/// In bytes a second. To check what has left memory takes a read of the disk, so it is done only for a
-/// reader that has had the time to read it all at this rate. Otherwise each short task on a table that is
-/// larger than memory would read the whole table.
+/// In bytes a second. To check what has left memory takes a read of the disk. For a copy that outgrows memory,
+/// that is done only for a reader that has had the time to read it all at this rate. Otherwise each short task
+/// would read the whole table.
 const FASTEST_DISK: f64 = 2e9;
-
-static PAGE_MAP: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/pagemap").ok());
 
 impl Witness {
     pub fn new(file: &File) -> io::Result<Witness> {
-        Ok(Witness { memory: MmapOptions::new().map_raw_read_only(file)?, manifest: None })
+        let memory = MmapOptions::new().map_raw_read_only(file)?;
+        Ok(Witness { memory, manifest: None, outgrows_memory: false })
     }
 
     /// Checks all of a `file` that has just been filled.
     pub fn check_new(&mut self, file: &File, manifest: &Arc<Manifest>) -> io::Result<()> {
         self.manifest = Some(manifest.clone());
-        (0..manifest.chunks()).try_for_each(|index| self.check_chunk(file, manifest, index))
+        (0..manifest.chunks()).try_for_each(|index| self.check_chunk(file, manifest, index))?;
+        self.outgrows_memory = !self.dropped(self.chunks()).is_empty();
+        Ok(())
     }
 
     /// Fails if what a reader has `seen` may not have been the bytes of `table`.
@@ -78,16 +81,17 @@ impl Witness {
         let is_thorough = match seen {
             Sight::Bytes(_) => true,
             Sight::Mapped(time) => {
-                (dropped.len() * CHUNK_BYTES) as f64 <= time.as_secs_f64() * FASTEST_DISK
+                !self.outgrows_memory
+                    || (dropped.len() * CHUNK_BYTES) as f64 <= time.as_secs_f64() * FASTEST_DISK
             }
         };
         let (due, left): (Vec<_>, Vec<_>) = (dropped.into_iter())
             .partition(|&it| wanted.contains(&it) && (is_thorough || self.is_in_memory(it)));
         due.iter().try_for_each(|&index| self.check_chunk(file, &manifest, index))?;
-        if due.is_empty() {
-            return Ok(());
+        let still = if due.is_empty() { left.clone() } else { self.dropped(nearby) };
+        if is_thorough && wanted == self.chunks() {
+            self.outgrows_memory = !still.is_empty();
         }
-        let still = self.dropped(nearby);
         let mut swept_in = left.into_iter().filter(|index| still.binary_search(index).is_err());
         swept_in.try_for_each(|index| compare(&manifest, index, &self.bytes(file, index)?))
     }
@@ -96,14 +100,16 @@ impl Witness {
         compare(manifest, index, &self.read(file, index)?)
     }
 
-    /// Maps a chunk, and reads it after that, so that a page which is dropped in between counts as dropped.
+    /// Has the kernel read a chunk through the witness, which maps the very pages that it reads.
     fn read(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
-        #[cfg(target_os = "linux")]
-        {
-            let range = self.range(index);
-            _ = self.memory.advise_range(memmap2::Advice::PopulateRead, range.start, range.len());
+        // That must not be what waits for the disk, since no thread could map memory meanwhile.
+        let mut chunk = self.bytes(file, index)?;
+        if let Ok(memory) = File::open("/proc/self/mem") {
+            let at = self.memory.as_ptr().addr() + self.range(index).start;
+            // A page that it fails to map counts as dropped.
+            _ = memory.read_exact_at(&mut chunk, at as u64);
         }
-        self.bytes(file, index)
+        Ok(chunk)
     }
 
     /// Not through the mapping, where an error of the disk would end the process.
@@ -112,12 +118,12 @@ impl Witness {
         file.read_exact_at(&mut chunk, self.range(index).start as u64).map(|()| chunk)
     }
 
-    /// Those of `chunks` of which it lacks a page. A system that does not tell has none.
+    /// Those of `chunks` of which it lacks a page. On a system that does not tell, that is all of them.
     fn dropped(&self, chunks: Range<usize>) -> Vec<usize> {
         const PRESENT: u64 = 1 << 63;
         const CHUNKS_PER_LOOK: usize = 256;
         let (page, mut dropped) = (rustix::param::page_size(), Vec::new());
-        let Some(map) = PAGE_MAP.as_ref().filter(|_| *CAN_MAP_AHEAD) else { return dropped };
+        let Ok(map) = File::open("/proc/self/pagemap") else { return chunks.collect() };
         for first in chunks.clone().step_by(CHUNKS_PER_LOOK) {
             let last = chunks.end.min(first + CHUNKS_PER_LOOK) - 1;
             let (start, end) = (self.range(first).start, self.range(last).end);
@@ -154,15 +160,6 @@ impl Witness {
     }
 }
 
-/// Before Linux 5.14 a witness gets no pages, so every chunk would be checked for every reader.
-static CAN_MAP_AHEAD: LazyLock<bool> = LazyLock::new(|| {
-    #[cfg(target_os = "linux")]
-    return memmap2::MmapMut::map_anon(1)
-        .is_ok_and(|it| it.advise(memmap2::Advice::PopulateRead).is_ok());
-    #[cfg(not(target_os = "linux"))]
-    false
-});
-
 fn compare(manifest: &Manifest, index: usize, chunk: &[u8]) -> io::Result<()> {
     manifest.matches(index, chunk).then_some(()).ok_or_else(changed)
 }
@@ -196,5 +193,27 @@ fn a_page_that_comes_back_changed_is_noticed_by_whoever_may_have_seen_it() {
         file.write_all_at(&[8], at as u64).unwrap();
         assert_eq!(filler.check(&file, of, seen.clone()).is_err(), is_noticed);
         assert!(adopter.check(&file, of, seen).is_err());
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_wrong_page_that_has_left_memory_again_is_noticed_however_short_the_run() {
+    let (table, bytes) =
+        (TableId::new(allback_protocol::BankId::FIRST, 0), vec![7; 8 * CHUNK_BYTES]);
+    let manifest = Arc::new(Manifest::of(&bytes));
+    let of = (table, manifest.digest(table));
+    let file = tempfile::tempfile().unwrap();
+    file.write_all_at(&bytes, 0).unwrap();
+    let mut witness = Witness::new(&file).unwrap();
+    witness.check_new(&file, &manifest).unwrap();
+    assert_eq!(witness.dropped(witness.chunks()), []);
+    for is_wrong in [false, true] {
+        // SAFETY: nothing refers to the witness's bytes.
+        unsafe { witness.memory.unchecked_advise(memmap2::UncheckedAdvice::DontNeed).unwrap() };
+        file.write_all_at(&[7 + u8::from(is_wrong)], 5 * CHUNK_BYTES as u64).unwrap();
+        file.sync_data().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        assert_eq!(witness.check(&file, of, Sight::Mapped(Duration::ZERO)).is_err(), is_wrong);
     }
 }
