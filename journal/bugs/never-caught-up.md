@@ -6,4 +6,4 @@ and began again.
 - **Fix:** a leader only names the blobs that were in the last snapshot that it sent to the replica. If that lacks one after all, it drops the
   snapshot and says so, and the next is sent in full.
 - **Test:** `a_blob_is_sent_only_once_to_a_replica_that_needs_several_snapshots` in `crates/consensus/tests/stories.rs`.
-- **Cost:** one more field in a chunk. A transfer whose link breaks still begins again.
+- **Cost:** one more field in a chunk.

@@ -138,8 +138,12 @@ impl Peers {
 
     /// The bulk link to a process, and how many bytes are on their way through it.
     pub fn backlog(&self, id: Id) -> Option<(LinkId, u64)> {
-        let [_, bulk] = self.peers.get(self.address_of(id)?)?.links.as_ref()?;
-        Some((bulk.id, bulk.backlog()))
+        self.bulk(id).map(|bulk| (bulk.id, bulk.backlog()))
+    }
+
+    /// How many bytes that link has been given.
+    pub fn sent_in_bulk(&self, id: Id) -> u64 {
+        self.bulk(id).map_or(0, |bulk| bulk.sent)
     }
 
     /// Sets what we say about ourselves, and says it at once if anyone may be waiting for it.
@@ -235,6 +239,11 @@ impl Peers {
         self.commands.pop_front()
     }
 
+    fn bulk(&self, id: Id) -> Option<&Dialed> {
+        let [_, bulk] = self.peers.get(self.address_of(id)?)?.links.as_ref()?;
+        Some(bulk)
+    }
+
     fn address_of(&self, id: Id) -> Option<&Address> {
         let answering = self.peers.values().filter_map(|peer| Some(&peer.presence.as_ref()?.name));
         let mut names = answering.chain(self.callers.values().map(|caller| &caller.name));
@@ -278,7 +287,9 @@ impl Peers {
                 caller.heard_at = now;
                 caller.received += bytes.len() as u64;
                 let (from, received) = (caller.name.clone(), caller.received);
-                if received - caller.reported >= RECEIPT_BYTES {
+                // A transfer ends only with the receipt for its last chunk.
+                let is_awaited = matches!(message, Message::Chunk { .. });
+                if is_awaited || received - caller.reported >= RECEIPT_BYTES {
                     caller.reported = received;
                     self.answer(link, &PeerAnswer::Received(received));
                 }

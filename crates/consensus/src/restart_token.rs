@@ -20,6 +20,8 @@ pub struct RestartToken {
     pub(crate) promised: Term,
     /// The end of the log on disk.
     pub(crate) last: Position,
+    /// The snapshot that is being written in the place of that log.
+    pub(crate) installing: Option<Position>,
 }
 
 impl RestartToken {
@@ -29,7 +31,11 @@ impl RestartToken {
         let lineage = (snapshot.map(|snapshot| snapshot.configuration.lineage))
             .or_else(|| Some(saved.entries.iter().find_map(Entry::configuration)?.lineage));
         // A snapshot is committed. So whatever it lacks of an older term can never be.
-        let is_covered = |at: Position| at >= self.last || at.index > self.last.index;
+        let is_covered = |at: Position| {
+            at >= self.last
+                || at.index > self.last.index
+                || self.installing.is_some_and(|installing| at >= installing)
+        };
         lineage == Some(self.lineage)
             && (snapshot.is_some_and(|snapshot| is_covered(snapshot.position))
                 || saved.entries.iter().any(|entry| entry.position == self.last))

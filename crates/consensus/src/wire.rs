@@ -136,6 +136,8 @@ pub enum Message {
         of: Snapshot,
         chunk: Box<Chunk>,
     },
+    /// The sender lacks what comes before a chunk that it was sent.
+    LacksStart,
 }
 
 /// A snapshot is sent in parts: each of its blobs, and last its data. This is a piece of one.
@@ -240,7 +242,7 @@ impl Message {
             Message::RollCall { term, .. }
             | Message::Present { term }
             | Message::Resigned { term, .. } => is_number(*term),
-            Message::LacksBlob => true,
+            Message::LacksBlob | Message::LacksStart => true,
             Message::Chunk { term, of, .. } => {
                 is_number(*term)
                     && is_number(of.position.index)

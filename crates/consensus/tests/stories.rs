@@ -561,6 +561,54 @@ fn a_blob_is_sent_only_once_to_a_replica_that_needs_several_snapshots() {
 }
 
 #[test]
+fn a_snapshot_goes_on_where_it_was_when_its_link_broke() {
+    const BYTES: usize = 64 << 20;
+    for restarts in [false, true] {
+        let mut cluster = healthy(1, 3, 0);
+        (cluster.settings.chunk_bytes, cluster.keeps_tokens) = (1 << 20, true);
+        for n in 0..3 {
+            cluster.kill(n);
+            cluster.start(n);
+        }
+        cluster.expect_health(3, ms(2000));
+        let n = (cluster.leader().unwrap() + 1) % 3;
+        cluster.isolate(n);
+        cluster.run(ms(25_000));
+        cluster.blobs = vec![Blob::new(vec![7; BYTES].into())];
+        (cluster.busy, cluster.max_delay) = (false, ms(50));
+        cluster.cuts.clear();
+        let (restores, before) = (cluster.restores, cluster.sent_blob_bytes);
+        cluster.run_until(ms(5000), |c| c.sent_blob_bytes > before + BYTES / 2).unwrap();
+        if restarts {
+            // It has forgotten what it had, so the rest would be of no use.
+            cluster.kill(n);
+            cluster.start(n);
+        } else {
+            cluster.break_all_links(n);
+        }
+        let broke_at = cluster.sent_blob_bytes;
+        cluster.run_until(ms(5000), |c| c.restores > restores).unwrap();
+        let (sent, most) = (cluster.sent_blob_bytes - broke_at, if restarts { 11 } else { 6 });
+        assert!(sent < most * BYTES / 8, "{sent}");
+    }
+}
+
+#[test]
+fn a_spare_whose_disk_hangs_while_it_catches_up_makes_way_for_another() {
+    for hung in [3, 4] {
+        let mut cluster = healthy(1, 3, 2);
+        let sound = 7 - hung;
+        cluster.kill(sound);
+        cluster.machines[hung].sync_time = ms(1_000_000);
+        cluster.power_off((cluster.leader().unwrap() + 1) % 3);
+        cluster.run(ms(6000));
+        cluster.start(sound);
+        cluster.expect_health(3, ms(10_000));
+        assert!(cluster.process(sound).consensus.is_voter());
+    }
+}
+
+#[test]
 fn a_blob_that_arrives_damaged_is_not_installed() {
     let mut cluster = healthy(1, 3, 0);
     cluster.blobs = vec![Blob::new(vec![7; 400].into())];

@@ -11,6 +11,8 @@ use crate::wire::{Fitness, Presence};
 pub const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 /// After this long, the others are to name it as missing, and to give its seat to a spare.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
+/// In bytes a second.
+const SLOWEST_DISK: usize = 2_000_000;
 
 impl Consensus {
     /// Says whether the state machine is seconds behind its outputs, as when it replays the log or
@@ -22,8 +24,9 @@ impl Consensus {
     }
 
     pub(super) fn fitness(&self) -> Fitness {
-        // A learner may take long to save its first snapshot, and nobody waits for it.
-        if self.disk_stands_still_for(HUNG_AFTER) && self.is_voter() {
+        // A learner may take long to save its first snapshot. If that cost it its turn, it would need another.
+        let saving = if self.is_voter() { 0 } else { self.snapshots.bytes() / SLOWEST_DISK };
+        if self.disk_stands_still_for(HUNG_AFTER + Duration::from_secs(saving as u64)) {
             Fitness::Hung
         } else if self.is_behind || self.disk_stands_still_for(DISK_PATIENCE) {
             Fitness::Behind

@@ -18,6 +18,7 @@ impl Consensus {
             Message::Present { term } => self.count_present(from.id, term),
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
             Message::LacksBlob => self.send_in_full(from.id),
+            Message::LacksStart => self.send_from_start(from.id),
             Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
         }
     }

@@ -274,6 +274,7 @@ impl Consensus {
             vote: self.node.raft.vote,
             promised: self.roll_call.promised(),
             last: self.disk.last,
+            installing: self.disk.installing(),
         }
     }
 

@@ -90,7 +90,7 @@ impl Consensus {
         while let Some((_, held)) = self.disk.held.pop_front_if(|(after, _)| *after <= written) {
             match held {
                 Held::Ready(number) => self.node.on_persist_ready(number),
-                Held::Last(last) => self.disk.last = last,
+                Held::Last(last) | Held::Installed(last) => self.disk.last = last,
                 Held::Message(to, message) => _ = self.peers.send(to, message),
             }
         }

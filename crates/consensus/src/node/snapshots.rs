@@ -1,6 +1,6 @@
 //! Taking snapshots, sending them in chunks, and forgetting old entries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use allback_protocol::blob::{Blob, BlobId};
@@ -24,6 +24,8 @@ const MAX_ENTRIES: usize = 16 << 10;
 const MAX_KEPT_BYTES: usize = 1 << 30;
 /// How long a snapshot waits in memory for the replicas that need it.
 const OFFER_FOR: Duration = Duration::from_secs(1);
+/// How long one that was being sent waits in memory for a new link.
+const RESUME_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -44,6 +46,8 @@ pub struct Snapshots {
     installed: BTreeMap<BlobId, Blob>,
     /// The snapshot that is arriving, with its whole blobs, and the bytes so far of its next part.
     arriving: Option<(Snapshot, Vec<u8>)>,
+    /// The term of its sender. Another leader's snapshot of the same state need not have the same bytes.
+    arriving_term: Term,
     /// The snapshot that Raft is deciding on.
     installing: Option<Snapshot>,
 }
@@ -52,11 +56,16 @@ struct SnapshotTransfer {
     snapshot: Snapshot,
     term: Term,
     link: LinkId,
+    /// When it last had a link, and whether that is no longer its first.
+    linked_at: Time,
+    is_resumed: bool,
     /// The blobs that the receiver has. If they were all sent again each time, the log that follows
     /// might always be gone by the end.
     repeats: BTreeSet<BlobId>,
     /// The part and the offset of the next chunk. None once the last has been sent.
     next: Option<(usize, usize)>,
+    /// The same for each chunk that is on its way, and how many bytes the link had been given with it.
+    unconfirmed: VecDeque<((usize, usize), u64)>,
 }
 
 impl Snapshots {
@@ -71,23 +80,29 @@ impl Snapshots {
         unwritten.sum::<usize>() > MAX_UNWRITTEN_BYTES
     }
 
+    /// The size of the last snapshot, and of the blobs of one that is arriving.
+    pub fn bytes(&self) -> usize {
+        let arriving = self.arriving.iter().flat_map(|(it, _)| &it.blobs);
+        self.last_bytes + self.blob_bytes + arriving.map(Blob::size).sum::<usize>()
+    }
+
     pub fn count(&mut self, applied: &Entry, settings: &Settings) {
         self.log_bytes += applied.bytes().max(settings.snapshot_after_bytes / MAX_ENTRIES);
         // Entries are flowing, so whoever was sending a snapshot has stopped.
         self.arriving.take_if(|(snapshot, _)| snapshot.position.index <= applied.position.index);
     }
 
-    /// Adds a chunk, and returns its part if that is now whole.
-    fn assemble(&mut self, of: Snapshot, chunk: &Chunk) -> Option<Bytes> {
-        if (chunk.part, chunk.offset) == (0, 0) {
-            self.arriving = Some((of.clone(), Vec::new()));
-        }
-        let (snapshot, bytes) = self.arriving.as_mut()?;
-        let is_same =
-            (snapshot.position, &snapshot.configuration) == (of.position, &of.configuration);
-        if !is_same || (snapshot.blobs.len(), bytes.len()) != (chunk.part, chunk.offset) {
-            return None;
-        }
+    /// The part and the offset that come next, if this is the snapshot that is arriving.
+    fn expected(&self, term: Term, of: &Snapshot) -> Option<(usize, usize)> {
+        let (snapshot, bytes) = self.arriving.as_ref()?;
+        let is_same = (self.arriving_term, snapshot.position, &snapshot.configuration)
+            == (term, of.position, &of.configuration);
+        is_same.then_some((snapshot.blobs.len(), bytes.len()))
+    }
+
+    /// Adds the chunk that was expected, and returns its part if that is now whole.
+    fn assemble(&mut self, chunk: &Chunk) -> Option<Bytes> {
+        let (_, bytes) = self.arriving.as_mut()?;
         // Growing step by step would copy gigabytes between two heartbeats.
         let _ = bytes.try_reserve_exact(chunk.part_bytes.saturating_sub(bytes.len()));
         bytes.extend_from_slice(&chunk.bytes);
@@ -166,9 +181,16 @@ impl Consensus {
         match (self.node.store().on_offer.clone(), self.peers.backlog(to)) {
             (Some(snapshot), Some((link, _))) => {
                 let repeats = self.snapshots.sent.get(&to).cloned().unwrap_or_default();
-                let term = self.term();
-                let transfer =
-                    SnapshotTransfer { snapshot, term, link, repeats, next: Some((0, 0)) };
+                let transfer = SnapshotTransfer {
+                    snapshot,
+                    term: self.term(),
+                    link,
+                    linked_at: self.clock.now,
+                    is_resumed: false,
+                    repeats,
+                    next: Some((0, 0)),
+                    unconfirmed: VecDeque::new(),
+                };
                 self.snapshots.sending.insert(to, transfer);
             }
             _ => self.node.report_snapshot(to, SnapshotStatus::Failure),
@@ -178,14 +200,37 @@ impl Consensus {
     /// Makes the next snapshot for `to` one without repeats, and gives up any that has some.
     pub(super) fn send_in_full(&mut self, to: Id) {
         self.snapshots.sent.remove(&to);
-        if self.snapshots.sending.get(&to).is_some_and(|it| !it.repeats.is_empty()) {
+        self.give_up_transfer(to, |it| !it.repeats.is_empty());
+    }
+
+    /// Gives up a transfer that was resumed in vain. The news may be late for any other.
+    pub(super) fn send_from_start(&mut self, to: Id) {
+        self.give_up_transfer(to, |it| it.is_resumed);
+    }
+
+    fn give_up_transfer(&mut self, to: Id, is_futile: fn(&SnapshotTransfer) -> bool) {
+        if self.snapshots.sending.get(&to).is_some_and(is_futile) {
             self.snapshots.sending.remove(&to);
             self.node.report_snapshot(to, SnapshotStatus::Failure);
         }
     }
 
     pub(super) fn take_chunk(&mut self, leader: Name, term: Term, of: Snapshot, chunk: &Chunk) {
-        let Some(part) = self.snapshots.assemble(of, chunk) else { return };
+        let at = (chunk.part, chunk.offset);
+        if at == (0, 0) {
+            self.snapshots.arriving = Some((of.clone(), Vec::new()));
+            self.snapshots.arriving_term = term;
+        }
+        match self.snapshots.expected(term, &of) {
+            Some(expected) if at == expected => {}
+            // It came before, on a link that broke.
+            Some(expected) if at < expected => return,
+            _ => {
+                self.peers.send(leader.id, Message::LacksStart);
+                return;
+            }
+        }
+        let Some(part) = self.snapshots.assemble(chunk) else { return };
         if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.blob.is_none()) {
             self.install(leader, term, Snapshot { data: part, ..snapshot });
         } else if let Some((snapshot, _)) = &mut self.snapshots.arriving {
@@ -248,7 +293,16 @@ impl Consensus {
 
     /// Sends as much as the window allows, and hands back the transfer unless it is over.
     fn send_chunks(&mut self, to: Id, mut transfer: SnapshotTransfer) -> Option<SnapshotTransfer> {
-        let SnapshotTransfer { snapshot, term, link, repeats, next } = &mut transfer;
+        let SnapshotTransfer {
+            snapshot,
+            term,
+            link,
+            linked_at,
+            is_resumed,
+            repeats,
+            next,
+            unconfirmed,
+        } = &mut transfer;
         let Snapshot { position, configuration, data, blobs } = &*snapshot;
         let state = self.node.raft.prs().get(to)?.state;
         if *term != self.term() || state != ProgressState::Snapshot {
@@ -257,17 +311,22 @@ impl Consensus {
         // One whose disk hangs counts as absent, though its links still take all that is sent.
         let has_room = self.peers.present().any(|it| it.name.id == to && !it.is_swamped);
         let status = loop {
-            let backlog = self.peers.backlog(to).filter(|(current, _)| current == link);
-            match (backlog, *next) {
-                (None, _) => break SnapshotStatus::Failure,
-                // What Raft sends next follows on the same link, and is refused if this is lost.
-                (Some(_), None) => {
-                    self.snapshots.sent.insert(to, blobs.iter().map(Blob::id).collect());
-                    break SnapshotStatus::Finish;
+            let Some((current, backlog)) = self.peers.backlog(to) else {
+                if self.clock.now < *linked_at + RESUME_WITHIN {
+                    return Some(transfer);
                 }
-                (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
-                (Some(_), _) if !has_room => return Some(transfer),
-                (Some(_), Some((part, offset))) => {
+                break SnapshotStatus::Failure;
+            };
+            *linked_at = self.clock.now;
+            if std::mem::replace(link, current) != current {
+                *next = unconfirmed.drain(..).next().map(|(at, _)| at).or(*next);
+                *is_resumed = true;
+            }
+            let received = self.peers.sent_in_bulk(to) - backlog;
+            unconfirmed.retain(|&(_, sent)| sent > received);
+            match *next {
+                None if unconfirmed.is_empty() => break SnapshotStatus::Finish,
+                Some((part, offset)) if has_room && backlog < WINDOW_BYTES => {
                     let blob = blobs.get(part);
                     let is_repeat = blob.is_some_and(|it| repeats.contains(&it.id()));
                     let part_bytes =
@@ -287,7 +346,14 @@ impl Consensus {
                     self.peers.send(to, Message::Chunk { term: *term, of, chunk });
                     let next_part = blob.map(|_| (part + 1, 0));
                     *next = if end < part_bytes { Some((part, end)) } else { next_part };
+                    unconfirmed.push_back(((part, offset), self.peers.sent_in_bulk(to)));
+                    if next.is_none() {
+                        self.snapshots
+                            .sent
+                            .insert(to, snapshot.blobs.iter().map(Blob::id).collect());
+                    }
                 }
+                _ => return Some(transfer),
             }
         };
         self.node.report_snapshot(to, status);
@@ -302,4 +368,44 @@ impl Consensus {
         let needs = self.node.raft.prs().iter().map(|(_, p)| p.matched.max(p.pending_snapshot));
         needs.min().unwrap_or(u64::MAX)
     }
+}
+
+#[test]
+fn a_kill_while_a_snapshot_replaces_entries_of_a_later_term_costs_no_vote() {
+    use allback_protocol::BankId;
+
+    use crate::{Config, Position, Saved};
+
+    let entry = |term, index| Entry {
+        position: Position { term, index },
+        is_configuration: false,
+        data: Bytes::from_static(b"entry"),
+    };
+    let old = Saved::new_bank(1, &["me".into(), "leader".into(), "third".into()]).unwrap();
+    let mut disk = Saved { term: 3, ..old.clone() };
+    disk.entries.extend((2..10).map(|index| entry(3, index)));
+    let config = Config {
+        bank: BankId::FIRST,
+        address: "me".into(),
+        domain: String::new(),
+        peers: Vec::new(),
+        seed: 1,
+        token: None,
+        settings: Settings::default(),
+    };
+    let mut consensus = Consensus::new(config, disk.clone(), Time::ZERO);
+    let (position, configuration) = (entry(2, 5).position, consensus.configuration.clone());
+    let snapshot = Snapshot { position, configuration, data: Bytes::new(), blobs: Vec::new() };
+    let leader = Name { bank: BankId::FIRST, lineage: Some(1), address: "leader".into(), id: 99 };
+    consensus.install(leader, 4, snapshot);
+    // As when entries that follow the snapshot are replaced before it is durable.
+    consensus.disk.give_up_after(position);
+
+    let token = consensus.token();
+    assert!(token.fits(&disk) && !token.fits(&old));
+    while let Some(write) = consensus.poll_write() {
+        disk.apply(write);
+        assert!(token.fits(&disk));
+    }
+    assert!(disk.snapshot.is_some());
 }

@@ -28,31 +28,44 @@ pub enum Held {
     Ready(u64),
     /// The log on disk now ends here.
     Last(Position),
+    /// It is now only this snapshot.
+    Installed(Position),
     Message(Id, Message),
 }
 
 impl Disk {
     pub fn write(&mut self, write: Write) {
         let last = match &write {
-            Write::Append(append) => append.entries.last().map(|entry| entry.position),
-            Write::Install(snapshot) => Some(snapshot.position),
+            Write::Append(append) => append.entries.last().map(|it| Held::Last(it.position)),
+            Write::Install(snapshot) => Some(Held::Installed(snapshot.position)),
             Write::Compact(_) | Write::Blob(_) => None,
         };
         self.queue.push_back(write);
         self.issued += 1;
-        self.held.extend(last.map(|last| (self.issued, Held::Last(last))));
+        self.held.extend(last.map(|last| (self.issued, last)));
     }
 
     /// Notes that the entries after `kept` are about to be replaced. A kill may come before or after
     /// that is durable, so only what both logs have can be counted on. No leader needs the rest.
     pub fn give_up_after(&mut self, kept: Position) {
-        let held = self.held.iter_mut().filter_map(|(_, held)| match held {
-            Held::Last(last) => Some(last),
-            _ => None,
-        });
-        for last in held.chain([&mut self.last]).filter(|last| last.index > kept.index) {
-            *last = kept;
+        let cut = |last: &mut Position| *last = if last.index > kept.index { kept } else { *last };
+        for (_, held) in self.held.iter_mut().rev() {
+            match held {
+                Held::Last(last) => cut(last),
+                // What comes before that is another log.
+                Held::Installed(_) => return,
+                _ => {}
+            }
         }
+        cut(&mut self.last);
+    }
+
+    /// The first snapshot that is on its way to replace the log.
+    pub fn installing(&self) -> Option<Position> {
+        self.held.iter().find_map(|(_, held)| match held {
+            Held::Installed(position) => Some(*position),
+            _ => None,
+        })
     }
 
     /// Holds something back until every write so far is durable.

@@ -425,6 +425,14 @@ impl Cluster {
         }
     }
 
+    /// Breaks the links of one machine, and loses what was on its way.
+    pub fn break_all_links(&mut self, n: usize) {
+        let links = self.links.iter_mut().filter(|it| it.ends.iter().any(|end| end.machine == n));
+        for end in links.flat_map(|link| &mut link.ends) {
+            end.arriving = [(self.now, None)].into();
+        }
+    }
+
     /// Breaks one link, and loses what was on its way.
     pub fn break_a_link(&mut self) {
         if let Some(link) = self.rng.choice(0..self.links.len()) {
