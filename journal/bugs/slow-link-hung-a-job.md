@@ -10,7 +10,7 @@
 
 **Test.** `slow_links::a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive`, and the bank's `a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life`. The two cases above now take 9 and 18 s, with no fence.
 
-**Cost.** Up to two tiny frames a second on a busy link. Links between replicas are as before: they allow 1 s, and 1 s more for every 2 MB that waits.
+**Cost.** Up to two tiny frames a second on a busy link. Links between replicas had [the same bug](slow-link-between-replicas.md).
 
 ## What the fix broke
 

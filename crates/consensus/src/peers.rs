@@ -81,7 +81,7 @@ struct Accepted {
     lane: Lane,
     received: u64,
     reported: u64,
-    heard_at: Time,
+    answered_at: Time,
 }
 
 impl Peers {
@@ -204,13 +204,16 @@ impl Peers {
                 self.handle_answer(link, codec::decode(&bytes).ok(), now)
             }
             LinkEvent::Closed(link) => self.handle_answer(link, None, now),
-            LinkEvent::Progress(_) => None,
+            LinkEvent::Progress(link) => {
+                self.give_receipt(link, false, now);
+                None
+            }
         }
     }
 
     /// Says hello when it is due, and gives up links that are silent or lag.
     pub fn tick(&mut self, now: Time) {
-        let silent = |_: &LinkId, caller: &mut Accepted| now > caller.heard_at + CALLER_SILENCE;
+        let silent = |_: &LinkId, caller: &mut Accepted| now > caller.answered_at + CALLER_SILENCE;
         let closed = self.callers.extract_if(.., silent).map(|(link, _)| LinkCommand::Close(link));
         self.commands.extend(closed);
 
@@ -272,7 +275,7 @@ impl Peers {
                 }
                 let address = from.address.clone();
                 let caller =
-                    Accepted { name: from, lane, received, reported: received, heard_at: now };
+                    Accepted { name: from, lane, received, reported: received, answered_at: now };
                 self.callers.insert(link, caller);
                 // It is up, so there is no point in backing off. (A stranger would redial in turn.)
                 if is_new
@@ -284,15 +287,10 @@ impl Peers {
                 is_new.then_some(News::About(address))
             }
             (Ok(Frame::Message { to, message }), Some(caller)) if message.is_well_formed() => {
-                caller.heard_at = now;
                 caller.received += bytes.len() as u64;
-                let (from, received) = (caller.name.clone(), caller.received);
+                let from = caller.name.clone();
                 // A transfer ends only with the receipt for its last chunk.
-                let is_awaited = matches!(message, Message::Chunk { .. });
-                if is_awaited || received - caller.reported >= RECEIPT_BYTES {
-                    caller.reported = received;
-                    self.answer(link, &PeerAnswer::Received(received));
-                }
+                self.give_receipt(link, matches!(message, Message::Chunk { .. }), now);
                 let me = &self.me.name;
                 let is_ours = to == me.id && ![0, me.id].contains(&from.id) && from.is_kin(me);
                 is_ours.then_some(News::Message(from, message))
@@ -305,6 +303,18 @@ impl Peers {
                 self.commands.push_back(LinkCommand::Close(link));
                 None
             }
+        }
+    }
+
+    /// Shows a caller that its bytes arrive. On a slow link its hellos wait behind them, and it would give up.
+    fn give_receipt(&mut self, link: LinkId, is_awaited: bool, now: Time) {
+        let Some(caller) = self.callers.get_mut(&link) else { return };
+        let is_due = now >= caller.answered_at + SILENCE / 3
+            || caller.received - caller.reported >= RECEIPT_BYTES;
+        if is_awaited || is_due {
+            (caller.reported, caller.answered_at) = (caller.received, now);
+            let receipt = PeerAnswer::Received(caller.received);
+            self.answer(link, &receipt);
         }
     }
 
@@ -386,9 +396,8 @@ mod tests {
 
     use super::*;
 
-    /// For how long a replica keeps links that answer one hello in four, if for less than 5 s.
-    fn keeps_lagging_links_for(leader: Option<Address>) -> Option<Duration> {
-        let mut peers = Peers::new(Presence {
+    fn following(leader: Option<Address>) -> Peers {
+        Peers::new(Presence {
             name: Name { bank: BankId(0), lineage: None, address: "me".into(), id: 1 },
             domain: String::new(),
             term: 1,
@@ -404,7 +413,12 @@ mod tests {
             awaits_roll_call: false,
             is_electable: false,
             fitness: Fitness::Fit,
-        });
+        })
+    }
+
+    /// For how long a replica keeps links that answer one hello in four, if for less than 5 s.
+    fn keeps_lagging_links_for(leader: Option<Address>) -> Option<Duration> {
+        let mut peers = following(leader);
         peers.keep(["other".into()].into(), Time::ZERO);
         let (mut unread, mut received) = (VecDeque::new(), BTreeMap::new());
         for tick in 1..50 {
@@ -425,6 +439,27 @@ mod tests {
             }
         }
         None
+    }
+
+    #[test]
+    fn a_caller_is_answered_for_as_long_as_its_bytes_arrive() {
+        let link = LinkId::Accepted(1);
+        let small = codec::encode(&Frame::Message { to: 1, message: Message::LacksBlob });
+        for is_one_frame in [true, false] {
+            let (mut peers, mut answered_at) = (following(None), Time::ZERO);
+            let from = Name { id: 2, ..peers.me.name.clone() };
+            let hello = codec::encode(&Frame::Hello { from, lane: Lane::Bulk });
+            peers.handle_link(LinkEvent::Frame(link, hello), Time::ZERO);
+            for now in (0..50).map(|tick| Duration::from_millis(200 * tick)) {
+                let frame = LinkEvent::Frame(link, small.clone());
+                peers
+                    .handle_link(if is_one_frame { LinkEvent::Progress(link) } else { frame }, now);
+                if let Some(LinkCommand::Send(..)) = peers.poll_link() {
+                    answered_at = now;
+                }
+                assert!(now < answered_at + SILENCE);
+            }
+        }
     }
 
     #[test]

@@ -192,9 +192,7 @@ impl Hub {
                 let link = self.links.get_mut(&id)?;
                 let (role, before) = (link.peer.role, std::mem::replace(&mut link.arrived, bytes));
                 self.weigh(role, bytes.saturating_sub(before));
-                // Replicas allow each other time for each byte instead.
-                let is_told = self.service == Service::Bank && self.links.get(&id)?.known;
-                is_told.then_some(LinkEvent::Progress(id))
+                self.links.get(&id)?.known.then_some(LinkEvent::Progress(id))
             }
             LinkReport::Closed(id, error) => {
                 match error {
@@ -336,4 +334,12 @@ async fn one_credential_cannot_trickle_large_frames_on_many_links() {
     }
     while hub.try_next().is_some() {}
     assert_eq!(hub.links.len(), MAX_CALLER_BYTES / (MAX_FRAME_BYTES + LINK_BYTES));
+}
+
+#[tokio::test]
+async fn a_replica_hears_of_a_frame_that_is_still_arriving() {
+    let (mut hub, id) = (Hub::new(Service::Consensus, Security::default()), LinkId::Accepted(0));
+    hub.start(id, Credential::PLAIN_TEXT, std::future::pending());
+    hub.links.get_mut(&id).unwrap().known = true;
+    assert!(matches!(hub.accept(LinkReport::Progress(id, 1)), Some(LinkEvent::Progress(_))));
 }
