@@ -11,4 +11,10 @@ it on. The bank, which knows what came first, tells a worker when to join anew.
 **Test.** `a_process_that_starts_while_its_bank_is_down_lets_no_revoked_caller_in` in `roles.rs`, and the first two in `caller_stories.rs`.
 
 **Cost.** With credentials, a worker that starts while the first bank is down serves no tables until that is back, and each start asks one more question. A replica's folder may have the file `revoked`.
-Feeds have a new fact, and snapshots a count for each identity. A replica that was down during a revocation still learns of it only from its leader.
+Feeds have a new fact, and snapshots a count for each identity.
+
+**A process that only asked questions** was never told, so a monitor would take the thief of a replica's credential for its bank. This was found by reading. Such a process is now sent the list after its welcome, and whenever that grows
+(`a_process_that_only_asks_questions_does_not_take_a_revoked_replica_for_its_bank`).
+
+**What is left.** A replica that was down during a revocation learns of it only from its leader. To have its peers tell it too would only shorten a race that a thief can always win. It would have to hear
+from a majority of the seats before it took any entry, and one with an empty or old disk does not know which those are.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
@@ -26,6 +27,7 @@ pub struct Reader<T> {
     asked: u64,
     unanswered: BTreeMap<u64, (Query, T)>,
     turned_away: Option<String>,
+    revoked: Option<Vec<Credential>>,
     /// When and why it was first turned away since its last welcome.
     rejection: Option<(Time, String)>,
     estrangement: Option<String>,
@@ -49,6 +51,7 @@ impl<T> Reader<T> {
             asked: 0,
             unanswered,
             turned_away: None,
+            revoked: None,
             rejection: None,
             estrangement: None,
             heard_at: Time::ZERO,
@@ -114,6 +117,7 @@ impl<T> Reader<T> {
                 }
                 self.turned_away = Some(reason);
             }
+            FromBank::Revoked(credentials) => self.revoked = Some(credentials),
             _ => {}
         }
         None
@@ -163,6 +167,11 @@ impl<T> Reader<T> {
     /// has may name other jobs and tables by now.
     pub fn estrangement(&self) -> Option<&str> {
         self.estrangement.as_deref()
+    }
+
+    /// All the credentials that are revoked, if the bank has named them since the last call.
+    pub fn take_revoked(&mut self) -> Option<Vec<Credential>> {
+        self.revoked.take()
     }
 
     /// Why a replica last turned this reader away.

@@ -56,7 +56,7 @@ impl Queries {
         let (report, news) = watch::channel(BankNews::default());
         tokio::spawn(serve(
             Reader::new(bank, replicas, cluster),
-            Hub::new(Service::Bank, security.clone()),
+            security.clone(),
             inbox,
             report,
             replicas.len() > 1,
@@ -179,11 +179,12 @@ async fn probe(addresses: &[Address], security: &Security) -> Vec<NetError> {
 
 async fn serve(
     mut reader: Reader<oneshot::Sender<Answer>>,
-    mut hub: Hub,
+    security: Security,
     mut orders: mpsc::UnboundedReceiver<Instruction>,
     report: watch::Sender<BankNews>,
     has_others: bool,
 ) {
+    let mut hub = Hub::new(Service::Bank, security.clone());
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     let (mut revoked, mut hearsay, mut stranger, mut has_heard) = (None, None, None, false);
     loop {
@@ -214,6 +215,9 @@ async fn serve(
                 has_heard |= matches!(event, LinkEvent::Frame(..));
                 if let Some((asker, answer)) = reader.handle_link(&event, born.elapsed()) {
                     let _ = asker.send(answer);
+                }
+                if let Some(credentials) = reader.take_revoked() {
+                    security.revoke(credentials);
                 }
             }
             () = tokio::time::sleep_until(wake_at.into()) => {}

@@ -139,6 +139,9 @@ impl Leader {
                 self.connect_worker(state, worker, link, commits, deliveries)
             }
             Standing::Bank(bank) => self.connect_peer(state, bank, link, now),
+            Standing::Reader if !state.bank.revoked().is_empty() => {
+                state.links.send_revoked(link, state.bank.revoked())
+            }
             _ => {}
         }
     }

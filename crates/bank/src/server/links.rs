@@ -1,9 +1,9 @@
 //! The links that callers have opened to this replica.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
-use allback_protocol::credential::Role;
+use allback_protocol::credential::{Credential, Role};
 use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
@@ -15,6 +15,8 @@ pub(super) struct Links {
     commands: VecDeque<LinkCommand>,
     /// The number of the next link that may be dialed.
     dialed: u64,
+    /// How many credentials were revoked when the readers were last told.
+    revoked: usize,
 }
 
 struct Link {
@@ -99,6 +101,19 @@ impl Links {
     pub fn broadcast(&mut self, message: &FromBank) {
         let frame = codec::encode(message);
         self.commands.extend(self.open.keys().map(|&link| LinkCommand::Send(link, frame.clone())));
+    }
+
+    /// Tells the readers who is revoked, if that has changed. They must not take such a replica for a bank.
+    pub fn update_readers(&mut self, revoked: &BTreeSet<Credential>) {
+        if std::mem::replace(&mut self.revoked, revoked.len()) != revoked.len() {
+            for link in self.select(|link| link.standing == Standing::Reader) {
+                self.send_revoked(link, revoked);
+            }
+        }
+    }
+
+    pub fn send_revoked(&mut self, link: LinkId, revoked: &BTreeSet<Credential>) {
+        self.send(link, &FromBank::Revoked(Vec::from_iter(revoked.clone())));
     }
 
     /// Sends a last message.

@@ -97,6 +97,7 @@ impl Leader {
         }
         self.update_peers(state, now);
         self.update_workers(state, now);
+        state.links.update_readers(state.bank.revoked());
         self.answer_queries(state, now);
         for effect in effects {
             match effect {

@@ -229,7 +229,7 @@ impl Leader {
                     }
                     let revoked = bank.revoked();
                     if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
-                        links.send(line.link, &FromBank::Revoked(Vec::from_iter(revoked.clone())));
+                        links.send_revoked(line.link, revoked);
                         let has_secret = identity.profile.inbox.is_some();
                         if has_secret && identity.revoked_before < bank.revoked_nodes() {
                             links.send(line.link, &FromBank::Move);

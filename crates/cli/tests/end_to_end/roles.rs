@@ -7,7 +7,7 @@ use std::process::Command;
 use allback::credential::Role;
 use allback::status::EventKind;
 use allback::{Client, ClientOptions};
-use allback_net::{Connection, NetError, Security, Service};
+use allback_net::{Connection, Listener, NetError, Security, Service};
 
 use crate::api::expect_tree;
 use crate::harness::*;
@@ -200,6 +200,31 @@ fn a_process_that_starts_while_its_bank_is_down_lets_no_revoked_caller_in() {
     eventually("the worker listens", || std::net::TcpStream::connect(&address).is_ok());
     let security = Security::load(Some(&thief), &Role::ALL).unwrap();
     assert!(runtime.block_on(ask_for_a_table(&address, &security)).is_err(), "it was answered");
+}
+
+#[test]
+fn a_process_that_only_asks_questions_does_not_take_a_revoked_replica_for_its_bank() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    let (stolen, address) = (add(&up, "stolen", "replica"), up.join.clone());
+    let early = client(&up, &folder(&up, "watcher"));
+    revoke(&up, "stolen").json();
+    let watchers = [early, client(&up, &folder(&up, "watcher"))];
+    watchers.iter().for_each(|watcher| drop(watcher.status().unwrap()));
+    let security = Security::load(Some(&stolen), &[Role::Replica]).unwrap();
+    drop(up);
+    eventually("it has stopped", || std::net::TcpStream::connect(&address).is_err());
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let mut thief = Listener::bind(&address, security).await.unwrap();
+        // The two dial at the same pace.
+        for _ in 0..6 {
+            let (_, mut caller) = thief.accept().await;
+            let is_watcher = caller.credential().role == Role::Watcher;
+            assert!(!is_watcher || caller.recv().await.is_err(), "it said hello to the thief");
+        }
+    });
 }
 
 #[test]
