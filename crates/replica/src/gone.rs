@@ -80,8 +80,10 @@ async fn tell_all(
         && let Ok(event) = tokio::time::timeout_at(deadline, hub.next()).await
     {
         let link = event.link();
-        if let LinkEvent::Frame(_, frame) = event {
-            seats.extend(Seat::decode(&frame));
+        match event {
+            LinkEvent::Frame(_, frame) => seats.extend(Seat::decode(&frame)),
+            LinkEvent::Progress(_) => continue,
+            LinkEvent::Closed(_) => {}
         }
         unanswered.retain(|&other| other != link);
         hub.execute(LinkCommand::Close(link));
