@@ -44,7 +44,8 @@ On the same disk, one run each, on 8 cores of a shared machine with a load avera
 | of 8 KB, among which one in two lives on | 8.9 s |
 
 **What is still bound by the disk:** each freed copy costs at most one hole or one unlink, or about as much copying. If each of 150,000 freed copies lies between live ones of over 32 KiB, or each has
-1 MiB or more, this disk should again need about 30 s. We did not measure that.
+1 MiB or more, this disk should again need about 30 s. We measured only the holes: 8,000 of 4 KiB between live runs of 36 KiB, on ext4 with `discard` under other load, went at 2,000 a second from one thread and 6,000 from eight, which is what the store uses.
+So 150,000 take 25 s there. To compact instead would copy 5.5 GB, and we know no third way.
 
 ## What a power loss can leave
 

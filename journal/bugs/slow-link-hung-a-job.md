@@ -17,4 +17,6 @@
 A worker that was paused in the middle of a commit kept its lease for as long as its kernel had bytes to send: 2.6 MB, so that behind 2 Mbit/s it was fenced only after 13.7 s. A bank's caller now leaves at most 64 KiB unsent in its kernel,
 and that case takes about 4 s. `a_banks_caller_leaves_little_for_its_kernel_to_send` in `crates/net/tests/connections.rs` tests it. A large frame costs more calls to write.
 
-What is already on its way, or in a proxy, still renews the lease until it has arrived.
+What is already on its way, or in a proxy, still renews the lease until it has arrived. Behind 1 Mbit/s a paused worker was fenced after 3.5 to 4 s, and behind 256 kbit/s after 4 to 7.4 s
+([the test](../../known/banks/paused_worker_on_a_slow_link.sh)). We tried leaving less unsent. With 16 KiB it still took up to 6 s. With 4 KiB it took up to 4.1 s in four runs, but that only moves the rate at which it shows,
+and a large frame would need up to sixteen times as many calls. A cure needs a sign of life that does not wait behind a frame, as on a second link.
