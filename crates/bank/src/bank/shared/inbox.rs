@@ -1,4 +1,4 @@
-//! The steps that a graph has yet to take.
+//! The steps that a graph has yet to take, or a bank to send on their way.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,6 +6,9 @@ use allback_protocol::ScopeId;
 use serde::{Deserialize, Serialize};
 
 use super::step::Step;
+
+/// One queue for all steps would now and then be copied whole in one entry, as it grew.
+const MOST_IN_A_LOT: usize = 1024;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct StepQueue {
@@ -23,7 +26,7 @@ fn size(step: &Step) -> usize {
 impl StepQueue {
     pub fn push(&mut self, step: Step) {
         self.bytes += size(&step);
-        match self.lots.back_mut() {
+        match self.lots.back_mut().filter(|last| last.len() < MOST_IN_A_LOT) {
             Some(last) => last.push_back(step),
             None => self.lots.push_back([step].into()),
         }
@@ -66,5 +69,21 @@ impl StepQueue {
 
     pub fn steps(&self) -> impl Iterator<Item = &Step> {
         self.lots.iter().chain(self.early.values()).flatten()
+    }
+}
+
+#[test]
+fn steps_keep_their_order_and_no_push_copies_many() {
+    use allback_credit::Ledger;
+    use allback_protocol::BankId;
+
+    let (mut ledger, mut queue) = (Ledger::new(BankId::FIRST, 64), StepQueue::default());
+    let scopes = (0..10_000).map(|serial| ScopeId::new(BankId::FIRST, serial));
+    scopes.clone().for_each(|scope| queue.push(Step::Orphan { scope, job: ledger.open() }));
+    assert!(queue.lots.iter().all(|lot| lot.capacity() <= 2048));
+    for expected in scopes {
+        let step = queue.pop().unwrap();
+        assert!(matches!(step, Step::Orphan { scope, .. } if scope == expected));
+        step.discard(&mut ledger);
     }
 }

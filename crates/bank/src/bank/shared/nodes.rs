@@ -14,7 +14,8 @@ use super::arena::{Arena, Key};
 use crate::bank::gathered::Gathered;
 use crate::bank::task::Task;
 
-const PREFETCHED_EDGES: usize = 256;
+/// The most edges that are worth reading ahead at once.
+pub(super) const PREFETCHED_EDGES: usize = 256;
 
 pub(super) type NodeId = Key;
 pub(super) type EdgeId = Key;
@@ -25,6 +26,9 @@ pub(super) struct Nodes {
     edges: Arena<Edge>,
     /// How far [`Nodes::give_up_some`] has come with each of those.
     given_up: [Option<Key>; 2],
+    #[cfg(test)]
+    #[serde(skip)]
+    pub prefetched: std::cell::Cell<usize>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -182,17 +186,29 @@ impl Nodes {
         self.edges[id]
     }
 
-    /// Reads what following or removing a node's edges will touch. In this loop the processor waits for
+    /// Reads what following so many edges of a node will touch. In this loop the processor waits for
     /// all of that memory at once, and otherwise it would for one edge after another.
+    pub fn prefetch_for_search(&self, first: Option<EdgeId>, count: usize) {
+        for edge in self.out_edges(first).take(count) {
+            std::hint::black_box(self[edge.to].visit.search);
+            #[cfg(test)]
+            self.prefetched.set(self.prefetched.get() + 1);
+        }
+    }
+
+    /// The same for removing a node's edges.
     pub fn prefetch(&self, id: NodeId) {
-        let next = |edge: &&Edge| Some(&self.edges[edge.next(Way::Out)?]);
-        let first = self[id].first(Way::Out).map(|edge| &self.edges[edge]);
-        for edge in std::iter::successors(first, next).take(PREFETCHED_EDGES) {
+        for edge in self.out_edges(self[id].first(Way::Out)).take(PREFETCHED_EDGES) {
             let to = &self[edge.to];
             let beside =
                 [edge.previous, edge.next].map(|it| Some(self.edges[it[Way::In as usize]?].to));
             std::hint::black_box((to.need.wanted_by, to.visit.search, to.first, beside));
         }
+    }
+
+    fn out_edges(&self, first: Option<EdgeId>) -> impl Iterator<Item = &Edge> {
+        let next = |edge: &&Edge| Some(&self.edges[edge.next(Way::Out)?]);
+        std::iter::successors(first.map(|edge| &self.edges[edge]), next)
     }
 
     pub fn link(&mut self, from: NodeId, to: NodeId, role: Option<Role>, priority: i32) -> EdgeId {

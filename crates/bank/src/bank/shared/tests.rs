@@ -170,3 +170,19 @@ fn needs_and_rings_are_those_of_a_plain_search() {
     }
     assert!(rings_found > 5000, "{rings_found}");
 }
+
+/// An entry's budget counts steps, so each must be short.
+#[test]
+fn the_search_reads_few_edges_for_each_step_however_many_a_goal_has() {
+    let mut trial = Trial::default();
+    let node = || WaitNode::new(Owner::Nobody, None, Interest::default());
+    let ids = Vec::from_iter((0..5000).map(|_| trial.nodes.insert(node())));
+    for (at, k) in (0..ids.len()).flat_map(|at| (1..=150).map(move |k| (at, k))) {
+        trial.nodes.link(ids[at], ids[(at * 7 + k) % ids.len()], Some(Role::Plain), 0);
+    }
+    trial.review(ids[0]);
+    while !trial.rings.is_idle() {
+        (0..1000).for_each(|_| _ = trial.rings.advance(&mut trial.nodes));
+        assert!(trial.nodes.prefetched.take() <= 5000);
+    }
+}
