@@ -41,7 +41,8 @@ The time from an offer until the *last* worker's task has read it:
 | 200 real workers and 4 banks there | 15 to 33 ms |
 | 500 real workers and 4 banks there | 111 ms to 1 s, median 391 ms: **over 250 ms** |
 
-Other work kept that machine at a load of 90 to 125 meanwhile, and each worker's task woke every 2 ms to look. So the last row probably measures the wait for a core.
+Other work kept that machine at a load of 90 to 125 meanwhile, and each worker's task woke every 2 ms to look. So the last row measures the wait for a core: the looking alone is 250,000 wake-ups a second.
+With tasks that look every 50 ms, 500 workers and 4 banks on only four cores had each of 12 offers after 87 to 133 ms, that wait included. Looking every 2 ms, they got no verdict there within the test's limit.
 `SPREAD="200 4 20" cargo test -p allback-cli --test end_to_end a_bound_reaches -- --nocapture` repeats it.
 
 The simulator charges nothing for computing, and its 4,000 workers were not committing anything else. It has not been measured on 4,000 real workers.

@@ -207,3 +207,21 @@ fn a_bank_that_has_lost_its_workers_hands_out_its_tasks_as_fast_as_they_are_run(
     assert!(world.now() - began < ms(4000), "{:?}", world.now() - began);
     world.settle();
 }
+
+/// Tasks that emit much keep the way to the job's home full, while another offers and looks for its offer.
+#[test]
+fn an_offer_does_not_wait_behind_the_results_of_its_job() {
+    let mut world = narrow_world();
+    let offer = Step::Offer { is_max: false, cost: 1000, tables: 0 };
+    let look = Step::AwaitBound { is_max: false, cost: 1000 };
+    let offerer = world.task([Step::Work(ms(2000)), offer, look]);
+    let steps = [Step::Work(ms(10)), Step::Emit { tables: 0, padding: 20_000 }];
+    let mut children = Vec::from_iter((0..800).map(|_| Step::spawn(world.task(steps))));
+    let (place, tables, padding) = (Place::Anywhere, 0, 0);
+    children.push(Step::Spawn { child: offerer, place, priority: 1, tables, padding });
+    let root = world.task(children);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().done == 1);
+    let took = world.report().worst_spread;
+    assert!((ms(1)..=ms(250)).contains(&took), "it took {took:?}");
+}

@@ -345,6 +345,15 @@ impl Sender<'_> {
         &mut self.channel.owed
     }
 
+    /// How many bytes of work may overtake the rest, in the lane for credit. They hold up all credit
+    /// behind them, so it is little, and none unless work waits for room in the window.
+    pub fn room_to_overtake(&self) -> usize {
+        let credit = &self.channel.outboxes[Lane::Credit as usize];
+        let room =
+            (self.window_bytes / 2).saturating_sub(credit.sealed_bytes + credit.unsealed.len());
+        if self.channel.has_queued() { room } else { 0 }
+    }
+
     /// Notes results for `account`, and says how much of them has piled up.
     pub fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
         let piled = self.channel.results.entry(account).or_default();

@@ -26,7 +26,13 @@ impl Bank {
         // While home is down nobody stops the job, and its results would fill this bank's memory.
         if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
             report.overflow(&mut self.ledger);
-        } else if bytes > BATCH_BYTES {
+        }
+        // A job may have a second's worth of work waiting here, and its offers are promised in less.
+        if let Some(offers) = report.split_offers(channel.room_to_overtake(), &mut self.ledger) {
+            channel.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
+            self.is_credit_urgent = true;
+        }
+        if bytes > BATCH_BYTES {
             for part in report.split_results(BATCH_BYTES, &mut self.ledger) {
                 channel.push(Lane::Work, &Item::TaskReport(Box::new(part)));
             }

@@ -125,6 +125,22 @@ impl TaskReport {
         parts
     }
 
+    /// Moves into a report of their own as many of the offers as fit in `room` bytes, if any does.
+    pub fn split_offers(&mut self, mut room: usize, ledger: &mut Ledger) -> Option<TaskReport> {
+        let fits = |output: &Output, room| output.bound.is_some() && output_bytes(output) <= room;
+        self.outputs.iter().find(|output| fits(output, room))?;
+        let mut offers = TaskReport::empty(ledger.split(&mut self.share));
+        let mut tables = std::mem::take(&mut self.tables).into_iter();
+        for output in std::mem::take(&mut self.outputs) {
+            let is_moved = fits(&output, room);
+            room -= if is_moved { output_bytes(&output) } else { 0 };
+            let report = if is_moved { &mut offers } else { &mut *self };
+            report.tables.extend(tables.by_ref().take(output.tables.len()));
+            report.outputs.push(output);
+        }
+        Some(offers)
+    }
+
     /// Drops the results, and has the report tell its home that there were too many.
     pub fn overflow(&mut self, ledger: &mut Ledger) {
         (self.outputs, self.has_overflowed) = (Vec::new(), true);
