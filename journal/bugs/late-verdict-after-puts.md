@@ -20,5 +20,6 @@ The stories that need a put of 5 MiB to return before its save now say so in the
 
 **Cost.** A line that puts large tables waits for each save again, as it did before [one put for any size](../one-put.md), and a large table that is soon dropped is saved all the same.
 With over 72 workers for each domain that has disks, every put waits for its save.
+On four busy cores, one run each, a hop of `relay` went from 1.4 to 1.7 ms at 4 KB, from 14 to 40 ms at 768 KB, and from 243 to 304 ms at 24 MB. The customer's search was not measured again.
 
-**What is left.** Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.
+**What is left.** `tail-cancel` and `large-stubs` have not been run to their ends since. Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.
