@@ -15,5 +15,6 @@ whether its workers allow programs. In any other case `wait` and `run` warn afte
 
 **What it cost.** Without any worker, `submit` takes up to the client's `timeout`, and then warns. A long wait asks for the cluster's status every 5 s.
 
-**Workers that came after that `timeout`** and only allowed programs still never got the job, as the review of that fix found. `submit` now raises instead of guessing, unless `ship` or `ALLBACK_SHIP` says which it is.
-So a job for workers that have its task, and that come late, needs `ship=False`. The test is `test_a_client_does_not_guess_whether_to_ship_to_workers_that_have_not_come`.
+**Workers that came after that `timeout`** and only allowed programs still never got the job, as the review of that fix found. For a while `submit` raised instead of guessing. A tester of the fix found that this refused
+every job of a cluster whose workers are started only once a task waits, or are all away for 15 s. So it warns again, and does not ship. `run`, whose job nobody else knows, replaces that with a shipped one if such workers come.
+A job of `submit` cannot be replaced, since its verdict must not change, so that is a known issue. The tests are `test_a_job_is_accepted_for_workers_that_come_only_once_a_task_waits` and `test_a_run_ends_whichever_workers_come_after_it_has_begun`.

@@ -12,7 +12,7 @@ import warnings
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
 from functools import partial
@@ -47,6 +47,8 @@ class Client(Tables):
     _ship: bool | StrPath | None = None
     # So many of this process's reloads came before the workers started.
     _edits = 0
+    # So many times it has had no worker to tell it whether to ship.
+    _guesses = 0
 
     def __init__(
         self,
@@ -76,15 +78,25 @@ class Client(Tables):
         name = f"{checked(task).name}-{uuid.uuid4().hex}"
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
+        # Its first task, if that went without its code since there was no worker.
+        unshipped: Call | None = None
+        guesses = self._guesses
 
         def submit(first: Call) -> Job:
-            nonlocal submission
+            nonlocal submission, unshipped
+            is_guess = self._guesses > guesses and task._is_defined
+            unshipped = first if is_guess and first[0] == task._newest()._type else None
             submission = Future()
             _settle(submission, lambda: self._submit(name, first))
             return submission.result()
 
         try:
             job = self._start(submit, task, args, kwargs)
+            if unshipped and self._turns_out_to_need_shipping(job, unshipped):
+                # Nobody else knows of the job, so another may take its place.
+                _discard(submission)
+                name += "-shipped"
+                job = self._start(submit, task, args, kwargs)
             status = job.wait()
             results = list(job.results())
             best = {name: offer for name in status.bounds if (offer := job.best(name))}
@@ -241,14 +253,24 @@ class Client(Tables):
         return all(has(*need) for need in needs)
 
     def _must_ship_to_newcomers(self, task: Task[...]) -> bool:
-        """After a wrong guess, the job would wait for ever."""
+        """It does not refuse the job, since they may be started only once a task waits."""
         if "ALLBACK_SHIP" not in os.environ:
-            raise AllbackError(
-                f"no worker has joined, so it is unclear whether to send the code of {task.name} "
-                "along. Start one, or use Client(ship=True) if they will allow programs, and "
-                "Client(ship=False) if they will have the task"
-            )
-        return os.environ["ALLBACK_SHIP"] != "false"
+            self._guesses += 1
+            warnings.warn(f"no worker has {task.name} yet{HOW_TO_SHIP}", stacklevel=6)
+        return os.environ.get("ALLBACK_SHIP", "false") != "false"
+
+    def _turns_out_to_need_shipping(self, job: Job, first: Call) -> bool:
+        """Waits until a worker has the task, or until those that have come can only take a program."""
+        with job._telling_of_unmatched_tasks():
+            while (status := job.status()).verdict is None and not status.tasks:
+                # In this order, since a worker that joins just now may do both.
+                allows_programs = self._native.allows_programs()
+                if self._native.can_run(first):
+                    break
+                if allows_programs:
+                    return True
+                time.sleep(0.2)
+        return False
 
     def _first_workers(self) -> list[Any]:
         """The cluster's workers. It gives the first some time to join."""
@@ -280,12 +302,8 @@ class Job:
 
         With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
         """
-        ended = threading.Event()
-        threading.Thread(target=self._tell_of_unmatched_tasks, args=[ended], daemon=True).start()
-        try:
+        with self._telling_of_unmatched_tasks():
             status = self._wait(timeout)
-        finally:
-            ended.set()
         if status.verdict is None:
             raise TimeoutError(f"job {self.name} is still running")
         if check and status.verdict == "failed":
@@ -334,6 +352,15 @@ class Job:
     def _wait(self, timeout: float | None) -> JobStatus:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
+
+    @contextmanager
+    def _telling_of_unmatched_tasks(self) -> Iterator[None]:
+        ended = threading.Event()
+        threading.Thread(target=self._tell_of_unmatched_tasks, args=[ended], daemon=True).start()
+        try:
+            yield
+        finally:
+            ended.set()
 
     def _tell_of_unmatched_tasks(self, ended: threading.Event) -> None:
         """Until the wait has `ended`. It has a thread of its own, since the cluster may be away."""

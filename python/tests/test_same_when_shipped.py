@@ -223,18 +223,31 @@ def test_a_job_that_comes_before_any_worker_runs(tmp_path):
             assert script.stdout.readline() == "done\n"
 
 
-def test_a_client_does_not_guess_whether_to_ship_to_workers_that_have_not_come(monkeypatch):
+def test_a_job_is_accepted_for_workers_that_come_only_once_a_task_waits(monkeypatch):
     with allback.LocalCluster(1, modules=[]) as cluster:
         [worker] = pids(cluster.dir, "worker")
         os.kill(worker, signal.SIGSTOP)
         within(30, lambda: not cluster.status()["banks"][0]["workers"])
         with allback.Client(cluster.join, credentials=cluster.dir / "credentials") as client:
             client._timeout = cluster._timeout = 0
-            with pytest.raises(allback.AllbackError, match="ship=True"):
-                client.submit("refused", tasks.echo, 1)
-            assert not client.jobs()
+            with pytest.warns(match="ship=True"):
+                client.submit("warned", tasks.echo, 1).cancel()
             monkeypatch.setenv("ALLBACK_SHIP", "false")
             client.submit("told", tasks.echo, 1).cancel()
             monkeypatch.delenv("ALLBACK_SHIP")
         threading.Timer(1, os.kill, [worker, signal.SIGCONT]).start()
         assert cluster.run(tasks.echo, 1).results == [1]
+
+
+@pytest.mark.parametrize("has_task", [True, False])
+def test_a_run_ends_whichever_workers_come_after_it_has_begun(tmp_path, has_task):
+    impatient = "client._timeout = 0; print(client.run(answer).results, client.jobs())"
+    script = write(tmp_path, LATE[: LATE.index("print")] + impatient, "late.py")
+    with allback.LocalCluster(1, modules=[str(script)] if has_task else []) as cluster:
+        [worker] = pids(cluster.dir, "worker")
+        os.kill(worker, signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        with started(script, env=join_env(cluster)) as client:
+            within(60, lambda: cluster.jobs() or client.poll())
+            os.kill(worker, signal.SIGCONT)
+            assert client.stdout.read() == "[42] []\n"
