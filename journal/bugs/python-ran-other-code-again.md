@@ -35,3 +35,11 @@ The review of that fix found them.
 - **A module that another worker wrote under a computed name** kept its old text. The import is now refused if any of the tasks' code writes files. So an edit during a run fails such a job, if a worker has yet to import that module.
 
 The tests are `test_a_module_that_is_edited_before_allback_is_imported_is_not_sent`, `test_a_compiled_extension_is_part_of_a_version` and `test_a_module_that_another_worker_may_have_written_under_any_name…`.
+
+## Sound programs that those fixes refused
+
+A tester of the fix found them.
+
+- **A module that was written before its import**, in a notebook, by the script itself, or by a checkout or a build before `exec python`, was refused like one that was edited after it. Now its functions must have the file's code,
+  and the file's statements that only bind names are run anew and compared. If others are left, the cached bytecode decides. An extension is accepted if the file that is mapped has not been replaced.
+  The tests are `test_a_module_that_is_written_before_its_import_runs`, `test_an_early_edit_is_refused_though_another_process_has_cached_it` and `test_an_extension_that_is_built_before_its_import_runs`.

@@ -1,30 +1,147 @@
 """Tells whether a module that was imported before `allback` may have been edited since.
 
 Python keeps neither a module's text nor the time of its import. So a file that has changed since
-the process began is in doubt, unless its module is still running, and so still has its code.
+the process began is in doubt, unless something shows that the module was loaded from what it has now.
 """
 
+import __future__
+
+import ast
+import builtins
+import importlib.util
+import marshal
 import os
 import sys
 import time
 import traceback
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
 
 # Among a process's flags: it was forked, and runs its parent's program.
 FORKED = 0x40
+# The values that nothing can have changed in place.
+SCALARS = bool, int, float, complex, str, bytes, type(None)
+MISSING = object()
 
 
-def is_in_doubt(file: str, text: bytes) -> bool:
-    """Whether the module of `file` may have been loaded from something else than `text`."""
+def is_in_doubt(module: ModuleType, file: str, text: bytes) -> bool:
+    """Whether `module` may have been loaded from something else than `text`, which is in its `file`."""
     # A time that is yet to come is from another machine's clock, and says nothing.
     if not _began_at() < os.stat(file).st_ctime_ns <= time.time_ns():
         return False
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if (frame.f_code.co_name, frame.f_code.co_filename) == ("<module>", file):
-            with suppress(SyntaxError, ValueError):
-                return frame.f_code != compile(text, file, "exec", dont_inherit=True)
+    if file.endswith(".so"):
+        # The name of a file that has been replaced is followed by "(deleted)".
+        name = b" %b\n" % os.fsencode(os.path.realpath(file))
+        return name not in Path("/proc/self/maps").read_bytes()
+    # Whatever goes wrong, nothing has been shown.
+    with suppress(Exception):
+        code = compile(text, file, "exec", dont_inherit=True)
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if (frame.f_code.co_name, frame.f_code.co_filename) == ("<module>", file):
+                return frame.f_code != code
+        if not set(_codes_in(vars(module), file)) <= set(_nested(code)):
+            return True
+        findings = set(_compare(vars(module), text, file))
+        # Bytecode is enough only where nothing speaks against it, since it may be another process's.
+        return False in findings or (None in findings and not _is_cached(module, code))
     return True
+
+
+def _is_cached(module: ModuleType, code: CodeType) -> bool:
+    """Whether this is the bytecode that an import of it has left."""
+    cached = Path(vars(module)["__cached__"]).read_bytes()
+    return not sys.dont_write_bytecode and marshal.loads(cached[16:]) == code
+
+
+def _nested(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _nested(inner)
+
+
+def _codes_in(names: Any, file: str, *, is_class: bool = False) -> Iterator[CodeType]:
+    """Those from `file` of the functions among `names`, and of their classes' methods."""
+    for value in list(names.values()):
+        if type(value) is FunctionType:
+            both = value, vars(value).get("__wrapped__")
+            codes = (it.__code__ for it in both if type(it) is FunctionType)
+            yield from (code for code in codes if code.co_filename == file)
+        elif issubclass(type(value), type) and not is_class:
+            yield from _codes_in(vars(value), file, is_class=True)
+
+
+def _compare(loaded: dict[str, Any], text: bytes, file: str) -> Iterator[bool | None]:
+    """Runs what has no effects in `text` anew. It says whether each name is the same, or else `None`."""
+
+    def imported(name: str, _: Any, __: Any, parts: Any, level: int) -> ModuleType:
+        name = importlib.util.resolve_name("." * level + name, loaded["__package__"])
+        return sys.modules[name if parts else name.partition(".")[0]]
+
+    given = {name: loaded[name] for name in ("__name__", "__package__", "__file__")}
+    anew = given | {"__builtins__": vars(builtins) | {"__import__": imported}}
+    flags = 0
+    for node in ast.parse(text).body:
+        guard = isinstance(node, ast.If) and not node.orelse and ast.unparse(node.test)
+        if guard == "__name__ == '__main__'" and given["__name__"] != "__main__":
+            continue
+        with suppress(Exception):
+            if _is_plain(node):
+                code = compile(ast.Module([node], []), file, "exec", flags, dont_inherit=True)
+                flags |= code.co_flags & __future__.annotations.compiler_flag
+                exec(code, anew)  # noqa: S102
+                continue
+        # It may have changed anything that it names.
+        for inner in ast.walk(node):
+            for field in "id", "name", "asname":
+                anew.pop(getattr(inner, field, ""), None)
+        yield None
+    for name in {*anew, *loaded} - {"__builtins__", "__doc__"}:
+        if name in anew:
+            yield _is_same(anew[name], loaded.get(name, MISSING))
+        elif not name.startswith("__") and f"{given['__name__']}.{name}" not in sys.modules:
+            yield None
+
+
+def _is_plain(node: ast.AST) -> bool:
+    """Whether running it only binds names."""
+    match node:
+        case ast.FunctionDef(decorator_list=[]):
+            return _is_plain(node.args) and (not node.returns or _is_plain(node.returns))
+        case ast.ClassDef(bases=[], keywords=[], decorator_list=[]):
+            return all(map(_is_plain, node.body))
+        case ast.Call() | ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+            return False
+        case ast.comprehension() | ast.Starred():
+            # It may use up another module's iterator.
+            return False
+    kinds = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Expr | ast.Pass
+    is_allowed = isinstance(node, kinds) or not isinstance(node, ast.stmt)
+    return is_allowed and all(map(_is_plain, ast.iter_child_nodes(node)))
+
+
+def _is_same(new: Any, old: Any) -> bool | None:
+    """`None` if it cannot tell, or if the program may have changed `old` in place."""
+    kind = type(new)
+    if new is old or kind is not type(old) or kind in SCALARS:
+        return new is old or (kind is type(old) and repr(new) == repr(old))
+    if kind is FunctionType:
+        fields = "__defaults__", "__kwdefaults__"
+        new, old = ([it.__code__, *(getattr(it, name) for name in fields)] for it in (new, old))
+        return new[0] == old[0] and _is_same(new[1:], old[1:])
+    if kind is type:
+        made = "__dict__", "__weakref__", "__firstlineno__"
+        new, old = ([it for it in vars(cls).items() if it[0] not in made] for cls in (new, old))
+    elif kind is dict:
+        new, old = [*new.items()], [*old.items()]
+    elif kind is set:
+        new, old = sorted(new, key=repr), sorted(old, key=repr)
+    elif kind not in (list, tuple):
+        return None
+    return (len(new) == len(old) and all(map(_is_same, new, old))) or None
 
 
 def _began_at() -> int:

@@ -244,7 +244,7 @@ def note_loads() -> None:
             with suppress(OSError):
                 path = Path(file).absolute()
                 text = path.read_bytes()
-                is_in_doubt = is_early and _early.is_in_doubt(file, text)
+                is_in_doubt = is_early and _early.is_in_doubt(module, file, text)
                 _loaded[path] = _load_of(module), None if is_in_doubt else text
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:

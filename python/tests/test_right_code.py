@@ -612,3 +612,70 @@ def test_a_module_that_is_in_no_version_never_runs_its_old_text(is_at_top):
         assert client(cluster, code) == "2"
         put({"rules.py": "N = 1000"})
         assert client(cluster, code) == ("True" if is_at_top else "1000")
+
+
+PLAIN = """
+    "A docstring."
+    from __future__ import annotations
+    import os.path
+    from math import pi as PI
+    N: int = 3 + 4
+    "What it is for."
+    WEIGHTS = {"a": [N, 0.5], "b": {1, 2}}
+    def f(n: Unknown = N): return n
+    class Rule:
+        def apply(self): return N
+    if __name__ == "__main__": print(f())
+"""
+COMPUTED = PLAIN + "    ROOT = int('2')\n"
+# It prints whether allback would send the module.
+ASKS = """
+    import allback
+    try: print(allback._sources.of("%s") and "accepted")
+    except allback.AllbackError: print("refused")
+"""
+
+
+def caching(does):
+    return {**os.environ, "PYTHONDONTWRITEBYTECODE": "" if does else "1"}
+
+
+@pytest.mark.parametrize(("text", "caches"), [(PLAIN, False), (COMPUTED, True)], ids=["a", "b"])
+def test_a_module_that_is_written_before_its_import_runs(bare, text, caches):
+    """As in a notebook, or after a checkout by a shell that then becomes the script."""
+    put({"new": text})
+    start = "import os, time; time.sleep(0.05); os.rename('new', 'rules.py'); import rules\n"
+    code = start + task("return rules.f()") + "print(*allback.Client().run(solve).results)"
+    assert output("-c", code, env=join_env(bare) | caching(caches)) == "7"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "elsewhere"),
+    [
+        ("3 + 4", "3 + 5", True),
+        ("return n", "return -n", True),
+        ("return N", "return -N", True),
+        ("pi as", "e as", True),
+        ("0.5", "0.6", False),
+        ("'2'", "'3'", False),
+        ("ROOT = int('2')", "", False),
+    ],
+)
+def test_an_early_edit_is_refused_though_another_process_has_cached_it(old, new, elsewhere):
+    """An edit of a call or within a collection is found only if no other process has."""
+    for caches in True, False:
+        put({"rules.py": COMPUTED, "new": COMPUTED.replace(old, new) + "    # Edited."})
+        edit = "import os, sys, time, rules; time.sleep(0.05); os.rename('new', 'rules.py')\n"
+        cache = "os.system(f'{sys.executable} -m py_compile rules.py')\n" * elsewhere
+        code = edit + cache + textwrap.dedent(ASKS % "rules")
+        assert output("-c", code, env=caching(caches)) == "refused"
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_an_extension_that_is_built_before_its_import_runs(is_replaced):
+    for number in 2, 1000:
+        build(number)
+        os.rename("fast.abi3.so", str(number))
+    code = "import os, time; time.sleep(0.05); os.rename('2', 'fast.abi3.so'); import fast\n"
+    code += "os.rename('1000', 'fast.abi3.so')\n" * is_replaced + textwrap.dedent(ASKS % "fast")
+    assert output("-c", code) == ("refused" if is_replaced else "accepted")
