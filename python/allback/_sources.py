@@ -372,7 +372,8 @@ def refuse_edited() -> None:
     """In a worker, before a task: it fails rather than run the old text of one of `strays`."""
     for path, changed_at in list(strays.items()):
         with suppress(OSError):
-            if (now := _changed_at(path)) != changed_at and _read_file(path) != _texts[path]:
+            now = _changed_at(path)
+            if now != changed_at and not _is_same_code(_read_file(path), _texts[path]):
                 raise AllbackError(
                     f"{path} has changed since this worker loaded it, and is in no task's version, "
                     "since no `import` statement names it. Add one, or restart the workers"
@@ -471,6 +472,8 @@ def _text_for_task(path: Path) -> bytes | None:
         return None
     if path in _imported or os.path.realpath(path) in (_written or ()):
         return text
+    if _is_same_code(text, _texts[path]):
+        return None
     # Code that has the file's name, or that writes any file, may have written it on another worker.
     named = re.compile(rb"""["'/]%b["']""" % re.escape(os.fsencode(path.name)))
     files = [(it, text) for it, text in list(_texts.items()) if it in _read or it in _imported]
@@ -483,12 +486,19 @@ def _text_for_task(path: Path) -> bytes | None:
     return None
 
 
+def _is_same_code(one: bytes, other: bytes) -> bool:
+    """But for comments and layout."""
+    with suppress(SyntaxError, ValueError, RecursionError):
+        return one == other or ast.dump(ast.parse(one)) == ast.dump(ast.parse(other))
+    return False
+
+
 def _pinned_text(path: Path) -> bytes:
     if path not in _texts:
         text, changed_at = _read_file(path), _changed_at(path)
         # A package was installed anew after this process had imported it.
         if _imported.get(path, changed_at) != changed_at:
-            text += b"\n# This is not what was imported.\n"
+            text += b"\n'This is not what was imported.'\n"
         _texts[path] = text
     return _texts[path]
 

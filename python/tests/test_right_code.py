@@ -679,3 +679,14 @@ def test_an_extension_that_is_built_before_its_import_runs(is_replaced):
     code = "import os, time; time.sleep(0.05); os.rename('2', 'fast.abi3.so'); import fast\n"
     code += "os.rename('1000', 'fast.abi3.so')\n" * is_replaced + textwrap.dedent(ASKS % "fast")
     assert output("-c", code) == ("refused" if is_replaced else "accepted")
+
+
+@pytest.mark.parametrize("is_stray", [True, False])
+def test_a_changed_comment_fails_no_job(is_stray):
+    """A module that each worker generates may have the time in one."""
+    stray = "import pkgutil; rules = pkgutil.resolve_name('rules')\n" + task("return rules.N")
+    late = "import shutil\n" + task("import rules; return rules.N")
+    put({"rules.py": "N = 2", "work.py": stray if is_stray else late})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        put({"rules.py": "# Saved.\nN = 2"})
+        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
