@@ -45,3 +45,5 @@ A tester of the fix found them.
   The tests are `test_a_module_that_is_written_before_its_import_runs`, `test_an_early_edit_is_refused_though_another_process_has_cached_it` and `test_an_extension_that_is_built_before_its_import_runs`.
 - **A changed comment** failed jobs as any edit does, in a module that a task had yet to import or that is in no version, such as one that each worker generates with the time in it. Now only its code counts.
   The test is `test_a_changed_comment_fails_no_job`.
+- **A shipped extension lacked the library beside it,** where the worker used to load its own copy of both. Those that it finds through `$ORIGIN` now travel too, if they lie within the program.
+  The test is `test_an_extension_travels_with_the_library_beside_it`.

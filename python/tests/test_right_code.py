@@ -690,3 +690,14 @@ def test_a_changed_comment_fails_no_job(is_stray):
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         put({"rules.py": "# Saved.\nN = 2"})
         assert list(cluster.submit_json("job", "solve", None).results()) == [2]
+
+
+@pytest.mark.parametrize("folder", ["", "/libs"])
+def test_an_extension_travels_with_the_library_beside_it(bare, folder):
+    put({"fast.c": "int seven(void);" + EXTENSION, f".{folder}/n.c": "int seven(void) {return 7;}"})
+    cc = ["cc", "-shared", "-fPIC"]
+    subprocess.run([*cc, f".{folder}/n.c", "-o", f".{folder}/libn.so"], check=True)
+    link = [f"-L.{folder}", "-ln", f"-Wl,-rpath,$ORIGIN{folder}"]
+    subprocess.run([*cc, "-DNUMBER=seven()", "fast.c", "-o", "fast.so", *link], check=True)
+    put({"work.py": "import fast\n" + task("return fast.N")})
+    assert client(bare, "import work; print(*client.run(work.solve).results)") == "7"
