@@ -224,5 +224,6 @@ Each says what happened, what found it, and what fixed it.
 - [Puts held room on the disks while they waited for more](bugs/puts-held-room.md).
 - [Holding disks to home's checksum made them need home](bugs/vetting-needed-home.md).
 - [Tasks that asked a stopped bank for references stopped every job](bugs/references-kept-their-slots.md).
+- [Runs that waited in their slots stopped every job, and starved the tasks that they waited for](bugs/waits-in-slots.md).
 - [Callers got around their limits by having many of a thing](bugs/callers-filled-a-bank.md).
 - [A revoked credential still got in, or learned a new secret](bugs/revocation-came-late.md).

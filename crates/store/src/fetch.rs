@@ -134,6 +134,7 @@ impl Failures {
         if self.patience.wears_thin() {
             tracing::warn!("waiting for a copy of table {}: {}", self.table, self.last);
         }
+        node.homes.obstacles.note(self.table);
         node.outlines.forget(self.table);
         sleep(RETRY).await;
     }

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::StoreError;
+use crate::obstacles::Obstacles;
 use crate::patience::Patience;
 
 /// Sends a message towards a bank's catalog, without blocking. It may lose it.
@@ -22,6 +23,7 @@ pub(crate) struct Homes {
     askers: Mutex<Vec<(TableId, mpsc::UnboundedSender<Option<Answer>>)>>,
     /// The homes that were found silent, and have given no answer since.
     pub silent: Mutex<FxHashSet<BankId>>,
+    pub obstacles: Obstacles,
 }
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -29,7 +31,8 @@ const LAST_RETRY: Duration = Duration::from_millis(750);
 
 impl Homes {
     pub fn new(send: SendHome) -> Homes {
-        Homes { send, askers: Mutex::default(), silent: Mutex::default() }
+        let (askers, silent, obstacles) = Default::default();
+        Homes { send, askers, silent, obstacles }
     }
 
     /// Asks until there is an answer that `pick` takes. It may be one to an earlier question.
@@ -58,6 +61,7 @@ impl Homes {
                     return Ok(picked);
                 }
             }
+            self.obstacles.note(table);
             pause = LAST_RETRY.min(2 * pause);
             if patience.wears_thin() {
                 tracing::warn!("waiting for bank {}, the home of table {table}", table.home());

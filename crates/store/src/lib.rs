@@ -11,6 +11,7 @@
 //!  copy  arrival  copy_writer               how one copy is sent, received and written
 //!  vetting  standing                        which bytes a disk takes, and vouches for
 //!  home  outline  peers  wire               whom it talks to, and how
+//!  patience  obstacles                      what it says while it waits
 //!  folder  packs  cache  unsaved            where bytes are
 //!  drive  pack  manifest  proof             how they get to a disk, lie there, and are checked
 //! ```
@@ -34,6 +35,7 @@ mod manifest;
 mod movers;
 mod nested;
 mod node;
+mod obstacles;
 mod options;
 mod outline;
 mod pack;

@@ -85,6 +85,7 @@ impl Outlines {
                 self.0.lock().insert(table, outline.clone());
                 return Ok(outline);
             }
+            homes.obstacles.note(table);
             if patience.wears_thin() {
                 tracing::warn!("waiting for a copy of table {table}: no live worker has one");
             }

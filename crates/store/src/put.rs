@@ -114,9 +114,13 @@ impl Put {
         while self.saved.len() < self.copies {
             self.look_for_lag();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
+                if self.hopeful_domains() < self.copies {
+                    self.node.homes.obstacles.note(self.table);
+                }
                 let is_full = |(_, why): &&(Disk, Failure)| {
                     matches!(why.trouble(), Trouble::Full | Trouble::Failing)
                 };
+                let mut pause = RETRY;
                 if let Some(full) = self.failures.iter().find(is_full)
                     && self.hopeful_domains() < self.copies
                 {
@@ -126,6 +130,8 @@ impl Put {
                     }
                     // Puts that each kept some copies while they waited could wait for each other for ever.
                     self.running.drain(..).for_each(|attempt| attempt.task.abort());
+                    // Room that comes should complete a table, and not go to one more that has only a part.
+                    pause = if self.saved.is_empty() { 2 * RETRY } else { RETRY / 4 };
                 }
                 if patience.wears_thin() {
                     self.warn();
@@ -133,7 +139,7 @@ impl Put {
                 self.suspects.clear();
                 self.failures.clear();
                 // At random, so that puts which have got in each other's way do not again.
-                next_question = Instant::now() + RETRY.mul_f32(0.5 + fastrand::f32());
+                next_question = Instant::now() + pause.mul_f32(0.5 + fastrand::f32());
             }
             match timeout(LOOK_INTERVAL, self.tasks.join_next_with_id()).await {
                 Ok(Some(Err(ended))) if ended.is_cancelled() => {}

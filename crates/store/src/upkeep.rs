@@ -122,6 +122,7 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
         audit(&node).await;
         node.peers.tidy();
         node.outlines.tidy();
+        node.homes.obstacles.tidy();
     }
 }
 

@@ -312,3 +312,26 @@ fn wait_for_a_stopped_home(users: u32, opens: bool) {
     eventually("both calls at the first bank's workers end", || cancelled.arrived().len() >= 2);
     stopped.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }
+
+#[test]
+fn more_readers_of_a_table_that_is_away_than_may_leave_their_slots_stop_no_other_job() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let (client, keeper, gate) = (up.client(), up.pids("worker")[0], Gate::new(&turn, "gate"));
+    let table = client.put(pattern(1000)).unwrap();
+    signal(keeper, libc::SIGSTOP);
+    eventually("the only copy is away", || total(&client, |it| it.workers.len() as u64) == 0);
+    let mut reader = std::process::Command::new(std::env::current_exe().unwrap());
+    reader.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
+    reader.env("ALLBACK_JOIN", &up.join).env("ALLBACK_WAITING_TASKS", "0");
+    let _reader = Process::start(reader.env("ALLBACK_SLOTS", "1"));
+
+    gate.open();
+    let read = Do::Spawn(Do::All(vec![Do::Wait(gate.clone()), Do::Read(table)]).into());
+    let readers = client.submit("readers", &Do::All(vec![read; 5])).unwrap();
+    eventually("a reader has the slot", || !gate.arrived().is_empty());
+    done(&client.submit("other", &Do::Count).unwrap());
+
+    signal(keeper, libc::SIGCONT);
+    assert_eq!(done(&readers).counters["bytes"], 5000);
+}

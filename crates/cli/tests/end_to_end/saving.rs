@@ -20,10 +20,18 @@ pub enum Putter {
     Crowd(u32),
     /// The same with outside objects.
     Objects(u32),
+    /// Spawns so many tasks that each save a table of 900 KB, and pass it to a `Consume`.
+    Produce(u32),
+    /// It runs only when no other task waits.
+    Consume(TableRef),
 }
 
 impl Task for Putter {
     const NAME: &'static str = "putter";
+
+    fn priority(&self) -> i32 {
+        -i32::from(matches!(self, Putter::Consume(_)))
+    }
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
@@ -48,6 +56,13 @@ impl Task for Putter {
                 let table = cx.put(vec![1; len])?;
                 cx.emit(&table)?;
             }
+            Putter::Produce(0) => {
+                let put = cx.start_put(vec![1; 900_000])?;
+                let table = cx.finish_put(put)?;
+                cx.spawn(&Putter::Consume(table))?;
+            }
+            Putter::Produce(tasks) => (0..tasks).try_for_each(|_| cx.spawn(&Putter::Produce(0)))?,
+            Putter::Consume(_) => {}
             Putter::Crowd(0) => {
                 let put = cx.start_put(vec![1; 900_000])?;
                 cx.finish_put(put)?;
@@ -111,6 +126,16 @@ fn puts_that_each_have_some_of_their_copies_do_not_wait_for_each_other_for_ever(
     let flags = "--banks 1 --workers 3 --slots 1 ALLBACK_DISK_BUDGET=1000000";
     let up = Up::with_test_tasks(&turn, flags);
     done(&up.client().submit("job", &Putter::Crowd(6)).unwrap());
+}
+
+#[test]
+fn puts_that_wait_for_room_let_the_tasks_run_that_would_make_it() {
+    let turn = Turn::take();
+    let flags =
+        "--banks 1 --workers 1 --slots 1 ALLBACK_WAITING_TASKS=1 ALLBACK_DISK_BUDGET=1000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    let status = done(&up.client().submit("job", &Putter::Produce(6)).unwrap());
+    assert_eq!(status.tally.finished, 13);
 }
 
 #[test]

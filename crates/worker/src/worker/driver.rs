@@ -113,6 +113,8 @@ impl Worker {
         self.enforce_limits(now);
         let until = if self.lifecycle.is_working() { now } else { Time::MAX };
         self.backoff.hand_back(&mut self.tasks, until, now);
+        let me = self.session.id().filter(|_| self.lifecycle.is_working());
+        self.backoff.end_rests(&mut self.tasks, me, now);
         self.lifecycle.handle_timeout(now);
         if self.lifecycle.is_draining() {
             self.tasks.shed_all(|table| self.spread.successor(table));

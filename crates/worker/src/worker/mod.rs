@@ -12,6 +12,8 @@ mod tables;
 mod time_limits;
 mod waiting;
 
+pub use waiting::WaitsFor;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -53,8 +55,8 @@ pub struct Worker {
     saves: Saves,
     lifecycle: Lifecycle,
     slots: Slots,
-    /// The runs that wait in their slots for a table's home, and until when they may.
-    seated_for_homes: BTreeMap<usize, Time>,
+    /// The runs that wait in their slots: for what, and since when in vain.
+    seats: BTreeMap<usize, (WaitsFor, Time)>,
     cancellations: Cancellations,
     policy: Box<dyn Policy>,
     timing: TaskStats,
@@ -179,7 +181,7 @@ impl Worker {
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
             slots: Slots::default(),
-            seated_for_homes: BTreeMap::new(),
+            seats: BTreeMap::new(),
             cancellations: Cancellations::default(),
             policy,
             timing: TaskStats::new(slots, cores),

@@ -41,16 +41,19 @@ impl Worker {
 
     /// Abandons `run`, and has its task start anew at `place`. Says whether that could be done.
     pub fn restart_at(&mut self, run: &Run, place: Place, now: Time) -> bool {
+        let Some(task) = self.take_from_run(run) else { return false };
+        self.tasks.take_step(task, Step::PassTo(place), now);
+        self.settle_loans(now);
+        true
+    }
+
+    /// Abandons `run` if that can be done now, and says where its task is held then.
+    pub(super) fn take_from_run(&mut self, run: &Run) -> Option<usize> {
         let can = !self.is_abandoned(run)
             && !self.is_suspect(run)
             && self.lifecycle.is_working()
             && self.tasks.can_part(run.0);
-        if can {
-            let task = self.tasks.part_from_run(run.0);
-            self.tasks.take_step(task, Step::PassTo(place), now);
-            self.settle_loans(now);
-        }
-        can
+        can.then(|| self.tasks.part_from_run(run.0))
     }
 
     /// Learns which other workers share its cache.
