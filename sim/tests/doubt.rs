@@ -146,6 +146,30 @@ fn a_first_bank_that_forgot_a_newcomer_halts_before_another_passes_on_the_newcom
     assert_eq!((world.report().done, world.leader(HOME)), (0, None));
 }
 
+#[test]
+fn a_bank_in_doubt_is_given_no_tasks_and_no_workers() {
+    let (banks, workers) = (vec![1; 3], [vec![None; 6], vec![Some(2)]].concat());
+    let shape = Shape { banks, first_banks: 2, workers, first_workers: 0, ..Shape::default() };
+    let mut world = World::new(Shape { keepers: 0, ..shape });
+    world.run(ms(3000));
+    world.inject(Fault::Kill(world.replicas(1).start));
+    world.run(ms(3000));
+    (0..4).for_each(|n| world.inject(Fault::Start(world.worker(n))));
+    world.inject(Fault::Start(world.replicas(2).start));
+    world.run(ms(3000));
+    (4..7).for_each(|n| world.inject(Fault::Start(world.worker(n))));
+    world.run(ms(20_000));
+
+    let leaf = world.task([Step::Work(ms(50))]);
+    let keys = (0..40).map(|key| Place::Key(allback_protocol::fleet::mix(key)));
+    let root = world.task(keys.map(|place| Step::spawn_at(place, leaf)));
+    world.submit(Mission::new(root));
+    world.run(ms(5000));
+    assert!(!world.trades(2));
+    assert_eq!((world.report().done, world.identities(2)), (1, Some(1)), "one asked to be there");
+    world.settle();
+}
+
 fn three_banks(seed: u64, seats: usize) -> World {
     let (banks, workers) = (vec![1, seats, 1], vec![Some(RESTARTED)]);
     World::new(Shape { seed, banks, workers, keepers: 1, ..Shape::default() })

@@ -183,6 +183,8 @@ pub enum FromBank<'a> {
     },
     /// The caller's batches since the last `Received` were ignored, and would now be taken.
     SendAgain,
+    /// This bank takes batches. Until it has said so on a link, it may be in doubt, and is given no work.
+    Trading,
     /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
     MoveTo(BankId),
     /// Too much of these jobs waits to go to other banks: hand back their tasks instead of starting

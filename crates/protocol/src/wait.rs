@@ -179,8 +179,8 @@ impl Wait {
                 format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
             }
             Need::Witnesses(banks) => format!(
-                "bank {bank} has restarted, and exchanges no tasks or credit until it has heard \
-                 from bank {}",
+                "bank {bank} is new or has restarted, and exchanges no tasks or credit until it has \
+                 heard from bank {}",
                 list(banks)
             ),
         }

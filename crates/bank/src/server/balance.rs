@@ -44,9 +44,9 @@ impl Leader {
         self.balance.is_stale = false;
     }
 
-    /// Those of the other banks that are heard from.
+    /// Those of the other banks that trade.
     fn loads(&self, now: Time) -> impl Iterator<Item = Load> {
-        self.peers.values().filter(move |peer| peer.is_heard(now)).map(|peer| peer.load)
+        self.peers.values().filter(move |peer| peer.trades(now)).map(|peer| peer.load)
     }
 
     /// Takes this bank's part in what other banks lack, and says how much it now owes in all.

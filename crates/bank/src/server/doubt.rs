@@ -31,7 +31,7 @@ impl Leader {
         if self.missing_witnesses(&state.bank).is_empty() {
             self.doubted_roll_call = None;
             self.proposals.push(&Command::Vouched { roll_call });
-            self.peers.values().for_each(|peer| peer.ask_again(&mut state.links));
+            self.peers.values().for_each(|peer| peer.invite_batches(&mut state.links));
             self.update_peers(state, now);
         }
     }

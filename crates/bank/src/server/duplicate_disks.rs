@@ -101,7 +101,8 @@ impl DuplicateDisks {
             let clashing = lower.filter_map(|(other, disk)| {
                 let worker = *own.get(&disk.id)?;
                 // The disk list of a bank that is out of reach may be old, so that time does not count.
-                let is_heard = known.peers.get(&other.bank).is_some_and(|peer| peer.is_open(now));
+                let is_heard =
+                    known.peers.get(&other.bank).is_some_and(|peer| peer.has_workers(now));
                 Some((worker, clashes.get(&worker).copied().filter(|_| is_heard).unwrap_or(now)))
             });
             *clashes = clashing.collect();
@@ -154,7 +155,7 @@ impl KnownWorkers<'_> {
     }
 
     fn holder_elsewhere(&self, disk: &Disk, now: Time) -> Option<DiskHolder> {
-        let heard = self.peers.iter().filter(|(_, peer)| peer.is_open(now));
+        let heard = self.peers.iter().filter(|(_, peer)| peer.has_workers(now));
         let mut owners = heard.filter_map(|(bank, _)| self.disk_lists.get(bank)).flatten();
         let (worker, its_disk) = owners.find(|(_, its_disk)| its_disk.id == disk.id)?;
         let name = format!("worker {worker} (at {})", its_disk.address);

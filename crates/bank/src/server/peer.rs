@@ -32,6 +32,8 @@ pub(super) struct Peer {
     pub incoming: Option<Incoming>,
     /// How many of its batches are in the log or on their way there, whichever links they came on.
     pub proposed: PerLane<u64>,
+    /// Whether it has said, on the link that this bank dialed, that it is not in doubt.
+    pub is_trading: bool,
     pub load: Load,
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
@@ -71,6 +73,7 @@ impl Peer {
             outgoing: None,
             incoming: None,
             proposed: received.map(|prefix| prefix.batches),
+            is_trading: false,
             load: Load::default(),
             told_load: None,
             cursor: Cursor::default(),
@@ -83,12 +86,22 @@ impl Peer {
 
     /// Whether tasks sent there would be run soon.
     pub fn is_open(&self, now: Time) -> bool {
+        self.load.width > 0 && self.trades(now)
+    }
+
+    /// Whether it answers and has workers, though it may be in doubt.
+    pub fn has_workers(&self, now: Time) -> bool {
         self.load.width > 0 && self.is_heard(now)
     }
 
     /// Whether it may have tasks to pass on. A first bank without workers still has each new job's.
     pub fn may_offer(&self, now: Time) -> bool {
-        (self.load.width > 0 || self.load.tasks > 0) && self.is_heard(now)
+        (self.load.width > 0 || self.load.tasks > 0) && self.trades(now)
+    }
+
+    /// Whether batches get there and back. For that, a bank in doubt is as good as down.
+    pub fn trades(&self, now: Time) -> bool {
+        self.is_trading && self.is_heard(now)
     }
 
     pub fn is_heard(&self, now: Time) -> bool {
@@ -97,7 +110,7 @@ impl Peer {
 
     /// Whether it is to be outside the circle. If it `was` so, a new leader leaves it there until it is heard.
     pub fn is_away(&mut self, was: bool, now: Time) -> bool {
-        self.unheard_since = (!self.is_heard(now)).then(|| self.unheard_since.unwrap_or(now));
+        self.unheard_since = (!self.trades(now)).then(|| self.unheard_since.unwrap_or(now));
         self.unheard_since.is_some_and(|since| was || now >= since + AWAY)
     }
 
@@ -109,10 +122,11 @@ impl Peer {
         self.outgoing.is_some() && self.knows.as_ref().is_some_and(all_listed)
     }
 
-    /// Has it send again the batches that were ignored. Closing the link would do that too, but
-    /// this bank would look down for a moment, and tasks on their way here would be run anew.
-    pub fn ask_again(&self, links: &mut Links) {
-        if let Some(incoming) = self.incoming.as_ref().filter(|incoming| incoming.was_ignored) {
+    /// Tells it that this bank is not in doubt, and has it send again the batches that were ignored.
+    pub fn invite_batches(&self, links: &mut Links) {
+        let Some(incoming) = &self.incoming else { return };
+        links.send(incoming.link, &FromBank::Trading);
+        if incoming.was_ignored {
             links.send(incoming.link, &FromBank::SendAgain);
         }
     }

@@ -18,10 +18,14 @@ const ACK_BYTES: usize = WINDOW_BYTES / 4;
 impl Leader {
     pub fn connect_peer(&mut self, state: &mut ServerState, bank: BankId, link: LinkId, now: Time) {
         self.meet_peers(state);
+        let doubts = self.doubts();
         let Some(peer) = self.peers.get_mut(&bank) else { return };
         let incoming = Incoming { link, acked: None, unacked_bytes: 0, was_ignored: false };
         if let Some(old) = peer.incoming.replace(incoming) {
             state.links.close(old.link);
+        }
+        if !doubts {
+            peer.invite_batches(&mut state.links);
         }
         peer.acknowledge(state.bank.channels.received(bank), state.bank.position, &mut state.links);
         self.dial_peers(state, now);
@@ -90,7 +94,7 @@ impl Leader {
         match message {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
-                (peer.cursor, peer.halt) = Default::default();
+                (peer.cursor, peer.halt, peer.is_trading) = Default::default();
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
@@ -111,6 +115,7 @@ impl Leader {
                     }
                 }
             }
+            FromBank::Trading => peer.is_trading = true,
             FromBank::SendAgain => {
                 peer.rewind();
                 self.update_peers(state, now);
@@ -164,7 +169,7 @@ impl Leader {
                 self.proposals.push(&Command::Types { bank: id, types: types.clone() });
             }
             let open = peer.is_open(now) && !doubts;
-            let reachable = peer.is_heard(now) && !doubts;
+            let reachable = peer.trades(now) && !doubts;
             if bank.directory.get(id).is_some_and(|it| (it.reachable, it.open) != (reachable, open))
             {
                 self.proposals.push(&Command::Route { bank: id, reachable, open });

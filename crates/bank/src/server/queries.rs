@@ -184,8 +184,7 @@ impl Leader {
         for referred in referrals.values_mut() {
             while referred.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
         }
-        let reachable =
-            |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
+        let reachable = |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.trades(now));
         let workers = |bank: &BankId| {
             let referred = referrals.get(bank).map_or(0, VecDeque::len);
             self.disk_lists.get(bank).map_or(0, Vec::len) + referred

@@ -27,7 +27,8 @@ impl Leader {
     pub fn relocate_workers(&mut self, state: &mut ServerState, now: Time) {
         let ServerState { bank, links, random, .. } = state;
         let is_heard = |id| id == bank.id || self.peers.get(&id).is_some_and(|it| it.is_heard(now));
-        let fit = bank.directory.ids().filter(|&id| is_heard(id) && bank.removal(id).is_none());
+        let trades = |id| id == bank.id || self.peers.get(&id).is_some_and(|it| it.trades(now));
+        let fit = bank.directory.ids().filter(|&id| trades(id) && bank.removal(id).is_none());
         let counts: BTreeMap<_, _> =
             fit.filter_map(|id| Some((id, self.feeds.workers(id)?))).collect();
         // Only the first bank can tell a worker where its new bank is.
