@@ -228,3 +228,4 @@ Each says what happened, what found it, and what fixed it.
 - [Callers got around their limits by having many of a thing](bugs/callers-filled-a-bank.md).
 - [A revoked credential still got in, or learned a new secret](bugs/revocation-came-late.md).
 - [A bank that was added while another was down made keyed jobs hang](bugs/work-for-a-bank-in-doubt.md).
+- [A retirement failed a job, or made jobs wait for a bank that they had never been at](bugs/hand-over-without-looking.md).

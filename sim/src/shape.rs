@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allback_bank::Rules;
-use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
+use allback_protocol::limits::{DEFAULT_FRONTIER_MB, MAX_JOB_RESULTS_BYTES};
 use allback_worker::UNSAVED_BYTES;
 use fastrand::Rng;
 
@@ -44,6 +44,8 @@ pub struct Shape {
     pub window_bytes: usize,
     /// Once the tasks that wait at a bank count for this many bytes, the worst go to disk.
     pub spill_above: Option<usize>,
+    /// How many MiB the unfinished tasks at a bank may count for.
+    pub frontier_mb: u32,
     /// How much a log grows before it is replaced by a snapshot.
     pub snapshot_after_bytes: usize,
     /// The pieces in which snapshots are sent.
@@ -97,6 +99,7 @@ impl Default for Shape {
             work_per_entry: 32_000,
             window_bytes: Rules::default().window_bytes,
             spill_above: None,
+            frontier_mb: DEFAULT_FRONTIER_MB,
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
@@ -155,6 +158,7 @@ impl Shape {
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_deep_tables: true,
+            frontier_mb: DEFAULT_FRONTIER_MB,
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: true,

@@ -415,8 +415,8 @@ impl World {
             run_keys: 2 + (self.shape.seed % 3) as u32 * 7,
             ..Rules::default()
         };
-        let spill_above = self.shape.spill_above;
-        let settings = Settings { copies, rules, spill_above, ..Settings::default() };
+        let Shape { spill_above, frontier_mb, .. } = self.shape;
+        let settings = Settings { copies, rules, spill_above, frontier_mb, ..Settings::default() };
         (config, ServerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }
 

@@ -1,8 +1,8 @@
 //! Banks are retired and written off: at random, and in stories of what seeds cannot judge.
 
 use allback_protocol::membership::Removal;
-use allback_protocol::task::Place;
-use allback_sim::{Fault, Mission, Shape, Step, World, dwindle, ms, run_seeds};
+use allback_protocol::task::{Members, Place};
+use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, dwindle, ms, run_seeds};
 
 #[test]
 fn every_promise_holds_while_banks_are_removed() {
@@ -120,10 +120,13 @@ fn a_bank_is_written_off_while_another_hands_over() {
         world.submit(Mission::new(root));
         world.run_until(|world| world.report().runs >= 9);
 
-        // The hand-over waits for the last word of the lost bank.
-        world.inject(Fault::Destroy(2));
+        // No hand-over begins while a bank is silent, so the lost bank answers until then, but saves
+        // nothing more. The hand-over waits for its last word.
+        world.replicas(2).for_each(|it| world.inject(Fault::SlowDisk(it, ms(1_000_000))));
         world.inject(Fault::Retire(1));
-        world.run(ms(4000));
+        world.run(ms(2500));
+        world.inject(Fault::Destroy(2));
+        world.run(ms(1500));
         let hands_over = world.removal(1) == Some(Removal::HandingOver);
         world.inject(Fault::WriteOff(2));
         if seed % 2 == 1 {
@@ -207,6 +210,60 @@ fn a_borrowed_table_outlasts_the_bank_that_had_all_of_its_credit() {
 }
 
 /// So a task that must run away from its parent goes to another bank.
+#[test]
+fn a_retirement_waits_for_room_at_the_first_bank() {
+    let mut world = start(2, Shape { frontier_mb: 1, ..Shape::default() });
+    let (mut here, there) = (long_scopes(&mut world, 6), long_scopes(&mut world, 6));
+    let there = world.task(there);
+    here.push(Step::spawn_at(Place::Away(0), there));
+    let root = world.task(here);
+    world.submit(Mission::new(root));
+    world.run(ms(1000));
+    assert!([0, 1].iter().all(|&bank| world.bank_bytes(bank) > 600_000));
+
+    world.inject(Fault::Retire(1));
+    world.run(ms(3000));
+    assert_eq!((world.identities(1), world.removal(1)), (Some(0), Some(Removal::Draining)));
+    world.run_until(|world| world.removal(1) == Some(Removal::Retired));
+    assert_eq!(world.settle().done, 1);
+}
+
+#[test]
+fn jobs_end_while_a_retirement_waits_for_a_bank_that_is_out_of_reach() {
+    for is_down in [true, false] {
+        let shape = Shape { banks: vec![1; 3], workers: vec![Some(1); 2], ..Shape::default() };
+        let mut world = World::new(shape);
+        world.run(ms(2000));
+        let [retiring, absent] = [1, 2].map(|bank| world.replicas(bank).start);
+        world.inject(if is_down { Fault::Kill(absent) } else { Fault::Cut(retiring, absent) });
+        world.run(ms(3000));
+        let root = long_scopes(&mut world, 1);
+        let root = world.task(root);
+        world.submit(Mission::new(root));
+        world.run(ms(1000));
+
+        world.inject(Fault::Retire(1));
+        world.run(ms(12_000));
+        assert_eq!((world.report().done, world.removal(1)), (1, Some(Removal::Draining)));
+        world.inject(Fault::Reconnect);
+        world.inject(Fault::Start(absent));
+        world.run_until(|world| world.removal(1) == Some(Removal::Retired));
+        world.settle();
+    }
+}
+
+/// Opens scopes that count for 100 kB each, and that short tasks keep open for at least 6 s.
+fn long_scopes(world: &mut World, count: usize) -> Vec<Step> {
+    let scope = |_| {
+        let (child, place) = (world.task([]), Place::After(Members(1)));
+        let last = world.task([]);
+        let link = |next: TaskNo, _| world.task([Step::Work(ms(200)), Step::spawn(next)]);
+        let after = Step::Spawn { child, place, priority: 0, tables: 0, padding: 100_000 };
+        [after, Step::spawn((0..30).fold(last, link))]
+    };
+    (0..count).flat_map(scope).collect()
+}
+
 fn one_worker_at_each_of(banks: u16) -> World {
     start(banks, Shape::default())
 }

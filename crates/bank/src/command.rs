@@ -164,6 +164,8 @@ pub(crate) enum Command<'a> {
         worker: WorkerId,
         reason: String,
     },
+    /// At the first bank: this retiring bank reaches every other, and there is room for what it has.
+    HandOver(BankId),
 }
 
 /// What a bank has no more of.

@@ -78,6 +78,8 @@ pub enum ToBank<'a> {
     Hosts(Hosts),
     /// From the first bank: the replica on this machine should lead.
     LeadOn(String),
+    /// To the first bank, from one that is being retired: what it would hand over now.
+    Estate(Estate),
     /// The banks that another bank knows.
     Directory(Vec<BankInfo>),
     /// What another bank knows of removals.
@@ -314,6 +316,17 @@ pub struct Prefix {
     pub batches: u64,
     /// Over all of their bytes. A bank that was rolled back seals others under the same numbers.
     pub checksum: u32,
+}
+
+/// What the first bank must know of a retiring one, to tell whether it may hand over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estate {
+    /// What its unfinished tasks count for in memory.
+    pub memory_bytes: u64,
+    /// The same on disk.
+    pub disk_bytes: u64,
+    /// Whether it trades with every other bank.
+    pub reaches_all: bool,
 }
 
 /// How much work a bank has. It is a hint, and no promise rests on it.

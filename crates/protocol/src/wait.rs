@@ -81,6 +81,8 @@ pub enum Need {
         /// How many failure domains a table needs.
         copies: usize,
     },
+    /// The bank is being retired, and the first bank has too little room for its unfinished tasks.
+    Room,
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -93,7 +95,7 @@ impl Wait {
 
     /// Whether it may be why `account` is still open.
     pub fn may_hold_up(&self, account: AccountId) -> bool {
-        self.account.is_none_or(|held_up| held_up == account)
+        self.need != Need::Room && self.account.is_none_or(|held_up| held_up == account)
     }
 
     /// A name for scripts to match on.
@@ -116,6 +118,7 @@ impl Wait {
             Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
+            Need::Room => "room",
         }
     }
 
@@ -178,6 +181,9 @@ impl Wait {
                 let unfit = list(&unfit.iter().map(worker).collect::<Vec<_>>());
                 format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
             }
+            Need::Room => format!(
+                "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks"
+            ),
             Need::Witnesses(banks) => format!(
                 "bank {bank} is new or has restarted, and exchanges no tasks or credit until it has \
                  heard from bank {}",
@@ -262,6 +268,9 @@ impl Wait {
             Need::Disks { .. } => format!(
                 "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"
             ),
+            Need::Room => "let the jobs go on, or make room on the disks of bank 0, or raise its \
+                 limits with `allback bank --frontier-mb MIB --frontier-disk-mb MIB`"
+                .into(),
             Need::Witnesses(banks) => {
                 let first = banks.first().unwrap_or(&BankId::FIRST);
                 format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")

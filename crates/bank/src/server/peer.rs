@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, LinkId, Time};
-use allback_protocol::message::{FromBank, Lane, Load, PerLane, Prefix, ToBank};
+use allback_protocol::message::{Estate, FromBank, Lane, Load, PerLane, Prefix, ToBank};
 use allback_protocol::wait::Need;
 
 use super::feed::Cursor;
@@ -17,7 +17,7 @@ use crate::bank::directory::Directory;
 /// No more is sent in a lane while this much is unacknowledged.
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
-const UNREACHABLE: Duration = Duration::from_millis(700);
+pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
 /// A bank that stays so for this long is left out of the [circle](crate::bank::epochs). It is longer than an
 /// election: whenever the circle changes, the tables so far must wait for any other bank that is down.
@@ -44,6 +44,8 @@ pub(super) struct Peer {
     pub knows: Option<Vec<BankId>>,
     /// Its last word, if it has halted. Its replicas exit, so only others can tell an operator.
     pub halt: Option<Need>,
+    /// What it last said that it would hand over, and when.
+    pub estate: Option<(Estate, Time)>,
     /// Since when this leader has found it unreachable.
     unheard_since: Option<Time>,
 }
@@ -80,6 +82,7 @@ impl Peer {
             told_directory: None,
             knows: None,
             halt: None,
+            estate: None,
             unheard_since: None,
         }
     }

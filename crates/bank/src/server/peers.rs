@@ -65,6 +65,7 @@ impl Leader {
                 banks.into_iter().for_each(|info| self.hear_of_member(&state.bank, info));
             }
             ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
+            ToBank::Estate(estate) => peer.estate = Some((estate, now)),
             ToBank::LeadOn(host) => state.successors.choose(&host, now),
             ToBank::Membership(membership) => self.handle_membership(state, membership),
             ToBank::Feed(changes) => {

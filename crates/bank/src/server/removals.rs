@@ -1,10 +1,13 @@
 //! The leader's part in the removal of a bank: who is told of it, and whom it stops talking to.
 
+use allback_protocol::BankId;
+use allback_protocol::link::Time;
 use allback_protocol::membership::{Membership, Removal};
-use allback_protocol::message::FromBank;
+use allback_protocol::message::{Estate, FromBank, ToBank};
 
-use super::ServerState;
 use super::leader::Leader;
+use super::peer::UNREACHABLE;
+use super::{ServerState, Settings};
 use crate::command::Command;
 
 impl Leader {
@@ -27,11 +30,75 @@ impl Leader {
         }
     }
 
+    /// Once a tick: a retiring bank says what it has, and the first bank lets one hand over if it can.
+    ///
+    /// A hand-over cannot be taken back. It holds up the bank's accounts until every other bank has
+    /// answered, and what does not fit at the first bank would fail a job there.
+    pub fn tend_retirements(&mut self, state: &ServerState, now: Time) {
+        let bank = &state.bank;
+        if bank.directory.membership().at(Removal::Draining).next().is_none() {
+            return;
+        }
+        let own = Estate {
+            reaches_all: !self.doubts() && self.peers.values().all(|peer| peer.trades(now)),
+            ..holdings(state)
+        };
+        if bank.removal(bank.id) == Some(Removal::Draining)
+            && let Some(first) = self.peers.get_mut(&BankId::FIRST)
+        {
+            first.dialer.send(&ToBank::Estate(own), now);
+        }
+        let next = self.retirees(state).find(|&(_, estate, told_at)| {
+            now < told_at + UNREACHABLE && estate.reaches_all && has_room_for(estate, state)
+        });
+        if let Some((next, ..)) = next.filter(|_| own.reaches_all) {
+            self.proposals.push(&Command::HandOver(next));
+        }
+    }
+
+    /// At the first bank: the retiring banks that wait for room here.
+    pub fn cramped_retirees(&self, state: &ServerState) -> impl Iterator<Item = BankId> {
+        self.retirees(state).filter(|it| !has_room_for(it.1, state)).map(|it| it.0)
+    }
+
+    /// Those whose turn it could be, with what each last said that it has, and when.
+    fn retirees(&self, state: &ServerState) -> impl Iterator<Item = (BankId, Estate, Time)> {
+        self.peers.iter().filter_map(|(&id, peer)| {
+            let (estate, told_at) = peer.estate.filter(|_| state.bank.may_hand_over(id))?;
+            Some((id, estate, told_at))
+        })
+    }
+
     /// While this bank is being retired, keeps telling its workers to go.
     pub fn move_workers(&self, state: &mut ServerState) {
         if state.bank.removal(state.bank.id).is_some() {
             let links = self.workers.values().filter_map(|attendance| attendance.link());
             links.for_each(|link| _ = state.links.send(link, &FromBank::Move));
         }
+    }
+}
+
+fn holdings(ServerState { bank, .. }: &ServerState) -> Estate {
+    Estate {
+        memory_bytes: bank.frontier().bytes() as u64,
+        disk_bytes: bank.queues.disk_sizes().map(|(_, bytes)| bytes as u64).sum(),
+        reaches_all: false,
+    }
+}
+
+/// Whether `estate` takes at most half of the room that is left here. The jobs go on, and may need the rest.
+fn has_room_for(estate: Estate, state: &ServerState) -> bool {
+    let Settings { frontier_mb, frontier_disk_mb, spill_above, .. } = state.config.settings;
+    let own = holdings(state);
+    let spare = |limit_mb: u32, used| (u64::from(limit_mb) << 20).saturating_sub(used) / 2;
+    let in_memory = spare(frontier_mb, own.memory_bytes);
+    let is_full = state.replicas.iter().any(|it| it.voter && it.is_short_of_room);
+    let on_disk = if is_full { 0 } else { spare(frontier_disk_mb, own.disk_bytes) };
+    let all = estate.memory_bytes.saturating_add(estate.disk_bytes);
+    match spill_above {
+        // Any of it may go to disk here, and what is in memory there may be unable to.
+        Some(_) => estate.memory_bytes <= in_memory && all <= on_disk,
+        // A task that was packed on disk counts for more in memory, and nobody knows for how much.
+        None => estate.memory_bytes <= in_memory && estate.disk_bytes == 0,
     }
 }

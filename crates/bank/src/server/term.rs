@@ -133,6 +133,7 @@ impl Leader {
             self.tell_ended(state, now);
             self.resolve_doubt(state, now);
             self.tend_peers(state, now);
+            self.tend_retirements(state, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
             self.mix(state, now);

@@ -31,6 +31,7 @@ pub(super) fn of(leader: &Leader, state: &ServerState) -> Vec<Wait> {
     }
     waits.extend(leader.duplicate_disks.needs().map(|need| Wait::of_bank(state.bank.id, need)));
     waits.extend(leader.duplicate_banks.waits());
+    waits.extend(leader.cramped_retirees(state).map(|bank| Wait::of_bank(bank, Need::Room)));
     let halts = leader.peers.iter().filter_map(|(&bank, peer)| Some((bank, peer.halt.clone()?)));
     waits.extend(halts.map(|(bank, need)| Wait::of_bank(bank, need)));
     waits

@@ -144,10 +144,7 @@ impl Bank {
 
     /// Whether a removal needs another entry, and waits for nothing else.
     pub(super) fn can_advance_removals(&self) -> bool {
-        self.can_advance_recount()
-            || self.is_handing_over()
-            || self.next_to_hand_over().is_some()
-            || self.can_end_retirement()
+        self.can_advance_recount() || self.is_handing_over() || self.can_end_retirement()
     }
 
     /// Takes the steps that an entry has made possible, before its accounts are settled.
@@ -157,7 +154,7 @@ impl Bank {
         }
         self.count_own();
         self.conclude_recount();
-        self.direct_retirements();
+        self.end_retirements();
         self.forward_parked();
     }
 
@@ -243,6 +240,7 @@ impl Bank {
             self.channels.park(bank);
         } else if stage.is_out() {
             self.channels.close(bank);
+            self.removals.retirees.remove(Stage::Vacated, bank);
             self.goals.part_from(bank);
             self.deferred.add(self.early_results.part_from(bank));
         }

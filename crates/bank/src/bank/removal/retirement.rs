@@ -52,9 +52,9 @@ impl TransferredAccount {
 }
 
 impl Bank {
-    /// At the first bank: lets one bank at a time hand over, since each must have passed on all that
-    /// it has parked. A recount needs the same members from its start to its end, so it goes first.
-    pub(super) fn direct_retirements(&mut self) {
+    /// At the first bank: ends the retirement of a bank that has handed all over. A recount needs the
+    /// same members from its start to its end, so it goes first.
+    pub(super) fn end_retirements(&mut self) {
         if self.removals.recount.is_on() {
             return;
         }
@@ -67,19 +67,25 @@ impl Bank {
             }
             self.removals.retirees.remove(Stage::Finished, bank);
         }
-        while let Some(bank) = self.next_to_hand_over() {
-            self.removals.retirees.remove(Stage::Vacated, bank);
-            if self.removal(bank) == Some(Removal::Draining) {
-                self.decide(&[bank], Removal::HandingOver);
-            }
-        }
     }
 
-    /// Seen keys do not move, so a bank that has any stays until their jobs are over.
-    pub(super) fn next_to_hand_over(&self) -> Option<BankId> {
-        let mut vacated = self.removals.retirees.at(Stage::Vacated);
-        let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
-        (!self.removals.recount.is_on() && self.directory.admits_banks()).then_some(next)
+    /// At the first bank: whether nothing in the state keeps `bank` from handing over. One does so at a
+    /// time, since each must have passed on all that it has parked. Seen keys do not move, so a bank
+    /// that has any stays until their jobs are over.
+    pub(crate) fn may_hand_over(&self, bank: BankId) -> bool {
+        self.removals.retirees.at(Stage::Vacated).any(|it| it == bank)
+            && self.removal(bank) == Some(Removal::Draining)
+            && !self.goals.is_owner(bank)
+            && !self.removals.recount.is_on()
+            && self.directory.admits_banks()
+    }
+
+    /// There is no way back from this step, so the leader has looked that it can be completed.
+    pub(in crate::bank) fn let_hand_over(&mut self, bank: BankId) {
+        if self.may_hand_over(bank) {
+            self.removals.retirees.remove(Stage::Vacated, bank);
+            self.decide(&[bank], Removal::HandingOver);
+        }
     }
 
     /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.

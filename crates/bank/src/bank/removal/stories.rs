@@ -113,6 +113,7 @@ impl Story {
     }
 
     fn exchange_all(&mut self) {
+        self.apply(0, &codec::encode(&Command::HandOver(BankId(REMOVED as u16))));
         let live = || (0..3).filter(|&at| self.lost != Some(at));
         let pairs = live().flat_map(|from| live().map(move |to| (from, to)));
         for (from, to) in pairs.filter(|(from, to)| from != to).collect::<Vec<_>>() {
