@@ -38,6 +38,9 @@ pub struct Peers {
     me: Presence,
     peers: BTreeMap<Address, Dialing>,
     callers: BTreeMap<LinkId, Accepted>,
+    /// As the last leader that we heard gave them. A spare has no log to find them in, and those whom
+    /// it was told of may all have been replaced by the time that it is needed.
+    seats: Vec<Address>,
     commands: VecDeque<LinkCommand>,
     links_dialed: u64,
     hello_at: Time,
@@ -90,6 +93,7 @@ impl Peers {
             me,
             peers: BTreeMap::new(),
             callers: BTreeMap::new(),
+            seats: Vec::new(),
             commands: VecDeque::new(),
             links_dialed: 0,
             hello_at: Time::ZERO,
@@ -161,11 +165,16 @@ impl Peers {
         }
     }
 
-    /// Keeps links to `wanted`, to whoever calls us and to whoever they follow, and to no others.
+    /// Keeps links to `wanted`, to the seats, to whoever calls us and to whoever they follow, and to no others.
     pub fn keep(&mut self, mut wanted: BTreeSet<Address>, now: Time) {
         let callers = self.callers.values().filter(|caller| caller.name.is_kin(&self.me.name));
         wanted.extend(callers.map(|caller| caller.name.address.clone()));
         wanted.extend(self.present().filter_map(|presence| presence.leader.clone()));
+        let leaders = self.present().chain([&self.me]).filter(|it| !it.seats.is_empty());
+        if let Some(leader) = leaders.max_by_key(|leader| leader.term) {
+            self.seats = leader.seats.clone();
+        }
+        wanted.extend(self.seats.iter().cloned());
         wanted.remove(&self.me.name.address);
         for (_, peer) in self.peers.extract_if(.., |address, _| !wanted.contains(address)) {
             self.commands.extend(peer.links.iter().flatten().map(|l| LinkCommand::Close(l.id)));
@@ -402,6 +411,7 @@ mod tests {
             domain: String::new(),
             term: 1,
             leader,
+            seats: Vec::new(),
             blank: false,
             last: Default::default(),
             committed: Default::default(),

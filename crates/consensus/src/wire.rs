@@ -81,6 +81,8 @@ pub struct Presence {
     pub domain: String,
     pub term: Term,
     pub leader: Option<Address>,
+    /// If it leads: the addresses of the bank's seats.
+    pub seats: Vec<Address>,
     /// Whether its disk holds nothing of the log.
     pub blank: bool,
     pub last: Position,

@@ -245,6 +245,24 @@ fn a_spare_in_a_free_domain_replaces_a_dead_replica() {
 }
 
 #[test]
+fn a_spare_keeps_its_bank_when_all_whom_it_was_told_of_have_been_replaced() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    for n in 0..6 {
+        cluster.power_off(n);
+        cluster.machines[n].peers = Some((0..3).map(address).collect());
+    }
+    cluster.start_all();
+    cluster.expect_health(3, ms(1000));
+    let (mut founders, leader) = ([0, 1, 2], cluster.leader());
+    founders.sort_by_key(|&n| Some(n) == leader);
+    for n in founders {
+        cluster.kill(n);
+        cluster.run(ms(5000));
+        cluster.expect_health(3, ms(1000));
+    }
+}
+
+#[test]
 fn slow_disks_and_short_pauses_cause_no_election() {
     let mut cluster = healthy(1, 3, 0);
     cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(2000));

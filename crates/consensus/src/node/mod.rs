@@ -121,6 +121,7 @@ impl Consensus {
                 domain: config.domain.clone(),
                 term,
                 leader: None,
+                seats: Vec::new(),
                 blank: true,
                 last: applied,
                 committed: applied,
@@ -340,11 +341,13 @@ impl Consensus {
         let (last, is_blank) = (self.last(), self.node.raft.raft_log.persisted == 0);
         let lineage = (!self.configuration.voters.is_empty()).then_some(self.configuration.lineage);
         let address = self.config.address.clone();
+        let seats = self.configuration.voters.iter().filter(|_| self.is_leader());
         Presence {
             name: Name { bank: self.config.bank, lineage, address, id: self.id() },
             domain: self.config.domain.clone(),
             term: self.term(),
             leader: self.leader_address().cloned(),
+            seats: seats.map(|voter| voter.address.clone()).collect(),
             blank: is_blank,
             last,
             committed: self.committed(),

@@ -51,6 +51,8 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     pub domain: String,
+    /// Whom it is told of when it starts, if not of all machines.
+    pub peers: Option<Vec<String>>,
     pub paused: bool,
     pub sync_time: Duration,
     token: Option<RestartToken>,
@@ -135,7 +137,7 @@ impl Cluster {
             bank: BankId(0),
             address: address(n),
             domain: machine.domain.clone(),
-            peers,
+            peers: machine.peers.clone().unwrap_or(peers),
             seed: self.rng.u64(..),
             token: machine.token.filter(|_| self.keeps_tokens),
             settings: self.settings.clone(),
