@@ -26,6 +26,7 @@ mod restart_token;
 mod revocations;
 mod room;
 mod server;
+mod stragglers;
 mod surveys;
 mod turns;
 

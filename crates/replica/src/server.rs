@@ -11,6 +11,7 @@ use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::room::Room;
+use crate::stragglers::Straggler;
 use crate::surveys::Surveys;
 use crate::turns::{self, Alarm, PageFaults, Stopwatch};
 use crate::{Bridge, Error, Options, Replication, random, revocations};
@@ -38,6 +39,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     let mut room = Room::watch(options.dir.clone())?;
+    let mut straggler = Straggler::new(&options, security.clone());
     let mut revoked = 0;
     loop {
         let mut next_output = None;
@@ -100,6 +102,9 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             tokio::time::sleep(Duration::from_millis(200)).await;
             let is_out = server.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out);
             return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
+        }
+        if let Some(halt) = straggler.poll(&server, now) {
+            return Err(Error::Removed(halt));
         }
         server.handle_stall(stopwatch.stop(), now);
         let took = turn.elapsed();

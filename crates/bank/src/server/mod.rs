@@ -38,7 +38,6 @@ mod workers;
 
 use std::time::Duration;
 
-use allback_protocol::BankId;
 use allback_protocol::blob::Blob;
 use allback_protocol::codec::{self, Malformed};
 use allback_protocol::commit::Refusal;
@@ -52,6 +51,7 @@ use allback_protocol::membership::Removal;
 use allback_protocol::message::{Answer, Caller, FromBank, Query, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
+use allback_protocol::{BankId, ClusterId};
 use bytes::Bytes;
 
 use self::admission::is_oversized;
@@ -218,6 +218,16 @@ impl Server {
     /// Whether it leads, and exchanges batches with the other banks: it is not in doubt.
     pub fn trades(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| !leader.doubts())
+    }
+
+    /// Whether it neither leads nor knows who does.
+    pub fn is_leaderless(&self) -> bool {
+        self.leader.is_none() && self.state.leader.is_none()
+    }
+
+    /// The cluster that the bank belongs to, if this replica knows.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.state.bank.cluster
     }
 
     /// Why the bank has stopped for good, if it has.
@@ -428,7 +438,7 @@ impl Server {
         if let Some(leader) = &mut self.leader {
             leader.handle_timeout(&mut self.state, listened, now);
         }
-        if self.leader.is_none() && self.state.leader.is_none() {
+        if self.is_leaderless() {
             self.leaderless_since.get_or_insert(now);
         } else if now >= self.led_since + LEAST_GRACE {
             // One that is deposed sooner has fenced nobody, and its successor must not start afresh.

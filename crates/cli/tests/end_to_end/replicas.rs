@@ -181,6 +181,24 @@ fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it()
 }
 
 #[test]
+fn a_spare_and_a_replica_that_was_down_learn_that_their_bank_is_retired() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    site.stop(1, 2);
+    assert_eq!(site.ask("retire 1").code, Some(0));
+    eventually("the others have exited", || {
+        [0, 1].iter().all(|&seat| !site.running.get_mut(&(1, seat)).unwrap().is_running())
+    });
+    site.addresses[1].push(free_address());
+    (2..4).for_each(|seat| site.run(1, seat));
+    for seat in 2..4 {
+        let mut replica = site.running.remove(&(1, seat)).unwrap();
+        within(30, "it has exited", || !replica.is_running());
+        assert_eq!(replica.finish().code, Some(7));
+    }
+}
+
+#[test]
 fn an_address_that_has_passed_to_another_bank_shuts_nobody_out() {
     let turn = Turn::take();
     let site = Site::start(&turn, 2);

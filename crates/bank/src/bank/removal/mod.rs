@@ -209,10 +209,8 @@ impl Bank {
 
     fn adopt(&mut self, membership: Membership) {
         let before = self.directory.adopt(membership.clone());
-        if let Some(stage) = self.removal(self.id).filter(|stage| stage.is_out()) {
-            let fate = if stage.is_loss() { Removal::WrittenOff } else { stage };
-            let advice = "stop its replicas for good, and give a new bank a new number";
-            self.halt = Some(Halt(format!("bank {} {fate}: {advice}", self.id)));
+        if let Some(halt) = self.removal(self.id).and_then(|it| Halt::of_removal(self.id, it)) {
+            self.halt = Some(halt);
             return;
         }
         let own = self.id;
