@@ -28,8 +28,9 @@ pub struct Placer {
     repairs: Repairs,
     missed: Missed,
     shortage: Shortage,
-    /// What the last whole sweep counted.
-    short_of_copies: u64,
+    /// What the last whole sweep counted. Before the first, every table that was there at the start:
+    /// operators go by a zero to stop the next worker.
+    short_of_copies: Option<u64>,
     /// Who may hold bytes of each open table that its record does not show, and since when.
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
@@ -94,7 +95,7 @@ impl Placer {
             repairs: Repairs::new(bank, copies),
             missed: Missed::default(),
             shortage: Shortage::default(),
-            short_of_copies: 0,
+            short_of_copies: None,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -244,6 +245,7 @@ impl Placer {
 
     /// Does the regular work. Call it about every 50 ms.
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
+        self.short_of_copies.get_or_insert_with(|| catalog.len() as u64);
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
@@ -271,7 +273,7 @@ impl Placer {
 
     /// How many saved tables had live copies in too few failure domains, a few seconds ago.
     pub fn short_of_copies(&self) -> u64 {
-        self.short_of_copies
+        self.short_of_copies.unwrap_or(0)
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -482,7 +484,7 @@ impl Placer {
         if records.next().is_none() {
             let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
-            self.short_of_copies = finished.short_of_copies;
+            self.short_of_copies = Some(finished.short_of_copies);
             self.send_lists(finished.expected, FromCatalog::Expect);
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {

@@ -271,6 +271,17 @@ fn a_copy_shows_that_its_disk_is_back_only_if_it_was_placed_after_the_write_off(
 }
 
 #[test]
+fn a_new_leader_counts_every_table_as_short_until_it_has_looked() {
+    let mut bank = Bank::new();
+    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.disk_list(0..10, |n| n);
+    bank.wait(Time::from_secs(1));
+    assert_eq!(bank.placer.short_of_copies(), 1);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.placer.short_of_copies(), 0);
+}
+
+#[test]
 fn tables_that_are_short_of_copies_are_counted() {
     let mut bank = Bank::with_a_table();
     bank.catalog.open(table(1));

@@ -176,7 +176,7 @@ impl Client {
         bytes: impl Into<TableBytes>,
         references: &[TableRef],
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(bytes.into(), NewTable::containing(references)?, &|| true)
+        self.once(|it| it.put(bytes.into(), NewTable::containing(references)?, &|| true))
     }
 
     /// Counts references to an object that is stored elsewhere, as
@@ -186,13 +186,12 @@ impl Client {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(location.into().into(), NewTable::with_cleanup(cleanup)?, &|| true)
+        self.once(|it| it.put(location.into().into(), NewTable::with_cleanup(cleanup)?, &|| true))
     }
 
     /// The references that a table was [put with](Client::put_with), in order.
     pub fn references(&self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
-        let identity = self.identity()?;
-        identity.references(table, &mut |mut answer| identity.await_answer(&mut answer))
+        self.once(|it| it.references(table, &mut |mut answer| it.await_answer(&mut answer)))
     }
 
     /// Reads a table and all that it contains, however indirectly, such as a proof with a table for each
@@ -200,17 +199,17 @@ impl Client {
     ///
     /// This is far faster than [`Client::references`] for each, but all the bytes must fit in memory.
     pub fn read_nested(&self, table: &TableRef) -> Result<Vec<Nested>, Error> {
-        self.identity()?.read_nested(table)
+        self.once(|it| it.read_nested(table))
     }
 
     /// A table's bytes, fetched if need be.
     pub fn map(&self, table: &TableRef) -> Result<Mapped, Error> {
-        self.identity()?.map(&mut Reader::default(), table, &|| true)
+        self.once(|it| it.map(&mut Reader::default(), table, &|| true))
     }
 
     /// Some of a table's bytes. It fetches only the blocks that they are in.
     pub fn read(&self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
-        self.identity()?.read(&Reader::default(), table, range, &|| true)
+        self.once(|it| it.read(&Reader::default(), table, range, &|| true))
     }
 
     /// Keeps a table under a name until it is unpinned, in place of any other of that name.
@@ -268,7 +267,7 @@ impl Client {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
-        let likeness = if tables.is_empty() { None } else { self.identity()?.likeness(&tables)? };
+        let likeness = if tables.is_empty() { None } else { self.once(|it| it.likeness(&tables))? };
         match self.request(
             Request::Submit {
                 name: name.into(),
@@ -291,7 +290,16 @@ impl Client {
         if tables.is_empty() {
             self.through_fences(|identity| identity.request(request.clone(), Handles::new()))
         } else {
-            self.identity()?.request(request, tables)
+            self.once(|it| it.request(request, tables))
+        }
+    }
+
+    /// Makes a call that cannot outlive its identity. If that ends because the cluster is no longer the
+    /// one that it was, the error says so.
+    fn once<T>(&self, call: impl FnOnce(&Arc<Identity>) -> Result<T, Error>) -> Result<T, Error> {
+        match call(&self.identity()?) {
+            Err(Error::Fenced) => self.0.first_bank.check().and(Err(Error::Fenced)),
+            result => result,
         }
     }
 

@@ -90,11 +90,12 @@ fn wait_text(wait: &Wait) -> String {
 
 fn banks_table(cluster: &ClusterStatus) -> String {
     let row = |bank: &BankStatus| {
-        let sound = bank.replicas.iter().filter(|replica| replica.voter && replica.healthy);
+        let seats = bank.replicas.iter().filter(|replica| replica.voter);
+        let sound = seats.clone().filter(|replica| replica.healthy);
         [
             bank.id.to_string(),
             bank.leader.clone().unwrap_or_default(),
-            format!("{}/{}", sound.count(), bank.replicas.len()),
+            format!("{}/{}", sound.count(), seats.count()),
             count(bank.workers.len() as u64),
             count(bank.tasks_held),
             count(bank.tasks_surplus),

@@ -169,6 +169,7 @@ fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it()
         site.addresses[0].push(free_address());
         site.run(0, seat + 3);
         eventually("the spare is there", || healthy(false).len() == 4);
+        assert!(!site.ask("status").stdout.contains("/4 "), "a spare has no vote to count");
         site.stop(0, seat);
         let seats = BTreeSet::from_iter(site.addresses[0][seat + 1..].to_vec());
         eventually("it has the seat", || healthy(true) == seats);
@@ -258,6 +259,8 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
     eventually("the page has both jobs", || jobs_on(&page).len() == 2);
 
     site.stop_all();
+    let putter = client.clone();
+    let waiting = std::thread::spawn(move || putter.put("meanwhile").map(drop));
     let outlived = site.dir(1, 2);
     site.generation += 1;
     let mut restore = allback("restore --json --name monday --dir");
@@ -275,6 +278,7 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
     site.run(1, 2);
 
     assert!(matches!(lost.wait(), Err(Error::TurnedAway(_))));
+    assert!(matches!(waiting.join().unwrap(), Err(Error::TurnedAway(_))));
     assert!(matches!(client.put("more"), Err(Error::TurnedAway(_))));
     let (client, _workers) = (client.reconnect().unwrap(), [0, 1, 2].map(|n| site.worker(n)));
     assert_eq!(&client.map(&client.pinned("library").unwrap()).unwrap()[..], b"old lemmas");
