@@ -159,7 +159,7 @@ impl Peers {
         let urgent = is_news || me != self.me && me.leader.is_none();
         self.me = me;
         if urgent {
-            let frame = codec::encode(&PeerAnswer::Presence(self.me.clone()));
+            let frame = codec::encode(&PeerAnswer::Presence(self.me.clone().into()));
             let links = self.callers.iter().filter(|(_, caller)| caller.lane == Lane::Control);
             self.commands.extend(links.map(|(&link, _)| LinkCommand::Send(link, frame.clone())));
         }
@@ -280,7 +280,7 @@ impl Peers {
                 let received = known.map_or(0, |caller| caller.received) + bytes.len() as u64;
                 self.answer(link, &PeerAnswer::Received(received));
                 if lane == Lane::Control {
-                    self.answer(link, &PeerAnswer::Presence(self.me.clone()));
+                    self.answer(link, &PeerAnswer::Presence(self.me.clone().into()));
                 }
                 let address = from.address.clone();
                 let caller =
@@ -346,7 +346,7 @@ impl Peers {
                 if presence.name.is_kin(&self.me.name) {
                     peer.seen_at = now;
                 }
-                peer.presence = Some(presence);
+                peer.presence = Some(*presence);
                 peer.backoff = Duration::ZERO;
             }
             _ => self.commands.extend(peer.hang_up(now)),

@@ -31,7 +31,7 @@ pub enum PeerAnswer {
     /// How many bytes have arrived on this link.
     Received(u64),
     /// Who listens at the address that was dialed.
-    Presence(Presence),
+    Presence(Box<Presence>),
     /// The answer to a [`Declaration`].
     Seat(Seat),
 }
