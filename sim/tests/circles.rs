@@ -115,10 +115,12 @@ fn lines_of_nested_tables_that_need_that_bank_keep_no_circle_from_holding_in_tim
 #[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
     let mut orphans = 0;
-    for key in 0..8 {
+    // These are all the sizes that `Step::Put` draws from. With some of them, no task is lent.
+    let sizes = [0, 100, 4000, 10_000, 100_000, 300_000, 5 << 20, 8 << 20];
+    for (key, size) in (0..8).flat_map(|key| sizes.map(|size| (key, size))) {
         let mut world = cluster();
         let child = world.task([Step::Work(ms(300)), Step::Map]);
-        let root = world.task([Step::Put, Step::spawn_at(Place::Away(key), child)]);
+        let root = world.task([Step::UnsavedTable(size), Step::spawn_at(Place::Away(key), child)]);
         world.submit(Mission::new(root));
         world.run_until(|world| world.report().runs == 2);
         // Nobody fences the worker, so it keeps the right to go on with its run.
