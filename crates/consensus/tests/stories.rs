@@ -251,6 +251,8 @@ fn a_spare_keeps_its_bank_when_all_whom_it_was_told_of_have_been_replaced() {
         cluster.power_off(n);
         cluster.machines[n].peers = Some((0..3).map(address).collect());
     }
+    // The dials of their first start must not introduce them to each other.
+    cluster.run(ms(2000));
     cluster.start_all();
     cluster.expect_health(3, ms(1000));
     let (mut founders, leader) = ([0, 1, 2], cluster.leader());
