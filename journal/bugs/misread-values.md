@@ -27,6 +27,8 @@ and a disagreement that shows only over 2,048 levels down.
 **An `inf` under `flatten`, `tag` or `untagged`** was still read as `null`, since serde decodes those from a copy of its own. Its author found that by reading. If such a number has gone into that copy, the result is now
 decoded again with other things in its place, and only a JSON value takes a list of texts but not one of bytes. That is two or three more decodings for each such number, of a result whose long collections are cut down to one part.
 Beyond 256 MiB of those it is an error. So is an `inf` for an untagged `f64` that has a JSON value as another variant.
+A tester of the fix found that sound results came to that limit: 900 infinities beside a text of 200 kB, 300,000 in a list, or 5,000 in a flattened map. Now long texts are cut too, a long list's numbers are tried once,
+and a collection whose fields are needed keeps its ends. The test is `many_infinities_are_read_from_serdes_copy_by_a_type_that_holds_them`.
 
 **Not chosen:** names in every task, which would make tiny tasks several times as large; and refusing whole types, most of whose values may be sound.
 

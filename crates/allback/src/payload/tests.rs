@@ -340,3 +340,35 @@ fn a_result_with_keys_of_any_type_can_be_shown() {
     let shown = result_to_json(&payload).unwrap();
     assert_eq!(shown, json!([{"[1,2]": 3}, {"7": 8}, {"null": 1, "\"null\"": 2}]));
 }
+
+#[test]
+fn many_infinities_are_read_from_serdes_copy_by_a_type_that_holds_them() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Found<T> {
+        Paths { proof: String, steps: [u64; 32], costs: T },
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Flat<T> {
+        name: String,
+        #[serde(flatten)]
+        costs: BTreeMap<String, T>,
+        last: u32,
+    }
+    fn found<T>(len: usize, costs: T) -> Found<T> {
+        Found::Paths { proof: "x".repeat(len), steps: [u64::MAX; 32], costs }
+    }
+    let inf = f64::INFINITY;
+    let (square, long) = (found(200_000, [[inf; 30]; 30]), found(200, vec![inf; 300_000]));
+    let costs = (0..5000).map(|n| (format!("node {n}"), inf)).collect();
+    let flat = Flat { name: "costs".into(), costs, last: 7 };
+    let sound = [
+        read::<Found<Vec<Vec<f64>>>>(&square).is_ok(),
+        read::<Found<Vec<f64>>>(&long).is_ok(),
+        read::<Flat<f64>>(&flat).is_ok(),
+    ];
+    assert_eq!(sound, [true; 3]);
+    assert!(read::<Found<Vec<Vec<serde_json::Value>>>>(&square).is_err());
+    assert!(read::<Found<Vec<serde_json::Value>>>(&long).is_err());
+    assert!(read::<Flat<serde_json::Value>>(&flat).is_err());
+}
