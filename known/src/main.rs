@@ -1,7 +1,9 @@
-//! The worker for the scripts of late verdicts. They submit its task as JSON.
+//! The worker for the scripts that need tasks in Rust. They submit those as JSON.
 //!
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::time::SystemTime;
 
 use allback::{Context, Role, Task, TaskError, Worker};
@@ -48,6 +50,35 @@ impl Task for Late {
     }
 }
 
+/// Spawns its set with one number more, up to 30.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+struct Clause(HashSet<usize, BuildHasherDefault<DefaultHasher>>);
+
+impl From<String> for Clause {
+    fn from(text: String) -> Clause {
+        Clause(text.split(' ').flat_map(str::parse).collect())
+    }
+}
+
+impl From<Clause> for String {
+    fn from(clause: Clause) -> String {
+        clause.0.iter().map(usize::to_string).collect::<Vec<_>>().join(" ")
+    }
+}
+
+impl Task for Clause {
+    const NAME: &str = "clause";
+
+    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
+        self.0.insert(self.0.len());
+        if self.0.len() < 30 {
+            cx.spawn(&self)?;
+        }
+        Ok(())
+    }
+}
+
 fn main() -> std::process::ExitCode {
-    Worker::new().task::<Late>().main()
+    Worker::new().task::<Late>().task::<Clause>().main()
 }
