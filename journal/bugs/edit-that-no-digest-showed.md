@@ -9,6 +9,9 @@
 No reading finds every import, so there is a second rule that needs none: a worker watches every file of the user's that it has loaded and that is in no task's version.
 After an edit it imports that anew if a task had imported it. Otherwise it fails the run, and names the file.
 
+**A zipped package** then travelled without its data files, and hid the worker's whole one, as a tester of the fix found. Now all of it travels, but for keys and hidden files.
+The test is `test_a_zipped_package_travels_with_its_data_and_without_keys`.
+
 **What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks. A file that is read and given to `exec` is data.
 
 **Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.

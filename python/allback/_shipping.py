@@ -71,6 +71,7 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         for path in package.path.parent.rglob("*.py"):
             name = Path(package.module, path.relative_to(package.path.parent))
             files.setdefault(str(name), path.read_bytes())
+        files = _sources.zipped_with(package) | files
     if typed_in := [it for it in met if is_in_notebook(getattr(it, "__module__", None))]:
         # A task is known by its name, and not only as a function.
         tasks = [task for task in TASKS.values() if any(task.function is it for it in typed_in)]

@@ -441,6 +441,22 @@ def with_tasks(modules: Iterable[str]) -> list[str]:
     return sorted(source.module for source in own if DEFINES_A_TASK.search(source.text))
 
 
+def zipped_with(package: Source) -> dict[str, bytes]:
+    """All of a package that lies in a zip, since that is one piece, but for keys and hidden files."""
+    file, found = _file_with(package.path), {}
+    if file != package.path:
+        with suppress(OSError, ValueError, zipfile.BadZipFile), zipfile.ZipFile(file) as archive:
+            top = package.path.parent.relative_to(file)
+            members = (Path(it) for it in archive.namelist() if not it.endswith("/"))
+            for member in (it for it in members if it.is_relative_to(top)):
+                parts, data = member.relative_to(top).parts, archive.read(str(member))
+                is_pem = data.lstrip().startswith(b"-----BEGIN ")
+                is_key = member.suffix == ".key" or (is_pem and b"PRIVATE KEY-----" in data)
+                if not is_key and not any(it.startswith((".", "__pycache__")) for it in parts):
+                    found[str(Path(package.module, *parts))] = data
+    return found
+
+
 def _load_of(module: ModuleType) -> object:
     """Tells one load of it from the next: its spec, or a script's code while this thread runs that."""
     if spec := getattr(module, "__spec__", None):

@@ -701,3 +701,14 @@ def test_an_extension_travels_with_the_library_beside_it(bare, folder):
     subprocess.run([*cc, "-DNUMBER=seven()", "fast.c", "-o", "fast.so", *link], check=True)
     put({"work.py": "import fast\n" + task("return fast.N")})
     assert client(bare, "import work; print(*client.run(work.solve).results)") == "7"
+
+
+def test_a_zipped_package_travels_with_its_data_and_without_keys(bare):
+    with zipfile.ZipFile("lib.zip", "w") as archive:
+        for name in "__init__.py", "n.txt", "node.key", ".env":
+            archive.writestr(f"packed/{name}", "7")
+        archive.writestr("packed/my.pem", "-----BEGIN PRIVATE KEY-----")
+    put({"work.py": "import os, packed\n" + task("return sorted(os.listdir(packed.__path__[0]))")})
+    code = "import work; print(*{*client.run(work.solve).results[0]} - {'__pycache__'})"
+    said = client(bare, code, env={"PYTHONPATH": os.path.abspath("lib.zip")})
+    assert sorted(said.split()) == ["__init__.py", "n.txt"]
