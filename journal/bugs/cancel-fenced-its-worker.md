@@ -30,3 +30,7 @@ They stay their worker's tasks, so fences, recounts and `explain` needed nothing
 
 **The same at the bank.** Tasks that waited in its queue gave back all of their shares as they were dropped, which took 2 s for 50 million references on idle cores. Those of a task with many are now deferred.
 The test is `nor_does_it_wait_for_the_references_of_tasks_in_the_queue`.
+
+**Disowned readers ran after the verdict.** A tester of the fix killed a worker just after a cancel, and a thousand of its 3,000 tasks then started anew, in a job that nobody could see or cancel.
+A fence sends the readers of a large table to the bank of that table's key, and only their own bank knows that their new account is cancelled. A disowned task is no longer a reader, so it never leaves.
+The test is `a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced`, in `two_bank_stories.rs`.

@@ -133,7 +133,8 @@ impl Bank {
             let share = account.get_or_insert_with(|| self.ledger.open());
             let job = std::mem::replace(&mut task.job, self.ledger.split(share));
             let scope = task.leave_scope();
-            task.keyed = false;
+            // A fence sends readers to other banks, which never hear that this account is cancelled.
+            (task.keyed, task.is_reader) = (false, false);
             identity.tasks.insert(id, task);
             scope.into_iter().for_each(|scope| self.abandon_scope(scope));
             self.ledger.give_back(job);

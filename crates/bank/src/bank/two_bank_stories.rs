@@ -8,7 +8,7 @@ use allback_protocol::limits::Limit;
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::scope::Role;
 use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
-use allback_protocol::{BankId, JobId, WorkerId, codec};
+use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
 
 use super::scopes::Opening;
@@ -295,4 +295,28 @@ fn two_banks_that_are_apart_clear_their_epochs_by_way_of_a_third() {
         talk(&mut left);
     }
     assert_eq!(left.catalog.len(), 0);
+}
+
+#[test]
+fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    let worker = identity(&second);
+    let mut parent =
+        second.identities.committing(worker).tasks.remove(TaskId::delivered(0)).unwrap();
+    for key in 0..20 {
+        let (share, table) = (second.ledger.split(&mut parent.job), second.open_table(None));
+        second.place_here(Place::Reader(key), Task::first(share, KIND, vec![table], &[], worker));
+    }
+    parent.discard(&mut second.ledger);
+    apply(&mut second, Command::Route { bank: first.id, reachable: true, open: true });
+    ask(&mut first, Request::Cancel(job));
+    hop(&mut first, &mut second);
+    let disowned = second.identities.live[&worker].tasks.ids();
+    assert_eq!(disowned.len(), 20);
+    commit(&mut second, Commit { disowned, ..Commit::default() });
+
+    apply(&mut second, Command::Fence(worker));
+    hop(&mut second, &mut first);
+    assert_eq!((first.queues.len(), second.queues.len(), second.catalog.len()), (0, 0, 0));
 }
