@@ -6,8 +6,11 @@
 
 **The fix.** A first task's sets are pickled in the order of their members' own pickles.
 
-**What is left.** A Rust first task with a `HashMap` or a `HashSet`, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or take over 2 million steps to order.
+**What the first fix broke,** as a tester of the fix found. It uses Python's slow pickler, which takes an empty array's buffer for `b""`: two of them raised `AssertionError`, and `b""` beside one
+arrived as a `bytearray`. And 5,000 members that shared a text of 300 KB took 1.5 GB to order. Buffers are now copied first, the work is bounded by the task's size, and `run` orders nothing, since its name is new each time.
 
-**Regression test.** `test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets`.
+**What is left.** A Rust first task with a `HashMap` or a `HashSet`, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or share so much that it takes over 200,000 steps to order them, and four more for each byte of the task.
 
-**Cost.** A first task that has a set takes some microseconds for each of its objects.
+**Regression tests.** `test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets`, `test_an_empty_buffer_beside_a_set_changes_no_argument` and `test_members_of_a_set_that_share_much_take_little_memory`.
+
+**Cost.** A `submit` whose task has a set takes some microseconds for each of its objects.

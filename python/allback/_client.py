@@ -91,12 +91,12 @@ class Client(Tables):
             return submission.result()
 
         try:
-            job = self._start(submit, task, args, kwargs)
+            job = self._start(submit, task, args, kwargs, may_repeat=False)
             if unshipped and self._turns_out_to_need_shipping(job, unshipped):
                 # Nobody else knows of the job, so another may take its place.
                 _discard(submission)
                 name += "-shipped"
-                job = self._start(submit, task, args, kwargs)
+                job = self._start(submit, task, args, kwargs, may_repeat=False)
             status = job.wait()
             results = list(job.results())
             best = {name: offer for name in status.bounds if (offer := job.best(name))}
@@ -179,9 +179,10 @@ class Client(Tables):
         task: Task[...],
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
+        may_repeat: bool = True,
     ) -> Job:
         while True:
-            first = self._call(task, args, kwargs)
+            first = self._call(task, args, kwargs, may_repeat)
             try:
                 return submit(first)
             except Fenced:
@@ -192,12 +193,18 @@ class Client(Tables):
     def _submit(self, name: str, first: Call, *, keeps_lemmas: bool = False) -> Job:
         return Job(self._native, self._native.submit(name, first, keeps_lemmas), name)
 
-    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+    def _call(
+        self,
+        task: Task[...],
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        may_repeat: bool = False,
+    ) -> Call:
         """A task for the workers' own code, or else with its program."""
         task = checked(task)._newest()
         # A module that it imports may have been reloaded.
         task._type = task._type_now()
-        arguments, tables, needs = pickle_arguments(task, args, kwargs, is_first=True)
+        arguments, tables, needs = pickle_arguments(task, args, kwargs, may_repeat)
         priority, key = task._priority, task._key
         first = task._type, arguments, tables, priority, key
         if not (self._must_ship(task, first, needs) if self._ship is None else self._ship):

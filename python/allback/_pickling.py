@@ -5,6 +5,7 @@ The references travel beside the bytes, where the runtime counts them. Any other
 """
 
 import functools
+import hashlib
 import io
 import json
 import math
@@ -19,8 +20,13 @@ from ._native import TableRef
 from .errors import UncountedReference
 
 PROTOCOL = 5
-# Sets are left as they are if it takes more than so many objects' pickles to order them.
-MOST_TO_ORDER = 2_000_000
+# Sets are left as they are if it takes more steps to order them than so many, and than so many more
+# for each byte of the pickle. Members that share much would take its size squared.
+STEPS_TO_ORDER = 200_000, 4
+# A step is one object, or so many bytes.
+STEP_BYTES = 256
+# A task of more is refused anyway.
+MOST_BYTES_TO_ORDER = 1 << 20
 
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
@@ -40,16 +46,16 @@ def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, 
     return file.getvalue(), pickler.tables
 
 
-def dumps_in_order(
-    value: object, note: Callable[[object], None]
-) -> tuple[bytes, Sequence[TableRef]]:
-    """Like `dumps_noting`, but slower, and alike in every process, which a set's order is not."""
-    with suppress(RecursionError, _TooMuch):
-        return _Order().dumps(value, note)
-    return dumps_noting(value, note)
+def dumps_in_order(value: object) -> tuple[bytes, Sequence[TableRef]]:
+    """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
+    data, tables = dumps(value)
+    if len(data) <= MOST_BYTES_TO_ORDER and _has_sets(data):
+        with suppress(RecursionError, _TooMuch):
+            return _Order(STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)).dumps(value)
+    return data, tables
 
 
-def has_sets(data: bytes) -> bool:
+def _has_sets(data: bytes) -> bool:
     """Whether a pickle has any. Each is noted in its memo at once, which spares reading most."""
     if not any(code + pickle.MEMOIZE in data for code in (pickle.EMPTY_SET, pickle.FROZENSET)):
         return False
@@ -142,27 +148,36 @@ class _FrozenSet(_Set):
 
 
 class _Order:
-    """That of the sets in one value. Their members are sorted by their own pickles."""
+    """That of the sets in one value. Their members are sorted by digests of their own pickles."""
 
-    def __init__(self) -> None:
+    def __init__(self, steps: int) -> None:
         self.sets: dict[int, _Set] = {}
-        self.left = MOST_TO_ORDER
+        self.left = steps
 
-    def dumps(
-        self, value: object, note: Callable[[object], None] = lambda _: None
-    ) -> tuple[bytes, Sequence[TableRef]]:
+    def spend(self, steps: int) -> None:
+        self.left -= steps
+        if self.left < 0:
+            raise _TooMuch
+
+    def dumps(self, value: object) -> tuple[bytes, Sequence[TableRef]]:
         file = io.BytesIO()
         pickler = _OrderlyPickler(file, PROTOCOL)
-        pickler.order, pickler.tables, pickler.note = self, [], note
+        pickler.order, pickler.tables, pickler.note = self, [], lambda _: None
         pickler.dump(value)
         return file.getvalue(), pickler.tables
+
+    def rank(self, member: object) -> bytes:
+        is_simple = type(member) in (int, str, bytes)
+        data = pickle.dumps(member, PROTOCOL) if is_simple else self.dumps(member)[0]
+        self.spend(1 + len(data) // STEP_BYTES)
+        return hashlib.sha256(data).digest()
 
     def of(self, members: set[object] | frozenset[object]) -> _Set:
         if id(members) not in self.sets:
             # It is empty meanwhile, for a member that refers back to it.
             listed = self.sets[id(members)] = _Set() if type(members) is set else _FrozenSet()
             listed.original = members
-            listed += sorted(members, key=lambda member: self.dumps(member)[0])
+            listed += sorted(members, key=self.rank)
         return self.sets[id(members)]
 
 
@@ -175,10 +190,14 @@ class _OrderlyPickler(_Slow):  # type: ignore[misc]
     reducer_override = _Pickler.reducer_override
 
     def save(self, value: Any, save_persistent_id: bool = True) -> None:
-        self.order.left -= 1
-        if self.order.left < 0:
-            raise _TooMuch
-        super().save(self.order.of(value) if type(value) in (set, frozenset) else value)
+        self.order.spend(1)
+        if type(value) in (set, frozenset):
+            value = self.order.of(value)
+        elif type(value) is pickle.PickleBuffer:
+            # The slow pickler would take an empty one for the very same object as `b""`.
+            with value.raw() as view:
+                value = bytes(view) if view.readonly else bytearray(view)
+        super().save(value)
 
 
 class _Unpickler(pickle.Unpickler):

@@ -176,26 +176,25 @@ def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call
 
 
 def pickle_arguments(
-    task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], is_first: bool = False
+    task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], may_repeat: bool = False
 ) -> tuple[bytes, Sequence[TableRef], Needs]:
     """A pickle has functions, classes and tasks only by name. So their versions go with it.
 
     None is needed inside a shipped job, whose tasks all run one program. A first task must have
-    the same bytes when its submission is repeated by another process.
+    the same bytes if another process `may_repeat` its submission.
     """
     needs: Needs = {}
     data, tables = _pickling.dumps((args, kwargs))
-    dumps = _pickling.dumps_noting
-    if is_first and _pickling.has_sets(data):
-        dumps = _pickling.dumps_in_order
-        data, tables = dumps((args, kwargs), lambda _: None)
-    if _modules.is_shipped or pickle.STACK_GLOBAL not in data:
-        return data, tables, needs
-
-    # It comes last, and so is full by the time that it is pickled.
-    note = functools.partial(_note, needs, bool(task.version))
-    noted = dumps((args, kwargs, needs), note)
-    return (*noted, needs) if needs else (data, tables, needs)
+    if not _modules.is_shipped and pickle.STACK_GLOBAL in data:
+        # It comes last, and so is full by the time that it is pickled.
+        note = functools.partial(_note, needs, bool(task.version))
+        noted = _pickling.dumps_noting((args, kwargs, needs), note)
+        data, tables = noted if needs else (data, tables)
+    if may_repeat:
+        in_order = dict(sorted(needs.items()))
+        whole = (args, kwargs, in_order) if needs else (args, kwargs)
+        data, tables = _pickling.dumps_in_order(whole)
+    return data, tables, needs
 
 
 def pickle_result(value: object) -> tuple[bytes, Sequence[TableRef]]:

@@ -2,10 +2,13 @@
 
 import math
 import os
+import pickle
 import signal
 import subprocess
 import threading
 import time
+import tracemalloc
+import uuid
 from base64 import b64encode
 
 import pytest
@@ -251,3 +254,25 @@ def test_a_run_ends_whichever_workers_come_after_it_has_begun(tmp_path, has_task
             within(60, lambda: cluster.jobs() or client.poll())
             os.kill(worker, signal.SIGCONT)
             assert client.stdout.read() == "[42] []\n"
+
+
+@pytest.mark.parametrize("other", [b"", pickle.PickleBuffer(bytearray())])
+def test_an_empty_buffer_beside_a_set_changes_no_argument(client, other):
+    given = [pickle.PickleBuffer(bytearray()), other, {1}]
+    job = client.submit(f"empty-{uuid.uuid4()}", tasks.repeat, given, 1)
+    [got] = job.results()
+    job.delete()
+    assert repr(got) == repr(pickle.loads(pickle.dumps(given, 5)))
+
+
+def test_members_of_a_set_that_share_much_take_little_memory(client):
+    text = "axiom " * 50_000
+    given = [{(text, number) for number in range(2000)}]
+    tracemalloc.start()
+    try:
+        job = client.submit(f"lemmas-{uuid.uuid4()}", tasks.repeat, given, 0)
+        assert tracemalloc.get_traced_memory()[1] < 2000 * len(text) / 10
+    finally:
+        tracemalloc.stop()
+    assert list(job.results()) == [[]]
+    job.delete()
