@@ -8,6 +8,8 @@
 
 **Fix.** With several addresses, a refusal counts only if no leader has welcomed the caller in 2.5 s, as for [a stranger](stranger-at-one-address.md).
 
-**Test.** `replicas::an_address_that_has_passed_to_another_bank_shuts_nobody_out`.
+A tester of the fix found that a worker still exited if it had to join anew while the first bank was away. It now asks again, whoever refuses it, unless it is revoked.
+
+**Tests.** `replicas::an_address_that_has_passed_to_another_bank_shuts_nobody_out` and `removals::a_worker_that_must_move_outlasts_an_outage…`.
 
 **Cost.** That error comes 2.5 s later. A node that starts with such an address while the first bank has no leader for that long still gets it.

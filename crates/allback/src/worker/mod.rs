@@ -35,7 +35,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use allback_net::Security;
+use allback_net::{NetError, Security};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::{BankId, ClusterId, credential};
 use allback_store::Role;
@@ -60,6 +60,8 @@ use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 const GOODBYE: Duration = Duration::from_secs(2);
 /// A worker that has left its bank only to even them out goes back if it finds no other in this time.
 const RELOCATION: Duration = Duration::from_secs(2);
+/// One that is refused on its way to another bank waits this long.
+const ASK_AGAIN: Duration = Duration::from_millis(200);
 
 /// Runs tasks for a cluster. It is given only those whose type it knows, in the same shape and
 /// [version](Task::VERSION). The rest wait for a worker that matches.
@@ -238,7 +240,7 @@ impl Worker {
                 let known =
                     ClientOptions { join: post.first_bank.clone(), ..options.cluster.clone() };
                 tokio::select! {
-                    new = find_post(&node, &known, Some(post.cluster), to.or(own_bank), &security) => post = new?,
+                    new = find_next_post(&node, &known, post.cluster, to.or(own_bank), &security) => post = new?,
                     () = tokio::time::sleep(RELOCATION), if !is_moving => {
                         tracing::warn!("staying at bank {}: the first bank does not answer", post.bank)
                     }
@@ -288,6 +290,27 @@ async fn find_post(
         replicas: bank.replicas,
         first_bank: options.join_with(queries.replicas()),
     })
+}
+
+/// The same for a worker that has been at work. An old address of the first bank may be another's by
+/// now, and the only one that answers during an outage. So a refusal is no reason to give up.
+async fn find_next_post(
+    node: &Node,
+    options: &ClientOptions,
+    cluster: ClusterId,
+    wish: Option<BankId>,
+    security: &Security,
+) -> Result<Post, Error> {
+    loop {
+        match find_post(node, options, Some(cluster), wish, security).await {
+            Err(error @ Error::Net(NetError::Revoked)) => return Err(error),
+            Err(error @ (Error::TurnedAway(_) | Error::Net(_))) => {
+                tracing::warn!("{error}; still trying")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(ASK_AGAIN).await;
+    }
 }
 
 /// If the worker's bank is retired, gives the running tasks as long to finish as a signal would.

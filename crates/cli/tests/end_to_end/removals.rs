@@ -8,6 +8,7 @@ use serde_json::Value;
 use crate::api::expect_tree;
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};
+use crate::time_limits::lone_worker;
 
 /// With one worker at each bank, a task that must run away runs at another bank. The third bank
 /// is neither the first nor the one that goes, and must take part all the same.
@@ -117,6 +118,32 @@ fn a_cluster_that_waits_for_a_lost_bank_starts_once_that_is_written_off() {
     eventually("the bank is missed", || connect(&join).status().unwrap().unreachable.len() == 1);
     assert_eq!(run(&mut allback(&format!("write-off bank 1 --join {join}"))).code, Some(0));
     within(60, "the cluster is ready", || dir.join("cluster.json").exists());
+}
+
+#[test]
+fn a_worker_that_must_move_outlasts_an_outage_in_which_only_a_wrong_address_answers() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::new(&turn, "--workers 1 --banks 2"), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let other = client.status().unwrap().banks.into_iter().find(|it| it.id.0 == 1).unwrap();
+    let join = format!("{},{}", other.replicas[0].address, up.join);
+    let mut worker =
+        Process::start(lone_worker(&up).env("ALLBACK_BANK", "1").env("ALLBACK_JOIN", join));
+    let job = client.submit("job", &Do::Wait(gate.clone())).unwrap();
+    gate.first_arrival();
+    let _retire = Process::start(&mut up.command("retire 1"));
+    eventually("the bank is retiring", || !client.membership().unwrap().removals.is_empty());
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    let first = up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 0);
+    let first = Vec::from_iter(first.map(|it| it["pid"].as_u64().unwrap() as u32));
+    first.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    gate.open();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    first.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    assert!(worker.is_running());
+    done(&job);
+    done(&client.submit("next", &Do::Count).unwrap());
 }
 
 #[test]

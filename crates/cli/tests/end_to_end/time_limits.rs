@@ -92,7 +92,7 @@ fn rejoinings(client: &Client, pid: u32) -> usize {
 }
 
 /// A worker with one slot and little patience, which nothing would start again.
-fn lone_worker(up: &Up) -> Command {
+pub fn lone_worker(up: &Up) -> Command {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "tasks::worker_program", "--ignored"]).env("ALLBACK_JOIN", &up.join);
     command.env("ALLBACK_SLOTS", "1").env("ALLBACK_STOP_TIMEOUT", "200ms");
