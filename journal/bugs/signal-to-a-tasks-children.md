@@ -7,9 +7,12 @@ task's error was charged to it. After three such ends the job had `failed`: a fa
 
 **The fix.** A run that errs once its worker has had SIGTERM or SIGINT is excused, in any language. A true error comes again on another worker.
 
-**What is left.** A run that errs in the moment between its child's signal and its worker's is charged one of its three tries. A task that takes a killed child's silence
+A tester of the fix sent one signal to a worker's whole process group. From a tenth to all of the runs erred before the worker had noticed it, and jobs still failed.
+So a run that errs first waits 0.1 s for a signal, off its time limit's clock. A worker has one such wait a second, which all its runs share.
+
+**What is left.** A run is charged one of its three tries if its worker's signal comes later than that, or within a second of another error there. A task that takes a killed child's silence
 for an answer is wrong, as it is when the child is killed for its memory.
 
-**Regression test.** `programs::a_run_whose_child_is_stopped_with_its_worker_is_not_charged`.
+**Regression tests.** `programs::a_run_whose_child_is_stopped_with_its_worker_is_not_charged` and `test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged`.
 
-**Cost.** An error on a draining worker is in that worker's log, and not in the job's.
+**Cost.** An error on a draining worker is in that worker's log, and not in the job's. Errors are reported up to 0.1 s later, and take up to a tenth of a slot's time.

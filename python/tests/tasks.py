@@ -631,3 +631,17 @@ def large_scope(cx):
 @allback.task
 def count_bytes(cx, data):
     return len(data)
+
+
+@allback.task
+def err_just_before_a_signal(cx, folder):
+    """As if the signal had reached its child first. It does so on three workers."""
+    note = folder / str(os.getpid())
+    if note.exists():
+        time.sleep(1)
+    elif len(list(folder.iterdir())) == 3:
+        return "proved"
+    else:
+        note.touch()
+        threading.Timer(0.02, os.kill, [os.getpid(), signal.SIGTERM]).start()
+    raise RuntimeError("no solver")

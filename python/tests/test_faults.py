@@ -4,7 +4,7 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import crash, fibonacci, gate, halve, spin
+from tasks import crash, err_just_before_a_signal, fibonacci, gate, halve, spin
 
 import allback
 
@@ -104,3 +104,8 @@ def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tm
             counters = cluster.run(spin, seconds=0.1).counters
             assert counters["sum"] == 45 and "lost" not in counters
         assert bytes(cluster.map(table)) == b"outlasts both workers"
+
+
+def test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged(tmp_path):
+    with allback.LocalCluster(4) as cluster:
+        assert cluster.run(err_just_before_a_signal, tmp_path).results == ["proved"]

@@ -5,10 +5,17 @@ use std::cell::Cell;
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use allback_protocol::limits;
 
 use crate::{Context, TaskError};
+
+/// A signal may end a task's child this long before the worker has noticed its own.
+const SIGNAL_LAG: Duration = Duration::from_millis(100);
+/// Runs that err wait for it only once in this time, so that a job with many errors keeps its pace.
+const SIGNAL_WAITS_APART: Duration = Duration::from_secs(1);
 
 /// How the user's code failed.
 pub(super) enum Failure {
@@ -31,6 +38,20 @@ pub(super) fn locate_panics() {
             print(panic);
         }));
     });
+}
+
+/// Whether a run has erred as its worker was told to stop. Slurm and a terminal send their signal to
+/// every process, so it may have ended the task's children.
+#[cold]
+pub(super) fn may_be_due_to_a_signal(cx: &mut Context) -> bool {
+    if !cx.identity.is_signalled.load(Relaxed) && !cx.is_cancelled() {
+        let mut began = cx.identity.signal_awaited_at.lock();
+        began.take_if(|at| at.elapsed() >= SIGNAL_WAITS_APART);
+        let left = SIGNAL_LAG.saturating_sub(began.get_or_insert_with(Instant::now).elapsed());
+        drop(began);
+        cx.off_the_clock(|_| std::thread::sleep(left));
+    }
+    cx.identity.is_signalled.load(Relaxed)
 }
 
 impl Failure {

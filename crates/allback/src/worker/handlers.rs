@@ -2,7 +2,6 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use allback_protocol::activity::{MAX_ARGUMENTS_BYTES, cut};
 use allback_protocol::codec;
@@ -14,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::context::{Gathered, Then};
 use super::dynamic::DynamicTask;
-use super::failure::Failure;
+use super::failure::{self, Failure};
 use crate::payload::Strict;
 use crate::table::{OpenPassage, with_tables};
 use crate::{Context, Task, TaskError, payload, shape};
@@ -247,8 +246,7 @@ fn attempt(
         Ok(Err(error)) => Failure::Error(error),
         Err(panic) => Failure::Panic(panic),
     };
-    // Slurm and a terminal send their signal to every process, so it may have ended the task's children.
-    cx.was_hindered |= cx.identity.is_signalled.load(Relaxed);
+    cx.was_hindered = cx.was_hindered || failure::may_be_due_to_a_signal(cx);
     Err(failure)
 }
 

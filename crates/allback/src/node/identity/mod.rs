@@ -39,6 +39,8 @@ pub(crate) struct Identity {
     pub store: Store,
     /// Whether its worker has been told to stop, by a signal.
     pub is_signalled: AtomicBool,
+    /// When a run that had erred last began to wait for such a signal.
+    pub signal_awaited_at: parking_lot::Mutex<Option<Instant>>,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
     stir: Notify,
@@ -102,6 +104,7 @@ impl Identity {
             id: OnceLock::new(),
             store,
             is_signalled: AtomicBool::new(false),
+            signal_awaited_at: Default::default(),
             mailbox,
             stir: Notify::new(),
             alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
