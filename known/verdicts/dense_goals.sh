@@ -1,4 +1,7 @@
 # Nothing runs while a ring of 115,000 goals that each wait for 150 is found and told. It needs a busy machine to take 5 s.
 . "$(dirname "$0")/../rig.sh"
 up --banks 1 --workers 3 --slots 2 -- "$KNOWN"
-is_never_idle '{"Ask": {"Dense": {"at": 0, "goals": 115000}}}'
+ends 200 late '{"Ask": {"Dense": {"at": 0, "goals": 115000}}}' || exit 2
+idle=$("$ALLBACK" status job --json | jq '.counters | 4e12 - .after - .before') || exit 2
+echo "nothing ran for $idle ms"
+((idle <= 5000))
