@@ -76,6 +76,8 @@ pub fn address(i: usize) -> String {
 struct Seen {
     nodes: HashMap<usize, String>,
     banks: (Time, Vec<Bank>),
+    /// Each bank's last answer. One that was slow is missing from the latest.
+    answers: HashMap<u16, Bank>,
     /// Jobs without a verdict, but for the slow ones, and the process that waits for each.
     open_jobs: HashMap<JobNumber, usize>,
     confirmed: HashSet<JobNumber>,
@@ -295,7 +297,7 @@ impl Cluster {
 
     /// A bank's seated replicas as last seen, its leader first.
     pub fn seats(&self, bank: u16) -> Result<Vec<usize>> {
-        let status = self.seen.banks.1.iter().find(|b| b.id == bank).context("an unseen bank")?;
+        let status = self.seen.answers.get(&bank).context("an unseen bank")?;
         let mut seats = self.of_bank(bank, Role::Replica);
         seats.retain(|&i| status.seated.contains(&address(i)));
         seats.sort_by_key(|&i| status.leader != Some(address(i)));
@@ -576,7 +578,10 @@ impl Seen {
                 self.nodes.insert(process, node);
             }
             Entry::Tried { .. } => self.trials += 1,
-            Entry::Banks { banks } => self.banks = (at, banks),
+            Entry::Banks { banks } => {
+                self.answers.extend(banks.iter().map(|bank| (bank.id, bank.clone())));
+                self.banks = (at, banks);
+            }
             Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
                 if shape == Shape::Lingering {
                     self.lingering.insert(job, (size - 1, None));
