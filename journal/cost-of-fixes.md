@@ -23,4 +23,4 @@ In the bold rows the two ranges do not overlap. The causes are from reading, and
 
 `prove` has tasks of 5 ms, which hide small costs. Not measured: TLS in local clusters, and the last few fixes to links and revocations.
 
-The protocol is version 6, and a replica's folder version 3. An older folder is refused. Each bug's page has its other costs.
+The protocol is version 7, and a replica's folder version 4. An older folder is refused. Each bug's page has its other costs.

@@ -9,4 +9,4 @@ so 400 KB could be over the limit of 1 MiB. Both worked on a worker that had the
 
 **Regression tests.** `test_a_result_may_be_as_large_as_its_limit` and `test_arguments_may_be_as_large_as_their_limit`.
 
-**Cost.** The stored form of a shipped Python task has changed, within version 6 of the protocol and version 3 of a replica's folder.
+**Cost.** The stored form of a shipped Python task has changed, with version 7 of the protocol and version 4 of a replica's folder.

@@ -1,0 +1,13 @@
+# A folder of an earlier build was taken for damaged
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** `up` on a folder of e1d0223 moved every replica's log to `damaged-*`, and said that the bank's data was lost. Folders of f82361c were refused, as they should be.
+
+**Cause.** Several fixes changed encodings after the versions had been raised once, and left them.
+
+**Fix.** The protocol is version 7, and a replica's folder version 4.
+
+**Test.** Existing tests refuse another version. None notices an encoding that changes under the same number.
+
+**Cost.** Those builds' folders are refused too.
