@@ -15,5 +15,6 @@ to reproduce the known issue that such links delay a verdict.
 **What is left** is the time that the bytes take, here about 4.6 MB. An accepted task must be on most replicas, so that cannot be cured here.
 
 **Tests.** `a_caller_is_answered_for_as_long_as_its_bytes_arrive` in `crates/consensus/src/peers.rs`, and `a_replica_hears_of_a_frame_that_is_still_arriving` in `crates/net/src/hub.rs`.
+`disk-gone` at first took the news of a part of an answer for its end (`replicas::disk_gone_waits_for_the_end_…`).
 
 **Cost.** Up to three tiny frames a second on a link that is busy.

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::Error;
@@ -148,6 +151,36 @@ fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
     site.ask(&command).assert_error("has no seat at");
     site.stop(0, 1);
     assert_eq!(client.job("saved").unwrap().id(), job.id());
+}
+
+#[test]
+fn disk_gone_waits_for_the_end_of_an_answer_that_comes_in_parts() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 1);
+    drop(connect(&site.join()));
+    let (relay, replica) = (TcpListener::bind("127.0.0.1:0").unwrap(), &site.addresses[0][0]);
+    let command = format!("bank disk-gone {replica} --peers {}", relay.local_addr().unwrap());
+    let pass_on = |mut caller: TcpStream, replica: &str| -> io::Result<()> {
+        let (mut replica, mut buffer) = (TcpStream::connect(replica)?, [0; 4096]);
+        let (mut from, mut to) = (caller.try_clone()?, replica.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        while let count @ 1.. = replica.read(&mut buffer)? {
+            let (most, last) = buffer[..count].split_at(count.saturating_sub(2));
+            for part in [most].into_iter().chain(last.chunks(1)) {
+                caller.write_all(part)?;
+                thread::sleep(Duration::from_millis(250));
+            }
+        }
+        Ok(())
+    };
+    let replica = replica.clone();
+    thread::spawn(move || {
+        for caller in relay.incoming().flatten() {
+            let replica = replica.clone();
+            thread::spawn(move || pass_on(caller, &replica));
+        }
+    });
+    site.ask(&command).assert_error("its disk is not gone");
 }
 
 #[test]
