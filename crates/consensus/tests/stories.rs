@@ -294,6 +294,32 @@ fn disks_that_take_seconds_for_a_vote_still_elect_a_leader() {
     }
 }
 
+/// A write is two syncs.
+#[test]
+fn a_bank_whose_syncs_all_take_two_seconds_keeps_its_leader_and_can_elect_another() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 3, 0);
+        for machine in &mut cluster.machines {
+            (machine.sync_time, machine.defers_writes) = (ms(4000), seed % 2 == 1);
+        }
+        for _ in 0..4 {
+            cluster.expect_progress(ms(40_000));
+        }
+        assert_eq!(cluster.leads, 1);
+        cluster.kill(cluster.leader().unwrap());
+        cluster.expect_progress(ms(180_000));
+    }
+}
+
+#[test]
+fn a_replica_with_a_slow_disk_gets_its_vote_back_while_the_bank_is_busy() {
+    let mut cluster = healthy(1, 3, 0);
+    let n = (cluster.leader().unwrap() + 1) % 3;
+    (cluster.machines[n].sync_time, cluster.machines[n].defers_writes) = (ms(300), true);
+    cluster.restart_on(n, Saved::default());
+    cluster.expect_health(3, ms(5000));
+}
+
 #[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     let mut cluster = healthy(1, 3, 0);

@@ -21,7 +21,7 @@ const FIRST_TRY_MS: Range<u64> = 15..25;
 const TURN_MS: u64 = 50;
 /// How long an election may take. It doubles with each that fails, in case the disks are slow.
 const NEXT_TRY_MS: Range<u64> = 150..300;
-const MAX_DOUBLINGS: u32 = 4;
+const MAX_DOUBLINGS: u32 = 5;
 /// It doubles only so often unless some disk is writing. Otherwise a bank that had a bad spell would
 /// sit out seconds after the spell was over.
 const IDLE_DOUBLINGS: u32 = 2;
@@ -60,6 +60,8 @@ pub struct Election {
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
+    /// When a leader last knew another voter to be behind.
+    follower_behind_at: Option<Time>,
     /// The term whose leader has said that it stepped down. Its late messages mean nothing.
     pub resigned: Term,
 }
@@ -113,9 +115,7 @@ impl Consensus {
         let now = self.clock.now;
         if self.is_leader() {
             (self.election.term, self.election.terms_without_leader) = (self.term(), 0);
-            let log = &self.node.raft.raft_log;
-            let is_stuck =
-                log.committed > log.persisted && now >= self.disk.moved_at + DISK_PATIENCE;
+            let is_stuck = self.is_outrun();
             let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.configuration);
             if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
@@ -152,6 +152,21 @@ impl Consensus {
             self.configure_raft(&self.configuration.clone());
             self.node.campaign().expect("a local message is never refused");
         }
+    }
+
+    /// Whether this leader's disk holds up what its followers have saved.
+    fn is_outrun(&mut self) -> bool {
+        let (now, moved_at) = (self.clock.now, self.disk.moved_at);
+        if self.peers.present().any(|it| !it.is_fit() && self.configuration.is_voter(it.name.id)) {
+            self.election.follower_behind_at = Some(now);
+        }
+        // Where the others are as slow, one of them finishes first by chance, and would lead no better.
+        // Each of a write's two syncs may then take as long as all of it otherwise may.
+        let are_others_slow =
+            self.election.follower_behind_at.is_some_and(|at| at + DISK_PATIENCE >= moved_at);
+        let patience = if are_others_slow { 2 * DISK_PATIENCE } else { DISK_PATIENCE };
+        let log = &self.node.raft.raft_log;
+        log.committed > log.persisted && now >= moved_at + patience
     }
 
     /// Whether enough of those who answer would vote for this replica in an ordinary election.

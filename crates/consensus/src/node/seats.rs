@@ -25,8 +25,9 @@ const MAX_LAG: Duration = Duration::from_millis(2500);
 #[derive(Default)]
 pub struct Seats {
     leading_since: Time,
-    /// A learner has caught up once it has this entry, which was committed within the last tick.
-    catch_up_to: u64,
+    /// The entry of the last change of configuration. A learner needs that, and what a healthy voter has.
+    /// To ask for the newest entry would keep a slow one out for as long as the bank is busy.
+    changed_at: u64,
     /// A healthy voter has this entry. A seat alone proves nothing: a roll call gives one to an empty disk.
     keep_up_to: u64,
     /// What that will be next, and from when on.
@@ -44,7 +45,6 @@ impl Seats {
     }
 
     pub fn tick(&mut self, committed: u64, now: Time) {
-        self.catch_up_to = committed;
         let (from, next) = self.next_keep_up_to;
         if now >= from {
             (self.keep_up_to, self.next_keep_up_to) = (next, (now + MAX_LAG, committed));
@@ -94,7 +94,7 @@ impl Consensus {
             self.configure_raft(&configuration);
         }
         self.configuration = configuration;
-        self.seats.catch_up_to = self.applied.index;
+        self.seats.changed_at = self.applied.index;
         self.is_stirred = true;
         if self.is_leader() && self.has_taken_seats() && !self.is_voter() {
             self.step_down();
@@ -200,7 +200,7 @@ impl Consensus {
         for seat in 0..planned.len() {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
-            if self.has_log(&successor, self.seats.catch_up_to) {
+            if self.has_log(&successor, self.seats.changed_at.max(self.seats.keep_up_to)) {
                 next.outgoing.clone_from(&self.configuration.voters);
                 next.voters[seat] = successor;
             } else {

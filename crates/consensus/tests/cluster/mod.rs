@@ -55,6 +55,9 @@ pub struct Machine {
     pub peers: Option<Vec<String>>,
     pub paused: bool,
     pub sync_time: Duration,
+    /// Whether a write that comes during a sync waits for the next, and how many came before this one.
+    pub defers_writes: bool,
+    syncing: usize,
     token: Option<RestartToken>,
     synced_at: Time,
     starts: u64,
@@ -281,11 +284,16 @@ impl Cluster {
             let Some(process) = machine.process.as_mut().filter(|_| !machine.paused) else {
                 continue;
             };
+            if machine.syncing == 0 {
+                machine.syncing = machine.disk.unsynced();
+            }
             if machine.disk.unsynced() == 0 {
                 machine.synced_at = now;
             } else if now >= machine.synced_at + machine.sync_time {
                 machine.synced_at = now;
                 let count = if self.rng.u8(..8) == 0 { 1 } else { usize::MAX };
+                let early = std::mem::take(&mut machine.syncing);
+                let count = if machine.defers_writes { early } else { count };
                 process.consensus.handle_written(machine.disk.sync(count), now);
             }
             if now >= process.consensus.poll_timeout() {
