@@ -2,8 +2,13 @@
 //!
 //! The others have that from the log, and exit. One that was down then, or a spare, has nobody left to
 //! hear it from, and so asks the first bank.
+//!
+//! It must name its cluster, or it might take the word of another. The state cannot tell it which: that
+//! may be empty until there is a leader, or be from before a restore. So there is a note beside the log.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use allback_bank::{Halt, Server};
 use allback_net::{Hub, Security, Service};
@@ -11,40 +16,74 @@ use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
-use allback_protocol::{BankId, ClusterId};
+use allback_protocol::{BankId, ClusterId, Restoration, codec};
 use tokio::task::JoinSet;
 
 use crate::Options;
 
 /// How often it asks, and for how long. An election is over sooner.
 const ASK_EVERY: Duration = Duration::from_secs(3);
+const NOTE: &str = "cluster";
 
 pub(crate) struct Straggler {
     bank: BankId,
     first_bank: Vec<Address>,
     security: Security,
+    dir: PathBuf,
+    /// As of when it last had a leader. A replica that has never had data knows none.
+    cluster: Option<ClusterId>,
     ask_at: Time,
     asking: JoinSet<Option<Membership>>,
 }
 
 impl Straggler {
     pub fn new(options: &Options, security: Security) -> Straggler {
-        let (bank, first_bank) = (BankId(options.bank), options.join.clone());
-        Straggler { bank, first_bank, security, ask_at: ASK_EVERY, asking: JoinSet::new() }
+        Straggler {
+            bank: BankId(options.bank),
+            first_bank: options.join.clone(),
+            security,
+            dir: options.dir.clone(),
+            cluster: read_note(&options.dir),
+            ask_at: ASK_EVERY,
+            asking: JoinSet::new(),
+        }
     }
 
     /// Asks if that is due, and says why the replica must stop, if it has heard so.
     pub fn poll(&mut self, server: &Server, now: Time) -> Option<Halt> {
-        if self.bank == BankId::FIRST || !server.is_leaderless() {
+        if self.bank == BankId::FIRST {
+            return None;
+        }
+        if !server.is_leaderless() {
             self.ask_at = now + ASK_EVERY;
+            if let Some(cluster) = server.cluster()
+                && self.cluster.replace(cluster) != Some(cluster)
+                && let Err(error) = write_note(&self.dir, cluster)
+            {
+                tracing::warn!("cannot note the cluster for the next start: {error}");
+            }
         } else if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;
-            let asked = ask(self.first_bank.clone(), server.cluster(), self.security.clone());
+            let asked = ask(self.first_bank.clone(), self.cluster, self.security.clone());
             self.asking.spawn(async { tokio::time::timeout(ASK_EVERY, asked).await.ok() });
         }
         let membership = self.asking.try_join_next()?.ok()??;
         Halt::of_removal(self.bank, *membership.removals.get(&self.bank)?)
     }
+}
+
+/// Makes the note in `dir`, if there is one, name the restored cluster.
+pub(crate) fn restore_note(dir: &Path, restoration: Restoration) -> io::Result<()> {
+    read_note(dir).map_or(Ok(()), |old| write_note(dir, restoration.cluster(old)))
+}
+
+fn read_note(dir: &Path) -> Option<ClusterId> {
+    codec::decode(&fs::read(dir.join(NOTE)).ok()?).ok()
+}
+
+/// It is not synced, which would hold up the leader. One that is lost is written again.
+fn write_note(dir: &Path, cluster: ClusterId) -> io::Result<()> {
+    fs::write(dir.join(NOTE), codec::encode(&cluster))
 }
 
 async fn ask(

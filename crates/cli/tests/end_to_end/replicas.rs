@@ -233,6 +233,34 @@ fn a_spare_and_a_replica_that_was_down_learn_that_their_bank_is_retired() {
 }
 
 #[test]
+fn a_restored_replica_is_not_retired_by_a_first_bank_that_outlived_the_backup() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    eventually("bank 1 has been enrolled", || {
+        let banks = connect(&site.join()).status().unwrap().banks;
+        banks.len() == 2 && banks.iter().all(|bank| bank.trades)
+    });
+    let leader = connect(&site.join()).status().unwrap().banks.remove(1).leader;
+    let seat = site.addresses[1].iter().position(|it| Some(it) == leader.as_ref()).unwrap();
+    site.back_up();
+    site.run_all();
+    assert_eq!(site.ask("retire 1").code, Some(0));
+    (0..3).for_each(|seat| site.stop(1, seat));
+
+    site.generation += 1;
+    let mut restore = allback("restore --name monday --dir");
+    assert_eq!(run(restore.args([site.root(), turn.path("backup")])).code, Some(0));
+    site.run(1, seat);
+    // A spare of the old cluster starts later, and so hears later.
+    std::thread::sleep(Duration::from_secs(1));
+    site.addresses[1] = (0..4).map(|_| free_address()).collect();
+    site.run(1, 3);
+    let mut has_exited = |seat| !site.running.get_mut(&(1, seat)).unwrap().is_running();
+    within(30, "the spare has exited", || has_exited(3));
+    assert!(!has_exited(seat));
+}
+
+#[test]
 fn an_address_that_has_passed_to_another_bank_shuts_nobody_out() {
     let turn = Turn::take();
     let site = Site::start(&turn, 2);
@@ -292,8 +320,12 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
     eventually("the page has both jobs", || jobs_on(&page).len() == 2);
 
     site.stop_all();
-    let putter = client.clone();
-    let waiting = std::thread::spawn(move || putter.put("meanwhile").map(drop));
+    // A plain put starts over under the next identity, and the other cannot.
+    let (one, other) = (client.clone(), client.clone());
+    let waiting = [
+        std::thread::spawn(move || one.put("meanwhile").map(drop)),
+        std::thread::spawn(move || other.put_with("meanwhile", &[]).map(drop)),
+    ];
     let outlived = site.dir(1, 2);
     site.generation += 1;
     let mut restore = allback("restore --json --name monday --dir");
@@ -311,7 +343,9 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
     site.run(1, 2);
 
     assert!(matches!(lost.wait(), Err(Error::TurnedAway(_))));
-    assert!(matches!(waiting.join().unwrap(), Err(Error::TurnedAway(_))));
+    for result in waiting.map(|put| put.join().unwrap()) {
+        assert!(matches!(result, Err(Error::TurnedAway(_))), "{result:?}");
+    }
     assert!(matches!(client.put("more"), Err(Error::TurnedAway(_))));
     let (client, _workers) = (client.reconnect().unwrap(), [0, 1, 2].map(|n| site.worker(n)));
     assert_eq!(&client.map(&client.pinned("library").unwrap()).unwrap()[..], b"old lemmas");

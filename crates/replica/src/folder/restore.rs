@@ -9,6 +9,7 @@ use allback_protocol::Restoration;
 use super::files::{END, LOG, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
 use super::{Folder, recovery};
 use crate::error::{At, Error};
+use crate::stragglers::restore_note;
 
 /// Rewrites `dir`, which must be a copy that nobody uses. Says whether it holds a replica's log.
 pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Error> {
@@ -22,6 +23,7 @@ pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Erro
         ReadError::Failed(error) => error,
     })?;
     let Some(bank) = found.bank else { return Ok(false) };
+    restore_note(dir, restoration).at(dir)?;
     fs::remove_file(dir.join(END)).at(dir)?;
     for prefix in [LOG, SNAPSHOT] {
         for path in numbers(dir, prefix)?.into_iter().map(|number| file(dir, prefix, number)) {
