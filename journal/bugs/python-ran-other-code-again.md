@@ -43,6 +43,8 @@ A tester of the fix found them.
 - **A module that was written before its import**, in a notebook, by the script itself, or by a checkout or a build before `exec python`, was refused like one that was edited after it. Now its functions must have the file's code,
   and the file's statements that only bind names are run anew and compared. If others are left, the cached bytecode decides. An extension is accepted if the file that is mapped has not been replaced.
   The tests are `test_a_module_that_is_written_before_its_import_runs`, `test_an_early_edit_is_refused_though_another_process_has_cached_it` and `test_an_extension_that_is_built_before_its_import_runs`.
+  That let some edits through, as a tester of the fix found: of a tuple, a default, or a function under `cache`, `staticmethod` or `property`, once another process had cached them, and a statement that was taken out.
+  Those are now compared too, and bytecode that differs always counts. The test is `test_an_early_edit_is_found_in_constants_wrappers_and_bytecode`.
 - **A changed comment** failed jobs as any edit does, in a module that a task had yet to import or that is in no version, such as one that each worker generates with the time in it. Now only its code counts.
   The test is `test_a_changed_comment_fails_no_job`.
 - **A shipped extension lacked the library beside it,** where the worker used to load its own copy of both. Those that it finds through `$ORIGIN` now travel too, if they lie within the program.

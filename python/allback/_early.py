@@ -8,6 +8,7 @@ import __future__
 
 import ast
 import builtins
+import functools
 import importlib.util
 import marshal
 import os
@@ -25,6 +26,15 @@ FORKED = 0x40
 # The values that nothing can have changed in place.
 SCALARS = bool, int, float, complex, str, bytes, type(None)
 MISSING = object()
+# Where Python's own decorators keep the functions that they are given.
+WRAPPED = {
+    staticmethod: ["__func__"],
+    classmethod: ["__func__"],
+    property: ["fget", "fset", "fdel"],
+    functools.cached_property: ["func"],
+    type(functools.cache(len)): ["__wrapped__"],
+    FunctionType: ["__wrapped__"],
+}
 
 
 def is_in_doubt(module: ModuleType, file: str, text: bytes) -> bool:
@@ -46,14 +56,17 @@ def is_in_doubt(module: ModuleType, file: str, text: bytes) -> bool:
             return True
         findings = set(_compare(vars(module), text, file))
         # Bytecode is enough only where nothing speaks against it, since it may be another process's.
-        return False in findings or (None in findings and not _is_cached(module, code))
+        is_cached = _is_cached(module, code)
+        return False in findings | {is_cached} or (None in findings and not is_cached)
     return True
 
 
-def _is_cached(module: ModuleType, code: CodeType) -> bool:
-    """Whether this is the bytecode that an import of it has left."""
-    cached = Path(vars(module)["__cached__"]).read_bytes()
-    return not sys.dont_write_bytecode and marshal.loads(cached[16:]) == code
+def _is_cached(module: ModuleType, code: CodeType) -> bool | None:
+    """Whether this is the bytecode that an import of it has left, if that has left any."""
+    cached = vars(module).get("__cached__")
+    if sys.dont_write_bytecode or not cached or not os.path.exists(cached):
+        return None
+    return bool(marshal.loads(Path(cached).read_bytes()[16:]) == code)
 
 
 def _nested(code: CodeType) -> Iterator[CodeType]:
@@ -66,9 +79,9 @@ def _nested(code: CodeType) -> Iterator[CodeType]:
 def _codes_in(names: Any, file: str, *, is_class: bool = False) -> Iterator[CodeType]:
     """Those from `file` of the functions among `names`, and of their classes' methods."""
     for value in list(names.values()):
-        if type(value) is FunctionType:
-            both = value, vars(value).get("__wrapped__")
-            codes = (it.__code__ for it in both if type(it) is FunctionType)
+        if type(value) in WRAPPED:
+            inner = (getattr(value, name, None) for name in WRAPPED[type(value)])
+            codes = (it.__code__ for it in (value, *inner) if type(it) is FunctionType)
             yield from (code for code in codes if code.co_filename == file)
         elif issubclass(type(value), type) and not is_class:
             yield from _codes_in(vars(value), file, is_class=True)
@@ -130,8 +143,11 @@ def _is_same(new: Any, old: Any) -> bool | None:
         return new is old or (kind is type(old) and repr(new) == repr(old))
     if kind is FunctionType:
         fields = "__defaults__", "__kwdefaults__"
-        new, old = ([it.__code__, *(getattr(it, name) for name in fields)] for it in (new, old))
+        new, old = ((it.__code__, *(getattr(it, name) for name in fields)) for it in (new, old))
         return new[0] == old[0] and _is_same(new[1:], old[1:])
+    if kind is tuple:
+        findings = {len(new) == len(old), *map(_is_same, new, old)}
+        return False if False in findings else None if None in findings else True
     if kind is type:
         made = "__dict__", "__weakref__", "__firstlineno__"
         new, old = ([it for it in vars(cls).items() if it[0] not in made] for cls in (new, old))
@@ -139,7 +155,7 @@ def _is_same(new: Any, old: Any) -> bool | None:
         new, old = [*new.items()], [*old.items()]
     elif kind is set:
         new, old = sorted(new, key=repr), sorted(old, key=repr)
-    elif kind not in (list, tuple):
+    elif kind is not list:
         return None
     return (len(new) == len(old) and all(map(_is_same, new, old))) or None
 

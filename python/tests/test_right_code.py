@@ -712,3 +712,25 @@ def test_a_zipped_package_travels_with_its_data_and_without_keys(bare):
     code = "import work; print(*{*client.run(work.solve).results[0]} - {'__pycache__'})"
     said = client(bare, code, env={"PYTHONPATH": os.path.abspath("lib.zip")})
     assert sorted(said.split()) == ["__init__.py", "n.txt"]
+
+
+@pytest.mark.parametrize(
+    ("text", "elsewhere"),
+    [
+        ("N = 0, 1", True),
+        ("def f(n=1): pass", True),
+        ("import functools\n@functools.cache\ndef f(): return 1", True),
+        ("class Rule:\n  @staticmethod\n  def f(): return 1", True),
+        ("class Rule:\n  @property\n  def f(self): return 1", True),
+        ("import os; os.N = 1", False),
+    ],
+)
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_an_early_edit_is_found_in_constants_wrappers_and_bytecode(text, elsewhere, is_edited):
+    edited = text.replace("; os.N = 1", "").replace("1", "2") + "\n# Edited."
+    put({"old": text, "new": edited})
+    code = "import os, sys, time; time.sleep(0.05); os.rename('old', 'rules.py'); import rules\n"
+    code += "os.rename('new', 'rules.py')\n" * is_edited
+    code += "os.system(f'{sys.executable} -m py_compile rules.py')\n" * elsewhere
+    said = output("-c", code + textwrap.dedent(ASKS % "rules"), env=caching(True))
+    assert said == ("refused" if is_edited else "accepted")
