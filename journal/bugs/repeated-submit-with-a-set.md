@@ -8,9 +8,10 @@
 
 **What the first fix broke,** as a tester of the fix found. It uses Python's slow pickler, which takes an empty array's buffer for `b""`: two of them raised `AssertionError`, and `b""` beside one
 arrived as a `bytearray`. And 5,000 members that shared a text of 300 KB took 1.5 GB to order. Buffers are now copied first, the work is bounded by the task's size, and `run` orders nothing, since its name is new each time.
+That bound began at 200,000 steps, so a repeat with 1,000 members that shared 500 numbers was refused again, as a tester of the fix found. It begins at 2 million, as before.
 
-**What is left.** A Rust first task with a `HashMap` or a `HashSet`, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or share so much that it takes over 200,000 steps to order them, and four more for each byte of the task.
+**What is left.** A Rust first task with a `HashMap` or a `HashSet`, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or share so much that it takes over 2 million steps to order them, and four more for each byte of the task.
 
-**Regression tests.** `test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets`, `test_an_empty_buffer_beside_a_set_changes_no_argument` and `test_members_of_a_set_that_share_much_take_little_memory`.
+**Regression tests.** `test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets`, `test_an_empty_buffer_beside_a_set_changes_no_argument`, `test_a_submit_can_be_repeated_with_a_set_whose_members_share_their_axioms` and `test_members_of_a_set_that_share_much_take_little_memory`.
 
 **Cost.** A `submit` whose task has a set takes some microseconds for each of its objects.

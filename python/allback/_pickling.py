@@ -22,7 +22,7 @@ from .errors import UncountedReference
 PROTOCOL = 5
 # Sets are left as they are if it takes more steps to order them than so many, and than so many more
 # for each byte of the pickle. Members that share much would take its size squared.
-STEPS_TO_ORDER = 200_000, 4
+STEPS_TO_ORDER = 2_000_000, 4
 # A step is one object, or so many bytes.
 STEP_BYTES = 256
 # A task of more is refused anyway.

@@ -276,3 +276,17 @@ def test_members_of_a_set_that_share_much_take_little_memory(client):
         tracemalloc.stop()
     assert list(job.results()) == [[]]
     job.delete()
+
+
+def test_a_submit_can_be_repeated_with_a_set_whose_members_share_their_axioms(client):
+    axioms, name = tuple(range(1000)), f"goals-{uuid.uuid4()}"
+    goals = {(axioms, number) for number in range(300)}
+    # A set that was once larger has its members in another order.
+    same = {*goals, *range(10_000)}
+    for number in range(10_000):
+        same.remove(number)
+    assert [*same] != [*goals]
+    client.submit(name, tasks.repeat, [goals], 0)
+    job = client.submit(name, tasks.repeat, [same], 0)
+    assert list(job.results()) == [[]]
+    job.delete()
