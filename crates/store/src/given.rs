@@ -1,7 +1,7 @@
 //! The bytes that a put is given: in memory, or in a file that need not fit there.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::StoreError;
 use crate::blocking::{blocking, joined, start_blocking};
 use crate::drive::Drive;
 use crate::manifest::{CHUNK_BYTES, Manifest};
-use crate::{StoreError, TableWriter};
 
 /// The bytes of a table that is about to be put. Clones share them.
 ///
@@ -79,22 +79,20 @@ impl TableBytes {
         if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
-    /// The same bytes where their giver can no longer change them. For a file that takes a `writer`.
-    pub(crate) fn snapshot(&self, writer: impl FnOnce() -> TableWriter) -> Option<TableBytes> {
+    /// The same bytes in memory, where their giver can no longer change them. A writer has a file only for too many.
+    pub(crate) fn snapshot(&self) -> Option<Bytes> {
         match &self.0 {
             // A few bytes may be part of a large buffer, which they must not keep.
             Place::Memory(bytes) if bytes.len() <= CHUNK_BYTES => {
-                Some(Bytes::copy_from_slice(bytes).into())
+                Some(Bytes::copy_from_slice(bytes))
             }
-            Place::Memory(_) | Place::Spool(_) => Some(self.clone()),
-            Place::File(_, len) => {
-                let mut writer = writer();
-                for index in 0..len.div_ceil(CHUNK_BYTES as u64) as usize {
-                    writer.write_all(&self.read(index).ok()?).ok()?;
-                }
-                Some(TableBytes::from(writer)).filter(|it| !matches!(it.0, Place::Spilled(_)))
+            Place::Memory(bytes) => Some(bytes.clone()),
+            Place::File(file, len) => {
+                let mut bytes = vec![0; *len as usize];
+                file.read_exact_at(&mut bytes, 0).ok()?;
+                Some(bytes.into())
             }
-            Place::Spilled(_) => None,
+            Place::Spool(_) | Place::Spilled(_) => None,
         }
     }
 

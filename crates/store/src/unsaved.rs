@@ -30,7 +30,7 @@ const FEW_BYTES: u64 = 64 << 20;
 /// round trip and a file would take longer than its bytes do.
 pub(crate) const AT_ONCE_BYTES: u64 = 1 << 20;
 
-/// The bytes of a table that is not saved yet. Those in memory count against the budget while any clone lives.
+/// The bytes of a table that is not saved yet. They count against the budget while any clone lives.
 #[derive(Clone)]
 pub struct Unsaved(Arc<Served>);
 
@@ -47,8 +47,8 @@ struct Served {
 pub(crate) struct Offers(Mutex<FxHashMap<TableId, Weak<Served>>>);
 
 impl Unsaved {
-    pub(crate) fn new(node: &StoreState, bytes: TableBytes) -> Unsaved {
-        let _counted = node.cache.count_put(bytes.in_memory().map_or(0, |_| bytes.len()));
+    pub(crate) fn new(node: &StoreState, bytes: Bytes) -> Unsaved {
+        let (_counted, bytes) = (node.cache.count_put(bytes.len() as u64), bytes.into());
         Unsaved(Arc::new(Served { bytes, manifest: OnceCell::new(), readers: 0.into(), _counted }))
     }
 
@@ -57,9 +57,9 @@ impl Unsaved {
         &self.0.bytes
     }
 
-    /// Its bytes, if they are in memory. They count as a clone.
-    pub fn in_memory(&self) -> Option<Bytes> {
-        self.0.bytes.in_memory().map(|_| Bytes::from_owner(InMemory(self.clone())))
+    /// Its bytes, to read them. They count as a clone.
+    pub fn body(&self) -> Bytes {
+        Bytes::from_owner(InMemory(self.clone()))
     }
 
     pub(crate) async fn manifest(&self) -> Result<Arc<Manifest>, Failure> {
@@ -76,7 +76,7 @@ struct InMemory(Unsaved);
 
 impl AsRef<[u8]> for InMemory {
     fn as_ref(&self) -> &[u8] {
-        self.0.bytes().in_memory().expect("it was found to be")
+        self.0.bytes().in_memory().expect("it was made from memory")
     }
 }
 

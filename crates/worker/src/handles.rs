@@ -25,7 +25,7 @@ use allback_protocol::loan::{Epoch, SentContents, SentTable};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Handles;
-use crate::unsaved_tables::{Body, Packing, UnsavedTables};
+use crate::unsaved_tables::{Packing, UnsavedTables};
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
@@ -276,7 +276,7 @@ impl Tables {
                 // Its unsaved table has the same references, or it is saved and its home has them.
                 _ if !handle.is_unknown() => {}
                 SentContents::Whole(bytes, _) => {
-                    self.unsaved_tables.insert(handle, Body::Memory(bytes), inner, now)
+                    self.unsaved_tables.insert(handle, bytes, inner, now)
                 }
                 SentContents::Stub(saver, _) => {
                     self.unsaved_tables.insert_stub(handle, saver, inner, now)

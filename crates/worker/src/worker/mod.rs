@@ -28,6 +28,7 @@ use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
+use bytes::Bytes;
 
 pub use self::tables::Put;
 use crate::backoff::Backoff;
@@ -45,7 +46,7 @@ use crate::slots::Slots;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::watch::Watch;
-use crate::{Body, Handle, Handles, Origin};
+use crate::{Handle, Handles, Origin};
 
 /// One identity's state. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
@@ -118,7 +119,7 @@ pub enum Event {
         /// Which table.
         table: TableId,
         /// Its bytes.
-        body: Body,
+        body: Bytes,
         /// Whether somebody waits for the save. If so, it must not wait behind those that nobody does.
         is_awaited: bool,
     },

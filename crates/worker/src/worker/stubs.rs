@@ -120,7 +120,7 @@ impl Worker {
         let waiting = self.saves.wake(|_| true);
         self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
 
-        // Only an unsaved table whose file has failed can be lost under a request.
+        // Only an unsaved table whose save has ended for good can be lost under a request.
         let unsaved_tables = &self.tasks.tables.unsaved_tables;
         let refused = self.requests.refuse(|table| unsaved_tables.is_lost(table));
         self.events.extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
