@@ -1,6 +1,7 @@
 //! Puts on disks that are too few or too small, and what an operator sees of them.
 
 use std::thread;
+use std::time::Duration;
 
 use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub enum Putter {
     Line(u64, Option<TableRef>),
     /// The same with 2 MB, inside a table that is small but travels as a stub.
     Wrapped(u64, Option<TableRef>),
+    /// Puts 1.1 MB inside a table of this size, for another worker to emit.
+    Wrap(usize),
     /// Emits a table of this size.
     Emit(usize),
     /// Spawns so many tasks that each save a table of 900 KB and drop it.
@@ -41,6 +44,13 @@ impl Task for Putter {
                 let inner = cx.put(vec![1; 2_000_000])?;
                 let table = cx.put_with(vec![1; 100_000], &[inner])?;
                 cx.spawn_at(Place::Key(steps), &Putter::Wrapped(steps - 1, Some(table)))?;
+            }
+            Putter::Wrap(len) => {
+                // Until a worker has heard from the others, it lends nothing and leaves little unsaved.
+                thread::sleep(Duration::from_secs(1));
+                let inner = cx.put(vec![1; 1_100_000])?;
+                let table = cx.put_with(vec![1; len], &[inner])?;
+                cx.spawn_at(Place::Away(0), &Putter::Wrapped(0, Some(table)))?;
             }
             Putter::Objects(0) => drop(cx.put_object(vec![1; 900_000], &Putter::Line(0, None))?),
             Putter::Objects(tasks) => {
@@ -102,11 +112,25 @@ fn a_cancel_frees_a_table_that_waits_for_room() {
 
 #[test]
 fn a_cancel_frees_a_table_that_waits_for_room_inside_a_promised_one() {
+    cancel_without_room(&Putter::Wrap(100_000));
+}
+
+#[test]
+fn a_cancel_frees_a_line_of_nested_tables_that_waits_for_room() {
+    cancel_without_room(&Putter::Wrapped(3, None));
+}
+
+#[test]
+fn a_cancel_frees_a_table_that_waits_for_room_while_a_larger_put_waits_for_it() {
+    cancel_without_room(&Putter::Wrap(3_000_000));
+}
+
+fn cancel_without_room(task: &Putter) {
     let turn = Turn::take();
     let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=1000000";
     let up = Up::with_test_tasks(&turn, flags);
     let client = up.client();
-    let job = client.submit("job", &Putter::Wrapped(3, None)).unwrap();
+    let job = client.submit("job", task).unwrap();
     eventually("the put waits", || up.run("status").stdout.contains("operator"));
     job.cancel().unwrap();
     within(60, "no put waits", || !up.run("status").stdout.contains("operator"));
