@@ -16,7 +16,8 @@
   Nor may a put that is to contain it: one that waits for its own save first waits for those of the tables in it. That gets `Cancelled`, here and when the worker cannot reach the disks, and its task runs again.
   At first it waited for ever in both cases, once [large puts waited for their saves](late-verdict-after-puts.md). A tester of the fix found that.
 - A `put_object` cannot begin anew, since to free its table starts its clean-up. It gives `TablesFull`, and its task runs again without blame. At first it kept its copies, as its author saw by reading.
+- So does the put of a run that has made other tables, once it has waited for as long as the run had worked. Runs that each needed two tables filled the disks with their first, and waited for ever, as a tester of the fix found.
 
-**Tests.** `a_line_that_runs_ahead…`, `puts_that_each_have_some…`, `objects_that_each_have_some…` and all `a_cancel_frees…` in `crates/cli/tests/end_to_end/saving.rs`.
+**Tests.** `a_line_that_runs_ahead…`, `puts_that_each_have_some…`, `objects_that_each_have_some…`, `runs_that_each_have_one…` and all `a_cancel_frees…` in `crates/cli/tests/end_to_end/saving.rs`.
 
-**Cost.** A task that has ended runs again if the disks are full for over 5 s, where it used to wait, and may do so on each worker that has not learned that yet. A worker that still needs a table which its saver has given up leaves and joins anew, as if that had died.
+**Cost.** A task that has ended, or has made other tables, runs again if the disks are full for over 5 s, where it used to wait, and may do so on each worker that has not learned that yet. A worker that still needs a table which its saver has given up leaves and joins anew, as if that had died.

@@ -85,6 +85,11 @@ impl Spending {
         self.tables = self.tables.saturating_add(tables as u32);
     }
 
+    /// Whether it may have room on the disks for more than the table that it is putting.
+    pub fn has_other_tables(&self) -> bool {
+        self.tables > 1
+    }
+
     /// Whether it may be this run's own fault that its worker keeps too many tables. If not, blaming
     /// it would let one job fail another.
     pub fn has_hoarded(&self) -> bool {

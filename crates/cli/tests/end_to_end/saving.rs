@@ -7,6 +7,7 @@ use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
+use crate::tasks::Gate;
 
 /// Every task of these tests.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub enum Putter {
     Crowd(u32),
     /// The same with outside objects.
     Objects(u32),
+    /// Saves a table of 900 KB, and behind the gate another beside it.
+    Pair(Gate),
     /// Spawns so many tasks that each save a table of 900 KB, and pass it to a `Consume`.
     Produce(u32),
     /// It runs only when no other task waits.
@@ -57,6 +60,13 @@ impl Task for Putter {
                 for key in 0..tasks {
                     cx.spawn_at(Place::Key(key.into()), &Putter::Objects(0))?;
                 }
+            }
+            Putter::Pair(gate) => {
+                let put = cx.start_put(vec![1; 900_000])?;
+                let _first = cx.finish_put(put)?;
+                gate.pass();
+                let put = cx.start_put(vec![1; 900_000])?;
+                cx.finish_put(put)?;
             }
             Putter::Line(steps, _) => {
                 let table = cx.put(vec![1; 1_200_000])?;
@@ -160,6 +170,18 @@ fn puts_that_wait_for_room_let_the_tasks_run_that_would_make_it() {
     let up = Up::with_test_tasks(&turn, flags);
     let status = done(&up.client().submit("job", &Putter::Produce(6)).unwrap());
     assert_eq!(status.tally.finished, 13);
+}
+
+#[test]
+fn runs_that_each_have_one_of_their_two_tables_do_not_wait_for_each_other_for_ever() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=2000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    let (client, gates) = (up.client(), ["a", "b"].map(|name| (name, Gate::new(&turn, name))));
+    let jobs = gates.clone().map(|(name, gate)| client.submit(name, &Putter::Pair(gate)).unwrap());
+    eventually("the disks are full", || gates.iter().all(|(_, gate)| !gate.arrived().is_empty()));
+    gates.iter().for_each(|(_, gate)| gate.open());
+    jobs.iter().for_each(|job| drop(done(job)));
 }
 
 #[test]

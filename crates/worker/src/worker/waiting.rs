@@ -10,6 +10,7 @@ use allback_protocol::link::Time;
 
 use super::Worker;
 
+use crate::tasks::State;
 use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
 /// For how long a seated run may get nowhere, unless others of its job rest already. An election takes less.
@@ -86,6 +87,14 @@ impl Worker {
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
         self.tasks.move_start(run, |since| now.min(since + now.saturating_sub(left_at)));
         Ok(())
+    }
+
+    /// For how long `run` has worked, without its earlier waits for bytes.
+    pub fn time_worked(&self, run: &Run, now: Time) -> Duration {
+        match self.tasks[run.0].state {
+            State::Running { since } => now.saturating_sub(since),
+            _ => Duration::ZERO,
+        }
     }
 
     /// How many runs have left their slots. Each keeps its thread meanwhile.
