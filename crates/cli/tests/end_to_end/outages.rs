@@ -239,6 +239,10 @@ pub enum Tower {
         opens: bool,
         gates: [Gate; 2],
     },
+    /// Builds it for a roofer in every slot.
+    ForRoofers(u64, Gate),
+    /// Puts as much as may be unsaved, and then a small table that must so wait for its save.
+    Roofer(TableRef, Gate),
 }
 
 impl Task for Tower {
@@ -247,17 +251,26 @@ impl Task for Tower {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
             Tower::Build { key, users, opens, gates } => {
-                let mut tower = cx.put("ground")?;
-                if tower.id().home().0 != 1 {
+                let Some(tower) = tower_at_second_bank(cx)? else {
                     let again = Tower::Build { key: key + 1, users, opens, gates };
                     return Ok(cx.spawn_at(Place::Key(key), &again)?);
-                }
-                for _ in 0..70 {
-                    tower = cx.put_with("floor", &[tower])?;
-                }
+                };
                 let user = Tower::Use { tower, opens, gates };
                 (0..users).try_for_each(|_| cx.spawn(&user))?;
                 Ok(cx.flush(0)?)
+            }
+            Tower::ForRoofers(key, gate) => {
+                let Some(tower) = tower_at_second_bank(cx)? else {
+                    return Ok(cx.spawn_at(Place::Key(key), &Tower::ForRoofers(key + 1, gate))?);
+                };
+                let roofer = Tower::Roofer(tower, gate);
+                (0..4).try_for_each(|_| cx.spawn(&roofer))?;
+                Ok(cx.flush(0)?)
+            }
+            Tower::Roofer(tower, gate) => {
+                gate.pass();
+                let _unsaved = cx.put_with(vec![0; 2_320_000], std::slice::from_ref(&tower))?;
+                Ok(cx.put_with("roof", &[tower]).map(drop)?)
             }
             Tower::Use { tower, opens, gates: [before, cancelled] } => {
                 before.pass();
@@ -272,6 +285,43 @@ impl Task for Tower {
             }
         }
     }
+}
+
+/// Builds one, if this worker is of that bank.
+fn tower_at_second_bank(cx: &mut Context) -> Result<Option<TableRef>, allback::Error> {
+    let ground = cx.put("ground")?;
+    if ground.id().home().0 != 1 {
+        return Ok(None);
+    }
+    (0..70).try_fold(ground, |tower, _| cx.put_with("floor", &[tower])).map(Some)
+}
+
+fn replicas_of_second_bank(up: &Up) -> Vec<u32> {
+    let replicas = up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 1);
+    replicas.map(|it| it["pid"].as_u64().unwrap() as u32).collect()
+}
+
+#[test]
+fn small_puts_whose_home_stops_while_their_copies_are_made_keep_no_slot() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    client.submit("tower", &Tower::ForRoofers(0, gate.clone())).unwrap();
+    eventually("every slot is taken", || gate.arrived().len() == 4);
+    let keepers = Vec::from_iter(client.status().unwrap().banks[1].workers.iter().map(|it| it.pid));
+    let replicas = replicas_of_second_bank(&up);
+
+    // The third copies come only after home has stopped, but before their puts would leave their slots.
+    keepers.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    gate.open();
+    std::thread::sleep(Duration::from_millis(150));
+    replicas.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    keepers.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+
+    eventually("the bank is missed", || client.status().unwrap().unreachable.len() == 1);
+    std::thread::sleep(Duration::from_secs(1));
+    done(&client.submit("other", &Do::Count).unwrap());
+    replicas.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }
 
 #[test]
@@ -298,9 +348,7 @@ fn wait_for_a_stopped_home(users: u32, opens: bool) {
     let job = client.submit("tower", &Tower::Build { key: 0, users, opens, gates }).unwrap();
     eventually("every slot is taken", || before.arrived().len() == 4);
 
-    let is_stopped = |it: &Value| it["role"] == "bank" && it["bank"] == 1;
-    let stopped = up.processes().into_iter().filter(is_stopped);
-    let stopped: Vec<_> = stopped.map(|it| it["pid"].as_u64().unwrap() as u32).collect();
+    let stopped = replicas_of_second_bank(&up);
     stopped.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
     before.open();
     // A task that went to that bank would wait for it, so let the other notice first.
