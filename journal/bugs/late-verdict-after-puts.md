@@ -22,4 +22,5 @@ The stories that need a put of 5 MiB to return before its save now say so in the
 With over 72 workers for each domain that has disks, every put waits for its save.
 On four busy cores, one run each, a hop of `relay` went from 1.4 to 1.7 ms at 4 KB, from 14 to 40 ms at 768 KB, and from 243 to 304 ms at 24 MB. The customer's search was not measured again.
 
-**What is left.** `tail-cancel` and `large-stubs` have not been run to their ends since. Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.
+**What is left.** `large-stubs` has passed since, with no stall over 2.5 s. `tail-cancel` ran once, on four overloaded cores, and failed: its job reached its cancel but ended some 10 s over its 700 s,
+and 259 files seemed to outlive their tables by up to 50 s, while the census took 30 s for a round. No verdict took over 3.6 s, and no worker was fenced. It needs a run on a quiet machine. Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.

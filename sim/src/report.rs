@@ -103,7 +103,7 @@ report! {
         abandoned_reads,
         /// Unsaved tables that went in a return without their bytes.
         returned_stubs,
-        /// Unsaved tables whose files failed.
+        /// Unsaved tables whose saves ended for good.
         unreadable_tables,
         /// Saves of unsaved tables that were begun.
         newly_saved,
