@@ -12,4 +12,7 @@ To lift all of the job's scopes would have been simpler, but those that never wa
 **Test.** `scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops`, in `two_bank_stories.rs`. The simulator's seeds with small entries have a landmark in every 2 or 12 scopes.
 
 **Cost.** Deeply nested scopes take about one more lookup each, and one more small message where two levels have different homes, even if they never wait. A scope has one more field in snapshots, and banks one more message.
-A line still takes a hop for each 256 levels.
+
+**That was not enough.** A tester of the fix saw 8.7 s without a task on three banks of three replicas, where a level took 5.5 ms on a busy machine. The longest stretch had well over a thousand levels, and more where banks took turns, since they chose the same serial numbers.
+Now the choice depends on the bank too, one scope in 32 is a landmark, and landmarks have ranks as in a skip list. The test's line of 20,000 takes 436 hops instead of 2,170, and its limit is 500.
+One nested scope in 32 now sends a scout, so shallow nests send eight times as many. A deep line sends about as many messages as before.

@@ -265,7 +265,7 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
         hop(&mut second, &mut first);
         hop(&mut first, &mut second);
         hops += 2;
-        assert!(hops < DEPTH / 8, "the goal has not started");
+        assert!(hops < 500, "at 10 ms a hop, the goal has not started after 5 s");
     }
 }
 

@@ -1,9 +1,10 @@
 //! Lets a long line of nested scopes be lifted in many places at once.
 //!
 //! A scope knows only the one around it, which may be at another bank. So a line of 50,000 would be lifted
-//! in as many hops, while no task runs. But about one scope in a few hundred is a **landmark**. As it is
-//! opened, a scout walks outwards to the next landmark, and reports that as its **shortcut**. A landmark
-//! that is lifted has its shortcut lifted at once, which would have been in the end anyway.
+//! in as many hops, while no task runs. But some scopes are **landmarks**, and fewer of those are of each
+//! higher rank, as in a skip list. As one is opened, a scout goes outwards to the next of at least its rank,
+//! and reports that as its **shortcut**. A landmark that is lifted has its shortcut lifted at once, which
+//! would have been in the end anyway.
 //!
 //! These messages hold no credit. One that is lost costs only time.
 
@@ -15,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::{GraphMessage, Step};
 use crate::Bank;
 
-/// One scope in so many is a landmark. A line of 50,000 then takes about 1,000 hops.
-const SPACING: u32 = 256;
+/// One scope in so many is a landmark, and one in so many of each rank is of a higher one.
+const SPACING: u32 = 32;
+const HIGHEST_RANK: u32 = 4;
 
 /// What the home of a scope is asked to do with it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ pub(in crate::bank) enum Errand {
 impl Bank {
     /// Sends out a scout if a new scope is a landmark.
     pub(in crate::bank) fn find_shortcut(&mut self, id: ScopeId) {
-        if self.is_landmark(id)
+        if self.landmark_rank(id) > 0
             && let Some(outer) = self.scopes.outer(id)
         {
             self.run_errand(outer, Errand::Scout(id));
@@ -48,11 +50,14 @@ impl Bank {
     pub(super) fn run_errand(&mut self, mut id: ScopeId, errand: Errand) {
         while self.scopes.contains(id) {
             match errand {
-                Errand::Scout(landmark) if self.is_landmark(id) => {
+                Errand::Scout(landmark)
+                    if self.landmark_rank(id) >= self.landmark_rank(landmark) =>
+                {
                     return self.run_errand(landmark, Errand::Report(id));
                 }
                 Errand::Scout(_) => match self.scopes.outer(id) {
-                    Some(outer) => id = outer,
+                    // The shortcut of a lower rank passes over none that the scout looks for.
+                    Some(outer) => id = self.scopes.shortcut(id).unwrap_or(outer),
                     None => return,
                 },
                 Errand::Report(shortcut) => {
@@ -72,8 +77,12 @@ impl Bank {
         }
     }
 
-    /// Where entries may do only a little, as in the simulator, short lines have landmarks too.
-    fn is_landmark(&self, id: ScopeId) -> bool {
-        mix(id.serial()).is_multiple_of(self.rules.work_per_entry.clamp(2, SPACING).into())
+    /// Zero for a scope that is no landmark. Where entries may do only a little, as in the simulator,
+    /// short lines have landmarks too.
+    fn landmark_rank(&self, id: ScopeId) -> usize {
+        let spacing = u64::from(self.rules.work_per_entry.clamp(2, SPACING));
+        // Banks that take turns count alike, so by their numbers alone landmarks would come in clumps.
+        let hash = mix(mix(id.serial()) ^ u64::from(id.home().0));
+        (1..=HIGHEST_RANK).take_while(|&rank| hash.is_multiple_of(spacing.pow(rank))).count()
     }
 }
