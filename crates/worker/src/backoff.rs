@@ -89,15 +89,15 @@ impl Backoff {
             if to.is_some() && now < resting.until {
                 return true;
             }
+            // Those that were cancelled meanwhile must not fill batches, in whose time no task would run.
+            resting.tasks.retain(|(at, hindrance)| is_at(tasks, *at, hindrance.task));
             let (place, most) = match to {
                 Some(me) => (Place::With(me), resting.batch.min(resting.tasks.len())),
                 None => (Place::Anywhere, resting.tasks.len()),
             };
             for (at, hindrance) in resting.tasks.drain(..most) {
-                if is_at(tasks, at, hindrance.task) {
-                    self.handed_back.push(hindrance);
-                    tasks.take_step(at, Step::PassTo(place), now);
-                }
+                self.handed_back.push(hindrance);
+                tasks.take_step(at, Step::PassTo(place), now);
             }
             (resting.until, resting.batch) = (now + BATCH_INTERVAL, 2 * most);
             !resting.tasks.is_empty()

@@ -1,9 +1,10 @@
 //! What a commit is told of tasks, and which of them may start.
 
 use allback_protocol::commit::Commit;
-use allback_protocol::{BankId, codec};
+use allback_protocol::{BankId, WorkerId, codec};
 
 use super::*;
+use crate::backoff::Backoff;
 
 fn job(serial: u64) -> JobId {
     JobId::new(BankId::FIRST, serial)
@@ -59,6 +60,25 @@ fn a_cancelled_run_keeps_its_slot_and_never_finishes() {
     assert_eq!(tasks.stop(run, None), None);
     assert_eq!((tasks.running(), tasks.abandoned()), (0, 0));
     assert_eq!((tasks.changes.given_up.len(), tasks.changes.finished.len()), (2, 0));
+}
+
+#[test]
+fn a_task_that_rests_does_not_wait_behind_cancelled_ones() {
+    let (mut tasks, mut backoff) = (Tasks::new(0, TaskTypes::default()), Backoff::new(0));
+    let (outside, scope) = (label(job(0), 0), job(1));
+    let inside = Label { scope: Some(scope), ..outside };
+    for (n, label) in (0..).zip([inside, inside, inside, outside]) {
+        deliver(&mut tasks, n, label);
+        let run = start(&mut tasks);
+        let at = tasks.part_from_run(run.0);
+        tasks.stop(run, None);
+        backoff.rest(&mut tasks, at, String::new(), Time::ZERO);
+    }
+    tasks.drop_cancelled(&[scope]);
+
+    let me = WorkerId { bank: BankId::FIRST, serial: 0 };
+    backoff.end_rests(&mut tasks, Some(me), backoff.poll_timeout());
+    assert_eq!((backoff.take_hindrances().len(), backoff.poll_timeout()), (1, Time::MAX));
 }
 
 #[test]
