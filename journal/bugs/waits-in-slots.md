@@ -14,6 +14,12 @@
   its job has been stuck in a slot there for 2 s. Then the resting tasks go back in batches that double. While some rest, the job's obstructed reads and puts are unseated after 250 ms.
 - The job then still crawled, since each bit of room went to one more put that got only some of its copies. A put that has some now asks again eight times as often as one that has none.
 
+**A tester of the fix** found two bugs in it.
+
+- A home counted as silent after 250 ms. With a round trip of 0.6 s, each task that came back from its rest was unseated again, so 24 puts never ended. Now it counts once it has left a question
+  unanswered for 1.5 s, and until its next answer. The first run that waits for it is so unseated after 4.5 s. Test: `a_home_that_is_only_slow_is_no_obstacle`.
+- Resting tasks whose scope was cancelled still filled the batches. Behind 1,100 of them, nothing ran for 5.5 s after a heal. Test: `a_task_that_rests_does_not_wait_behind_cancelled_ones`.
+
 **Tests.** `puts_that_wait_for_room_let_the_tasks_run_that_would_make_it` in the end-to-end tests' `saving.rs`, and `more_readers_of_a_table_that_is_away…` in `outages.rs`.
 The simulator's reads and puts are never unseated, and the pace of the asking has no test.
 

@@ -23,16 +23,20 @@ pub(crate) struct Homes {
     askers: Mutex<Vec<(TableId, mpsc::UnboundedSender<Option<Answer>>)>>,
     /// The homes that were found silent, and have given no answer since.
     pub silent: Mutex<FxHashSet<BankId>>,
+    /// Likewise those that have left a question [`UNANSWERED`] times without an answer.
+    unanswering: Mutex<FxHashSet<BankId>>,
     pub obstacles: Obstacles,
 }
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_millis(750);
+/// So many tries take 1.5 s. A home that answers sooner is only far away or busy, and no obstacle.
+const UNANSWERED: u32 = 3;
 
 impl Homes {
     pub fn new(send: SendHome) -> Homes {
-        let (askers, silent, obstacles) = Default::default();
-        Homes { send, askers, silent, obstacles }
+        let (askers, silent, unanswering, obstacles) = Default::default();
+        Homes { send, askers, silent, unanswering, obstacles }
     }
 
     /// Asks until there is an answer that `pick` takes. It may be one to an earlier question.
@@ -48,7 +52,7 @@ impl Homes {
             askers.retain(|(_, asker)| !asker.is_closed());
             askers.push((table, asker));
         }
-        let (mut pause, mut patience) = (FIRST_RETRY, Patience::new());
+        let (mut pause, mut tries, mut patience) = (FIRST_RETRY, 0, Patience::new());
         loop {
             (self.send)(table.home(), question.clone());
             let deadline = Instant::now() + pause;
@@ -61,7 +65,13 @@ impl Homes {
                     return Ok(picked);
                 }
             }
-            self.obstacles.note(table);
+            tries += 1;
+            if tries >= UNANSWERED {
+                self.unanswering.lock().insert(table.home());
+            }
+            if self.unanswering.lock().contains(&table.home()) {
+                self.obstacles.note(table);
+            }
             pause = LAST_RETRY.min(2 * pause);
             if patience.wears_thin() {
                 tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
@@ -72,8 +82,28 @@ impl Homes {
     /// Passes on an answer about `table`, or `None` if it was freed.
     pub fn answer(&self, table: TableId, answer: Option<Answer>) {
         self.silent.lock().remove(&table.home());
+        self.unanswering.lock().remove(&table.home());
         for (_, asker) in self.askers.lock().iter().filter(|(about, _)| *about == table) {
             let _ = asker.send(answer.clone());
         }
     }
+}
+
+#[tokio::test]
+async fn a_home_that_is_only_slow_is_no_obstacle() {
+    let (sender, mut sent) = mpsc::unbounded_channel();
+    let homes = Homes::new(Box::new(move |_, _| sender.send(()).unwrap()));
+    let mut is_obstacle_after = async |serial, tries| {
+        let table = TableId::new(BankId::FIRST, serial);
+        let home = async {
+            for _ in 0..=tries {
+                sent.recv().await;
+            }
+            homes.answer(table, Some(Answer::Recorded));
+        };
+        tokio::join!(homes.ask(table, ToCatalog::Checksum(table), Some), home).0.unwrap();
+        homes.obstacles.has(table)
+    };
+    assert!(is_obstacle_after(0, UNANSWERED).await);
+    assert!(!is_obstacle_after(1, 1).await, "it has answered since");
 }
