@@ -170,6 +170,14 @@ Each says what happened, what found it, and what fixed it.
 - [Keys travelled with a shipped folder](bugs/keys-travelled-with-a-program.md).
 - [A task's own processes hung its job](bugs/forked-children-of-a-task.md).
 - [Python's `job.wait(1)` blocked while the first bank was away](bugs/wait-ignored-its-timeout.md).
+- [A suspended allocation held up its job](bugs/suspended-allocation.md).
+- [Three allocations that Slurm ended failed a job whose task had child processes](bugs/signal-to-a-tasks-children.md).
+- [A shipped Python job failed on a result of 300 KB](bugs/shipped-values-under-the-limit.md).
+- [A worker that could not start a process for a moment failed a shipped job](bugs/shipped-prover-could-not-start.md).
+- [Some results of a job that was done could not be read](bugs/results-that-could-not-be-read.md).
+- [A script that ran again was refused its own job, if an argument was a set](bugs/repeated-submit-with-a-set.md).
+- [An edited Python task ran its old code, in four more ways](bugs/edit-that-no-digest-showed.md).
+- [Ctrl-C during `run`'s submission left the job running](bugs/ctrl-c-during-a-submission.md).
 - [A caught panic in a scope swallowed other jobs' tasks](bugs/caught-panic-in-scope.md).
 - [A resumed Slurm cluster did not find its allocations](bugs/slurm-folder-spelling.md).
 - [Tasks and results arrived as other values](bugs/misread-values.md).

@@ -1,5 +1,7 @@
 # Many small jobs that kept their lemmas crashed the first bank for good
 
+**Found by** a review of f82361c.
+
 **How it showed.** After about 78,000 jobs with one lemma of 5,000 bytes each, a mapping failed. It failed again at every start.
 
 **Cause.** A page of lemmas, and a run of their index, belongs to one job. Once the open pages of all jobs filled their allowance of memory, each further job's became a blob, and so a file and

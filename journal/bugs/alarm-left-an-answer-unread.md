@@ -1,5 +1,7 @@
 # After a caught alarm, a shipped task was given another table's bytes
 
+**Found by** a review of f82361c.
+
 **What happened.** A handler of SIGALRM raised during `cx.map(a)`, the task caught that, and `cx.map(b)` gave the bytes of `a`.
 
 **The cause.** The first answer was left unread. Likewise an interrupted write left half a line or half a table.

@@ -1,5 +1,7 @@
 # Callers got around their limits by having many of a thing
 
+**Found by** a tester of an earlier fix.
+
 **What happened.** A watcher left 128 MiB of answers unread on each of any number of links. A client could trickle a frame of 32 MiB on each. It joined many times with a million tables each, or put tables of 200,000 references
 without end. A bank kept the memory of a client's long list of waiting jobs, though it has none. A client took all 1,024 of a worker's connections for tables. And one reader's flood of `Explain` came before all other readers' explanations.
 

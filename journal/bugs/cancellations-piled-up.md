@@ -1,5 +1,7 @@
 # Cancellations piled up for a bank that was down
 
+**Found by** our own earlier notes, which a review of f82361c took up.
+
 **How it showed.** By reading, and then in a story. Each cancelled scope left some 15 bytes in the outbox for a bank that was down. A search that cancels 100,000 a second would fill its bank's memory in hours.
 
 **Cause.** Every bank is told when an account is cancelled, and again when it has closed. Nothing throttles that lane.

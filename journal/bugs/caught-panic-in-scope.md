@@ -1,5 +1,7 @@
 # A caught panic in a scope swallowed other jobs' tasks
 
+**Found by** a review of f82361c.
+
 A task caught a panic that unwound through `cx.scope`. Another job on that worker was then `done` with half of its results.
 
 **Cause.** While a scope is filled, its continuation claims 2³² − 1 members, and only a return put that right. The bank took the next so many children

@@ -1,5 +1,7 @@
 # A client kept a table from being freed, or a bank from retiring
 
+**Found by** a review of f82361c.
+
 **What happened.** It filled another's table with a reference to itself. Or it reserved ids at a bank that does not exist, which left a channel that never emptied.
 
 **Why.** Any holder may fill a reserved id, since workers save each other's tables. That was granted to clients too, and for any table.

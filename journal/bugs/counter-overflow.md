@@ -1,5 +1,7 @@
 # A counter wrapped in silence
 
+**Found by** a review of f82361c.
+
 `cx.add("models", 2**63)` twice gave 0, and the job was `done`. Only Rust's documentation said that sums wrap, which the benchmarks' checksums relied on.
 
 **Fix.** Counters are folded in one place, for a run, a burst, a commit and a report alike. A sum that outgrows 64 bits there becomes `Overflowed`, stays so in every later fold,

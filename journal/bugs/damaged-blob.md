@@ -1,5 +1,7 @@
 # A flipped bit in `volumes` gave a wrong answer
 
+**Found by** a review of f82361c.
+
 A blob's file was checked only at a start. One bit that changed on a running leader's disk made a spilled task run with other arguments, and its
 job was `done` with 3002 for 3000. Sent with a snapshot, the same bytes got a new name, and took the place of a sound follower's log.
 

@@ -1,5 +1,7 @@
 # `status` called an emptied replica healthy
 
+**Found by** a review of f82361c.
+
 The leader misses a silent machine only after a second. One that came back empty within that time was still a healthy voter, so a rolling replacement
 could go on to a second disk.
 

@@ -1,5 +1,7 @@
 # An explanation crashed the first bank's leaders in turn
 
+**Found by** a review of f82361c.
+
 **How it showed.** With no fault: a task at another bank emitted 64 KiB and went on running. The status page explains every running job, and asked each new leader again.
 
 **Cause.** Results that are sent ahead wait at the first bank under their worker's id, and `explain` looked that up among the bank's own workers.

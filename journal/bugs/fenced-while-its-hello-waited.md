@@ -1,5 +1,7 @@
 # A worker that redialed while the log stood still was fenced
 
+**Found by** a review of f82361c.
+
 A hello goes through the log before it is answered. It renewed the worker's lease once, and the pings that followed on that link did not.
 
 - **Fix:** they do.

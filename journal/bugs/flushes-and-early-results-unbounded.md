@@ -1,5 +1,7 @@
 # Flushes, and the results that many jobs sent ahead, could fill a bank's memory
 
+**Found by** our own earlier notes, which a review of f82361c took up.
+
 **How it showed.** By reading, and then in stories. While another bank was away, one run that kept flushing put all its children in its bank's outbox. And each job might have 1 GiB of results
 waiting at the first bank for their runs' ends, with no limit on the sum.
 

@@ -1,5 +1,7 @@
 # Failed starts and failed snapshots filled a replica's disk
 
+**Found by** a review of f82361c.
+
 Each start began a log file of 260 KiB, also one that failed and was repeated by a service manager. And if the child that takes a snapshot always
 failed, as it did when the replica had inherited an ignored `SIGCHLD`, the log grew for ever.
 

@@ -1,5 +1,7 @@
 # Other users of a machine could read the data folders
 
+**Found by** a review of f82361c.
+
 **What happened.** A user without credentials read a bank's log in the folder of `allback up --tls`, took a worker's datagram secret from it, and lent that worker a program, which ran as the cluster's owner. Tables could be read too.
 
 **Why.** Folders were made with the umask, and systemd's default for a `StateDirectory` is 0755.

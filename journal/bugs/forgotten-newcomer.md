@@ -1,5 +1,7 @@
 # A rolled-back first bank took credit that came from a bank it had forgotten
 
+**Found by** our own earlier notes, which a review of f82361c took up.
+
 **How it showed.** Beyond the failure model, where P7 still forbids a wrong `done`. It was [written down](third-bank.md), and a story now takes such credit home. A bank joins and takes a task. The first bank and every other that knew
 of the newcomer are rolled back, vouch for each other, and run the task again. The newcomer reaches one of the others but not the first, and passes work to it. That work's credit goes home, where it is out a second time, so the job can close with a task unfinished.
 

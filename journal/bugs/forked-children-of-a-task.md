@@ -1,5 +1,7 @@
 # A task's own processes hung its job
 
+**Found by** a review of f82361c.
+
 **What happened.** A forked child ignored `terminate()`. It kept a killed worker's lock and port, so that could not restart. A pool that spawns hung at import. What a child
 did with `cx` was lost in silence.
 

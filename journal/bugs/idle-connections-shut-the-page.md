@@ -1,5 +1,7 @@
 # Idle connections shut the status page
 
+**Found by** a review of f82361c.
+
 **What happened.** 1,100 connections without the password took all of the monitor's descriptors.
 
 **Why.** Nothing closed a connection.

@@ -1,5 +1,7 @@
 # The tests of Ctrl-C failed in the background of a script
 
+**Found by** a review of f82361c.
+
 **What happened.** Four tests of Ctrl-C failed, and one hung for five minutes, if a script had started the suite with `&`.
 
 **The cause.** A shell starts such a command with SIGINT ignored. Every child inherits that, and Python then installs no handler.

@@ -1,5 +1,7 @@
 # A prover's JSON ran code in whoever read it from Python
 
+**Found by** a review of f82361c.
+
 **What happened.** A prover echoed its arguments, `{"$pickle": …}`, and the client that read the result unpickled that. No worker allowed programs.
 
 **The cause.** A shipped Python task sent its pickles as JSON of that form, so the reader could not tell them from data.

@@ -1,5 +1,7 @@
 # Wrong bytes of a cached table outlived the run that was voided for them
 
+**Found by** a tester of an earlier fix.
+
 **How it showed.** A table was cached on disk, and its file changed. A job was `done` with the wrong bytes if a task read them through a mapping in `cx.kept` or one that its prover had kept, or if the voided run
 had left a copy of them in `cx.kept`. A client's second `map` gave them too.
 

@@ -1,5 +1,7 @@
 # Keys travelled with a shipped folder
 
+**Found by** a review of f82361c.
+
 **What happened.** A `node.key` in the shipped folder itself, or a link to one, became part of a table that every client and worker can read.
 
 **The cause.** Only inner folders were looked at for credentials.

@@ -1,5 +1,7 @@
 # A log that had lost its end was taken for whole
 
+**Found by** a review of f82361c.
+
 A newest log file that was missing or cut short went unnoticed, at a start and by `restore`, and confirmed jobs were gone. A flipped bit in the last
 record was taken for a torn write. And every file in `volumes` that no snapshot named was deleted, whosever it was.
 

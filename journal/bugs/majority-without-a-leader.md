@@ -1,5 +1,7 @@
 # Two sound replicas of three never elected a leader
 
+**Found by** a review of f82361c.
+
 There were three ways to it. The storms missed them all, because they end with every replica running.
 
 1. **An election that took 1.5 s started a roll call** as a last resort. Whoever answers one votes in no ordinary election, so one death then stopped

@@ -1,5 +1,7 @@
 # A replaced replica never caught up under load
 
+**Found by** a review of f82361c.
+
 Each snapshot was sent with all of its blobs. With 1 GB of them on a link of 25 MB/s, the leader had dropped the log that follows before it was through,
 and began again.
 

@@ -1,5 +1,7 @@
 # On ext4 without a journal, a power loss could take confirmed copies
 
+**Found by** our own earlier notes, which a review of f82361c took up.
+
 **What we did.** Three workers on loop devices, a client that put and dropped tables of 3 KB to 1.2 MB, and then a power loss: a copy of each image as it was. After each we looked for every confirmed copy.
 
 | file system | after the power loss | outcome |

@@ -1,5 +1,7 @@
 # One message from a client stopped a bank
 
+**Found by** a review of f82361c.
+
 **What happened.** A hello with a host name of 32 MiB became an entry that fitted in no frame. A commit that listed millions of disks met a quadratic loop, and again after each restart. Long names of pins or hosts made answers that could not be sent.
 
 **Why.** Only the sending library enforced the limits.

@@ -1,5 +1,7 @@
 # A client could overwrite any table, and one table could have two contents
 
+**Found by** a review of f82361c.
+
 **How it showed.** With a client's credentials and a table's id, a program replaced all three copies, and a job said `done` with the forged bytes. Without any malice, a put of a file
 that changed between two tries left copies of both versions, and tasks read one or the other according to their worker.
 

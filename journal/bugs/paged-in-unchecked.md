@@ -1,5 +1,7 @@
 # A table that was cached on disk was not checked when it was paged in
 
+**Found by** our own earlier notes, which a review of f82361c took up.
+
 **How it showed.** With a cache folder on a loop device, we changed one byte of the image and had the kernel drop the file's pages. The next job was `done` with that byte, through `map` and through `read`.
 
 **Cause.** A cached file was checked once, when it was filled. Its stamp and lease guard against writers, and not against the disk.

@@ -1,5 +1,7 @@
 # One read error deleted a sound copy, and a dead disk was never repaired
 
+**Found by** a review of f82361c.
+
 **How it showed.** Storage failed reads for 2 s, and all three copies of a table were deleted. And when a disk died under a running worker, its large copies counted as sound for ever.
 
 **Cause.** The only way to stop counting a copy was to delete it. So any error deleted it, and on a disk that refused deletions it went on counting. A start, and the reclaiming of packs, took `EIO` and a missing file for garbage too.

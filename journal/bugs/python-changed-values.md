@@ -1,5 +1,7 @@
 # Tags collided, results ended early, and a folder was left out
 
+**Found by** a review of f82361c.
+
 **What happened.** The tags `1` and `b"\xff1"` were one. After Ctrl-C, `results()` ended without the rest. A shipped folder lacked each folder in it that had a `layout.json`.
 
 **The cause.** An integer's key was 0xff and its digits, which bytes may be too. An exception ends a generator. A local cluster's folder was known by that file's name alone.

@@ -1,5 +1,7 @@
 # A Python job ran old code, or another function of the same name
 
+**Found by** a review of f82361c.
+
 **What happened.** Jobs were `done` with the answer of code that they had not been given.
 
 **The cause.** There were three kinds.

@@ -1,5 +1,7 @@
 # A replica that was restored from a snapshot diverged
 
+**Found by** a review of f82361c.
+
 **How it showed.** After an ordinary restart, jobs that were `done` ran again, or the first bank halted for good.
 
 **Cause.** How many kinds of work share an entry's budget was left out of snapshots, since each entry works it out anew. But it does so after its

@@ -1,5 +1,7 @@
 # Jobs hung or failed for want of room that was there
 
+**Found by** a review of f82361c.
+
 Each of these showed with real processes, and with no fault unless one is named.
 
 | how it showed | cause | fix | test in `crates/store` |

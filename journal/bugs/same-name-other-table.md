@@ -1,5 +1,7 @@
 # A job was taken for a repeat of one that had other tables
 
+**Found by** a review of f82361c.
+
 **How it showed.** `submit` under a name that was taken, with another table of the same length, gave the old job and so its answer.
 
 **Cause.** The first bank compared the first tasks' payloads, in which a reference is only an index, a length and a depth.

@@ -1,5 +1,7 @@
 # Scopes that overlapped in a task's threads lost tasks
 
+**Found by** a review of f82361c.
+
 **What happened.** Two threads of one task each had a `with cx.scope` block. The job was `done`, and 1 of its 102 leaves had run.
 
 **The cause.** Each block put back the list of members that it had found. The later to end put back that of a scope that had been spawned already, and all further spawns

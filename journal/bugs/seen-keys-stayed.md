@@ -1,5 +1,7 @@
 # The files of seen keys outlasted their 30 s
 
+**Found by** a review of f82361c.
+
 **How it showed.** Beside a job that kept 200 MB of lemmas, a finished job's keys stayed on the disk of an idle bank for good.
 
 **Cause.** Files go with the next snapshot, and one was hastened only when most of all blobs had gone.

@@ -1,5 +1,7 @@
 # Other users' files in shared folders misled a worker
 
+**Found by** a review of f82361c.
+
 **What happened.** After `/dev/shm/allback-UID` was removed, another user made it anew with a link in it, and the worker wrote its index over the link's target. A FIFO named like a program in the temporary folder blocked the tidying of programs for good.
 
 **Why.** The folder's owner was checked only at the start, and a leftover was opened whatever it was.

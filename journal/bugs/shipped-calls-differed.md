@@ -1,5 +1,7 @@
 # Some calls ended otherwise in a shipped task
 
+**Found by** a review of f82361c.
+
 **What happened.** `job.lemma(statement)` was always `None` for a shipped job. A full disk under the program's folder failed a job that put an array.
 `scope_was_cancelled()` failed a task that was no continuation, an empty location was misread, and a few bad arguments ended the run where they should raise.
 

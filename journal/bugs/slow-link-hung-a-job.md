@@ -1,5 +1,7 @@
 # A job hung for ever on a slow or shared link
 
+**Found by** a review of f82361c.
+
 **What happened.** With one worker behind 16 Mbit/s, or 48 that shared 250 Mbit/s, a job never ended, and a cancel did not end it either. There was no fault.
 
 **Why.** Only a whole frame counted as a sign of life, and pings wait behind a frame. So both ends gave up a link on which a commit needed over 1.5 s, and the same commit was sent again on the next.

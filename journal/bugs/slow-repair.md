@@ -1,5 +1,7 @@
 # A slow repair began again for ever, and slow disks served nobody
 
+**Found by** a review of f82361c.
+
 **How it showed.** At 5 MB/s the last copy of a table of 100 MB was never repaired. On disks of 5 MB/s, 48 readers timed each other out, and no table arrived.
 
 **Cause.** Both had a deadline. Home gave a repair 5 s and a second for each 10 MB, and then named another disk. A read had 1.5 or 2 s, counting its wait for a turn.

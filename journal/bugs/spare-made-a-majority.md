@@ -1,5 +1,7 @@
 # A spare gave one zone a majority of the seats
 
+**Found by** a review of f82361c.
+
 Five seats in three zones (2, 2, 1) survive the loss of any zone. When a replica of the second died, a spare of the first took its seat, and the loss of
 that zone then took confirmed jobs along.
 

@@ -1,5 +1,7 @@
 # A stranger at one replica's address failed clients and starting workers
 
+**Found by** a review of f82361c.
+
 **What happened.** Whatever listened there answered with a hello of another version, and the caller gave up although the bank was healthy.
 
 **Why.** The first refusal ended the greeting, and nothing has authenticated a handshake's refusal.

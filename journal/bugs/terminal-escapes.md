@@ -1,5 +1,7 @@
 # Names and logs could forge lines on an operator's terminal
 
+**Found by** a review of f82361c.
+
 **What happened.** A job's name with an escape and a newline cleared the screen, and printed a line that told the operator to write a bank off.
 
 **Why.** Commands printed what clients and tasks had written as it was.

@@ -1,5 +1,7 @@
 # `up` never returned if its worker was slow to fail
 
+**Found by** a review of f82361c.
+
 **What happened.** A worker whose import failed after 2.5 s was restarted for ever, and `LocalCluster()` hung.
 
 **Why.** Only an end within two seconds of the start counted as a failure to start.

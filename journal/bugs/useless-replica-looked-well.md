@@ -1,5 +1,7 @@
 # A replica that was stuck, replaying or without a disk looked well
 
+**Found by** a review of f82361c.
+
 Heartbeats have a thread of their own, and wait for nothing. So a leader whose server was stuck kept the lead for ever. A replica that was still
 replaying its log was healthy, and won elections. And a follower whose syncs hung stayed healthy, kept all that it was sent in memory, and was never named.
 

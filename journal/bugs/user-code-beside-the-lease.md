@@ -1,5 +1,7 @@
 # Showing a task's arguments or error stopped its worker
 
+**Found by** a review of f82361c.
+
 A worker was fenced at every run of a task whose argument takes 3 s to decode, or with 250 arguments of 1 MB, and crashed on a deep one. And an error whose `Display` panics left its run running for ever.
 
 **Cause.** To name long runs, the reporter decoded their arguments on the thread that keeps the lease, which has a smaller stack than a task's. An error was put into words outside the guard against panics.

@@ -1,5 +1,7 @@
 # Holding disks to home's checksum made them need home
 
+**Found by** a tester of an earlier fix.
+
 **How it showed.** A client's put never ended if it needed the disk of a worker whose own bank was down. And if home went down within 4 s of a put, workers could not read their own copies of that table.
 
 **Cause.** Since [the fix for other bytes](other-bytes.md), a disk asked home before it took a client's bytes, and could not tell silence from a no. Its own copies were confirmed only by home's sweep.

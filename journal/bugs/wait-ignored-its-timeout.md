@@ -1,5 +1,7 @@
 # Python's `job.wait(1)` blocked while the first bank was away
 
+**Found by** a review of f82361c.
+
 **What happened.** It returned only when the bank was back.
 
 **The cause.** Before and after the wait itself, it asked for the job's status, which waits out any outage.

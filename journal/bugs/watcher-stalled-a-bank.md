@@ -1,5 +1,7 @@
 # A watcher stalled a bank, or filled its memory
 
+**Found by** a review of f82361c.
+
 **What happened.** 50,000 `Explain` in one batch kept the leader busy for minutes. Connections that sent all but the last byte of a frame held 32 MiB each for ever, even after `revoke`.
 
 **Why.** Only an answer's bytes were rationed, and not the work of finding it. A bank closes silent links, but learns of one only by its first frame.

@@ -1,5 +1,7 @@
 # A task that changed the working directory made workers delete pinned tables
 
+**Found by** a review of f82361c.
+
 **How it showed.** Workers had a relative `--dir`, as in the docs, and a task worked in a scratch folder for a moment. Of 60 copies of pinned tables none was left.
 
 **Cause.** The store resolved its paths at each call. A pack that was not found was taken for lost with all its copies, and was then deleted as empty, by which time the path led to it again.
