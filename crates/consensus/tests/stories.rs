@@ -312,6 +312,32 @@ fn a_bank_whose_syncs_all_take_two_seconds_keeps_its_leader_and_can_elect_anothe
 }
 
 #[test]
+fn five_replicas_whose_syncs_all_take_two_seconds_keep_their_leader() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 5, 0);
+        for machine in &mut cluster.machines {
+            (machine.sync_time, machine.defers_writes) = (ms(4000), seed % 2 == 1);
+        }
+        (0..4).for_each(|_| _ = cluster.expect_progress(ms(40_000)));
+        assert_eq!(cluster.leads, 1);
+    }
+}
+
+#[test]
+fn one_slow_follower_of_five_does_not_keep_a_slow_leader_in_office() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 5, 0);
+        let leader = cluster.leader().unwrap();
+        for n in [(leader + 1) % 5, leader] {
+            cluster.run_until(ms(5000), |_| false);
+            (cluster.machines[n].sync_time, cluster.machines[n].defers_writes) = (ms(3500), true);
+        }
+        let has_given_way = |it: &Cluster| it.leader().is_some_and(|new| new != leader);
+        assert!(cluster.run_until(ms(4000), has_given_way).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_replica_with_a_slow_disk_gets_its_vote_back_while_the_bank_is_busy() {
     let mut cluster = healthy(1, 3, 0);
     let n = (cluster.leader().unwrap() + 1) % 3;

@@ -1,5 +1,6 @@
 //! When to give up on a leader, and when to stand. No safety rests on any of these times.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -60,8 +61,8 @@ pub struct Election {
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
-    /// When a leader last knew another voter to be behind.
-    follower_behind_at: Option<Time>,
+    /// When a leader last knew each replica that has been slow of late to be behind.
+    behind_at: BTreeMap<Id, Time>,
     /// The term whose leader has said that it stepped down. Its late messages mean nothing.
     pub resigned: Term,
 }
@@ -157,13 +158,15 @@ impl Consensus {
     /// Whether this leader's disk holds up what its followers have saved.
     fn is_outrun(&mut self) -> bool {
         let (now, moved_at) = (self.clock.now, self.disk.moved_at);
-        if self.peers.present().any(|it| !it.is_fit() && self.configuration.is_voter(it.name.id)) {
-            self.election.follower_behind_at = Some(now);
-        }
+        let (own, behind_at) = (self.id(), &mut self.election.behind_at);
+        behind_at
+            .extend(self.peers.present().filter(|it| !it.is_fit()).map(|it| (it.name.id, now)));
+        behind_at.retain(|_, at| *at + DISK_PATIENCE >= moved_at);
         // Where the others are as slow, one of them finishes first by chance, and would lead no better.
         // Each of a write's two syncs may then take as long as all of it otherwise may.
-        let are_others_slow =
-            self.election.follower_behind_at.is_some_and(|at| at + DISK_PATIENCE >= moved_at);
+        let are_others_slow = !self
+            .configuration
+            .has_quorum(|seat| seat.id != own && !behind_at.contains_key(&seat.id));
         let patience = if are_others_slow { 2 * DISK_PATIENCE } else { DISK_PATIENCE };
         let log = &self.node.raft.raft_log;
         log.committed > log.persisted && now >= moved_at + patience
