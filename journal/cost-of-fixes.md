@@ -23,4 +23,22 @@ In the bold rows the two ranges do not overlap. The causes are from reading, and
 
 `prove` has tasks of 5 ms, which hide small costs. Not measured: TLS in local clusters, and the last few fixes to links and revocations.
 
+## With the later fixes
+
+Puts now [wait for their saves](bugs/late-verdict-after-puts.md), and each write to a log has [two syncs](bugs/damage-before-a-power-loss.md). This is 423e52a against f82361c, measured as above.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search`, as above | 5.91 s | 6.68 s | **1.13** |
+| `chain --depth 40000` | 0.118 ms a hop | 0.122 | 1.03 |
+| `relay --depth 15000` | 0.37 ms a hop | 0.42 | **1.11** |
+| `prove --shared --slots 1` | 6.07 s | 6.13 s | 1.01 |
+| `uts --tree T1L` | 1.20 s | 1.91 s | **1.59** |
+| `library --tables 200 --table-bytes 1MB..8MB --tasks 20000 --task-ms 1` | 4.53 s | 4.84 s | 1.07 |
+
+Together they took 15% more processor time. On a busy machine, one run each, a hop of `relay` with 768 KB went from 14 to 40 ms.
+**The customer's search was not measured again.** When large puts last waited for their saves it used 48% of its slots, against 72% since.
+
+## Formats
+
 The protocol is version 7, and a replica's folder version 4. An older folder is refused. Each bug's page has its other costs.
