@@ -324,6 +324,21 @@ fn five_replicas_whose_syncs_all_take_two_seconds_keep_their_leader() {
 }
 
 #[test]
+fn a_slow_leader_stays_if_only_a_dead_replica_would_make_the_sound_ones_a_majority() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 5, 0);
+        let leader = cluster.leader().unwrap();
+        cluster.kill((leader + 2) % 5);
+        for n in [(leader + 1) % 5, leader] {
+            (cluster.machines[n].sync_time, cluster.machines[n].defers_writes) = (ms(4000), true);
+            cluster.run_until(ms(5500), |_| false);
+        }
+        cluster.run_until(ms(30_000), |_| false);
+        assert_eq!((cluster.leader(), cluster.leads), (Some(leader), 1), "seed {seed}");
+    }
+}
+
+#[test]
 fn one_slow_follower_of_five_does_not_keep_a_slow_leader_in_office() {
     for seed in 0..10 {
         let mut cluster = healthy(seed, 5, 0);

@@ -164,9 +164,11 @@ impl Consensus {
         behind_at.retain(|_, at| *at + DISK_PATIENCE >= moved_at);
         // Where the others are as slow, one of them finishes first by chance, and would lead no better.
         // Each of a write's two syncs may then take as long as all of it otherwise may.
-        let are_others_slow = !self
-            .configuration
-            .has_quorum(|seat| seat.id != own && !behind_at.contains_key(&seat.id));
+        let is_sound = |seat: &Replica| {
+            let is_there = self.peers.at(&seat.address).is_some_and(|it| it.name.id == seat.id);
+            seat.id != own && is_there && !behind_at.contains_key(&seat.id)
+        };
+        let are_others_slow = !self.configuration.has_quorum(is_sound);
         let patience = if are_others_slow { 2 * DISK_PATIENCE } else { DISK_PATIENCE };
         let log = &self.node.raft.raft_log;
         log.committed > log.persisted && now >= moved_at + patience
