@@ -170,6 +170,7 @@ Each says what happened, what found it, and what fixed it.
 - [Keys travelled with a shipped folder](bugs/keys-travelled-with-a-program.md).
 - [A task's own processes hung its job](bugs/forked-children-of-a-task.md).
 - [Python's `job.wait(1)` blocked while the first bank was away](bugs/wait-ignored-its-timeout.md).
+- [A run that stopped because its put said so counted as finished](bugs/stopped-run-counted.md).
 - [A suspended allocation held up its job](bugs/suspended-allocation.md).
 - [Three allocations that Slurm ended failed a job whose task had child processes](bugs/signal-to-a-tasks-children.md).
 - [A shipped Python job failed on a result of 300 KB](bugs/shipped-values-under-the-limit.md).

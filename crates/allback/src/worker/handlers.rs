@@ -242,6 +242,10 @@ fn attempt(
     code: impl FnOnce(&mut Context) -> Result<(), TaskError>,
 ) -> Result<(), Failure> {
     let failure = match catch_unwind(AssertUnwindSafe(|| code(cx))) {
+        // A task that stops because a call told it to has not done its work, so that run must not count.
+        Ok(Ok(())) if cx.was_told_to_stop && !cx.is_cancelled() => {
+            Failure::Error(crate::Error::Cancelled.into())
+        }
         Ok(Ok(())) => return Ok(()),
         Ok(Err(error)) => Failure::Error(error),
         Err(panic) => Failure::Panic(panic),

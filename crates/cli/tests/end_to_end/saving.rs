@@ -18,6 +18,8 @@ pub enum Putter {
     Wrapped(u64, Option<TableRef>),
     /// Puts 1.1 MB inside a table of this size, for another worker to emit.
     Wrap(usize),
+    /// Puts 1.1 MB inside 3 MB, and simply returns if it is told to stop.
+    Obeys,
     /// Emits a table of this size.
     Emit(usize),
     /// Spawns so many tasks that each save a table of 900 KB and drop it.
@@ -54,6 +56,14 @@ impl Task for Putter {
                 let inner = cx.put(vec![1; 1_100_000])?;
                 let table = cx.put_with(vec![1; len], &[inner])?;
                 cx.spawn_at(Place::Away(0), &Putter::Wrapped(0, Some(table)))?;
+            }
+            Putter::Obeys => {
+                thread::sleep(Duration::from_secs(1));
+                let inner = cx.put(vec![1; 1_100_000])?;
+                match cx.put_with(vec![1; 3_000_000], &[inner]) {
+                    Err(allback::Error::Cancelled) => {}
+                    table => cx.emit(&table?)?,
+                }
             }
             Putter::Objects(0) => drop(cx.put_object(vec![1; 900_000], &Putter::Line(0, None))?),
             Putter::Objects(tasks) => {
@@ -133,6 +143,16 @@ fn a_cancel_frees_a_line_of_nested_tables_that_waits_for_room() {
 #[test]
 fn a_cancel_frees_a_table_that_waits_for_room_while_a_larger_put_waits_for_it() {
     cancel_without_room(&Putter::Wrap(3_000_000));
+}
+
+#[test]
+fn a_run_that_stops_because_its_put_said_so_does_not_count() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=1000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    let job = up.client().submit("job", &Putter::Obeys).unwrap();
+    // The put gives up after 5 s without room.
+    assert_eq!(job.wait_timeout(Duration::from_secs(15)).unwrap().verdict, None);
 }
 
 fn cancel_without_room(task: &Putter) {
