@@ -8,20 +8,21 @@ A prover said `error` and then `done`, as from a `finally`. The `done` ended the
 Whatever has come by then is late: the task that just ended is charged, and the prover is replaced. After a second the task counts anyway, since a prover may be tidying up, and the wait goes on
 before the next task. A line that comes then counts for no task.
 
-**If a thread or a filter reads ahead** for the prover, as in `tee log | prover`, that byte is read at once. A `done` that came 0.1 s after an `error` then ended the next task, and every later task
-got the effects of the one before. So after an `error`, a prover gets no task for a second, unless it is the project's own Python. That slot is idle meanwhile.
+**If a thread or a filter reads ahead** for the prover, as in `tee log | prover`, that byte is read at once, and a late line still ended the next task. Who found it: the review of the first fix.
+A second of silence after an `error`, and a look at the stages of a pipeline, each closed a part of that. Threads, event loops and relays such as `ssh` were left: byte for byte, their late line may be a sound answer to the next task.
 
-**A line after `done`, behind a filter,** still ended the next task. Who found it: the review of the first fix. Now the worker follows the pipes from its socket through the standard
-inputs and outputs of the prover's processes, and waits until each later stage is asleep in a read of its pipe, in their order. If it does not see that within a second, or a stage is in an event loop
-or may not be looked at, the prover gets no other task. A pipeline's task costs a look through `/proc`, and in those cases a new process. Other provers are looked at once.
+**One rule has replaced both.** A process gets another task only if it is known to have said all. Either it says `begin` before it speaks of each task, or it is the project's own Python, or `/proc` shows it at rest:
+each thread of each process that has the socket sleeps without a time limit, and can be woken only by the worker or by others of which the same is true. Two looks must agree in how often each thread has fallen asleep, so they show one moment.
+Any other prover is replaced after each task. That also covers a timer's thread, and a child in the background that still has the output.
 
-**What it cannot see.** If a thread, an event loop or a relay such as `ssh` reads ahead, a line that comes after `done`, or over a second after `error`, is found only if it comes before the next task is given.
-Byte for byte, it may be a sound prover's answer to that task, and from outside a thread that is about to speak looks like one that is idle. Only a new process for every task of every prover,
-or a protocol in which lines name their task, could tell.
+**What it cannot see.** A signal's handler, or a daemon that has left the prover's family with its output, may speak during a later task. So may a prover after its `begin`. That is then what it says of that task.
 
 **Values.** An integer beyond 64 bits, in a result or a bound, was rounded to a float: it is now refused. `{"value": 1, "tables": []}` was taken for the wrapping of a result with tables, by
 continuations and by Python: a wrapping now has at least one.
 
-**Tests.** `provers::a_line_after_the_end_of_a_task_counts_for_no_other`, `a_line_after_an_error_counts_for_no_other_task_though_a_filter_reads_ahead`, `a_line_after_done_counts_for_no_other_task_though_a_filter_reads_ahead`, `an_event_loop_behind_a_filter_gets_no_second_task`, `a_result_arrives_as_it_was_said_or_is_refused`, and `message::tests::an_integer_is_never_rounded`.
+**Tests.** `provers::a_line_after_the_end_of_a_task_counts_for_no_other`, `a_line_after_an_error_counts_for_no_other_task_though_a_filter_reads_ahead`, `a_line_after_done_counts_for_no_other_task_though_a_filter_reads_ahead`, `an_event_loop_behind_a_filter_gets_no_second_task`, `a_late_line_counts_for_no_other_task_whatever_reads_ahead`, `a_prover_is_kept_if_it_is_at_rest_or_says_begin`, `a_result_arrives_as_it_was_said_or_is_refused`, and `message::tests::an_integer_is_never_rounded`.
 
 **Cost.** The bytes of the protocol are the same, but a task's line comes in two pieces, so a prover must not take one `read` for a line. Each task takes one more round trip: an empty one in Python went from 75 and 84 to 135 and 155 µs (dev profile, a shared machine).
+
+A prover with an event loop or timed threads, as in Java, Go or Node, or behind a relay, now starts anew for each task until it is made to say `begin`, which is a new and optional line. What it was doing after `done` is cut short.
+Any other task of a prover without `begin` costs two looks through `/proc`.

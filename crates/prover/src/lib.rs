@@ -12,7 +12,7 @@
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
-//!  pipeline   whether one behind a filter has said all that it will
+//!  rest       whether one has said all that it will
 //!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
@@ -24,9 +24,9 @@ mod host;
 mod leash;
 mod memory;
 mod message;
-mod pipeline;
 mod process;
 mod program;
+mod rest;
 mod run;
 mod stderr;
 
@@ -140,6 +140,12 @@ pub enum Error {
     /// It said this, or more, after its first line, `done` or `error`, and before it read its next task.
     #[error("the prover said {0:?} while it had no task; logs belong on standard error")]
     LateLine(String),
+    /// Nothing shows that it has said all of its last task, so it gets no other.
+    #[error(
+        "a prover that is not seen to be at rest after a task is replaced: to spare that, let it \
+         say `begin` as the first line of each task"
+    )]
+    Restless,
     /// A task from elsewhere has arguments that the protocol cannot carry.
     #[error("the arguments of a prover's task must be one line")]
     Arguments,

@@ -10,6 +10,7 @@ use allback::{Place, Role, Score};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
+    Begin,
     Spawn(Child<'a>),
     Once(Vec<u8>, Child<'a>),
     Scope(Child<'a>),
@@ -134,6 +135,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["where"] => Message::Where,
         ["add", counter, amount] => Message::Add(free_name(counter)?, number(amount)?),
         ["max", counter, value] => Message::Max(free_name(counter)?, number(value)?),
+        ["begin"] => Message::Begin,
         ["done"] => Message::Done,
         ["error"] => Message::Error(unescape(&String::from_utf8_lossy(text)).into()),
         _ => return Err("that is no message; logs belong on standard error".into()),

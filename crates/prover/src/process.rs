@@ -4,8 +4,8 @@
 //! byte of its next task, all that it has to say of the last one is here. That byte is always the same, and is
 //! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
 //!
-//! That shows nothing if a filter reads ahead for it, so the later stages of a [`pipeline`] are looked at too.
-//! If a thread reads ahead, only time can tell, and it is taken where a late line is most likely: after an `error`.
+//! That shows nothing if a thread or a filter reads ahead for it. So it gets another task only if it is seen to be
+//! at [`rest`], or if it says `begin` before it speaks of each task.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -24,8 +24,8 @@ use rustix::event::epoll;
 use rustix::net::{RecvFlags, recv};
 
 use crate::leash::{Groups, Leash};
-use crate::message::{self, Problem, Types};
-use crate::pipeline::{self, Channel, Stages};
+use crate::message::{self, Message, Problem, Types};
+use crate::rest::{self, Channel, State};
 use crate::stderr::Stderr;
 use crate::{Error, memory};
 
@@ -37,7 +37,7 @@ const DYING: Duration = Duration::from_millis(500);
 const BUSY: Duration = Duration::from_secs(5);
 /// How long a task that has ended waits for its prover to read again. It may be tidying up.
 const TIDYING: Duration = Duration::from_secs(1);
-/// A pipeline's stages are looked at again after no less than this.
+/// A prover that is busy between two tasks is looked at again after no less than this.
 const GLANCE: Duration = Duration::from_micros(100);
 /// How every task's line starts, in its two parts.
 const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
@@ -69,11 +69,13 @@ pub(crate) struct Process {
     stirrings: OwnedFd,
     /// Whether it has been sent the first byte of its next task.
     is_prompted: bool,
-    /// It gets no task before this time, so that a line until then is found to be late.
-    silent_until: Instant,
     pub is_own: bool,
-    /// Its own end of the socket, unless it is known to be no pipeline.
-    pipeline: Option<Channel>,
+    /// Whether it has said `begin`, and so will for each task.
+    pub says_begin: bool,
+    /// Whether it has had a task, and has not been seen at rest since.
+    may_speak: bool,
+    /// Its own end of the socket.
+    line: Channel,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -131,52 +133,60 @@ impl Process {
                 return Err(self.ended(true));
             }
         }
+        if !self.comes_to_rest()? {
+            return Err(Error::Restless);
+        }
+        self.may_speak = true;
         let first = if std::mem::take(&mut self.is_prompted) { &[] } else { TASK.0 };
-        self.say(&[&[first, TASK.1], parts].concat(), is_cancelled)
+        self.say(&[&[first, TASK.1], parts].concat(), is_cancelled)?;
+        if self.says_begin { self.hear_begin(is_cancelled) } else { Ok(()) }
+    }
+
+    fn hear_begin(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
+        match self.hear(is_cancelled) {
+            Ok(line) if message::parse(&line) == Ok(Message::Begin) => Ok(()),
+            Ok(line) => Err(late_line(&line)),
+            Err(Error::Ended { status, last_words, was_killed, .. }) => {
+                Err(Error::Ended { status, last_words, was_killed, was_idle: true })
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
-    /// [`Process::give_task`] does. Says whether it may be given another task.
-    pub fn end_task(&mut self, has_erred: bool) -> Result<bool, Error> {
+    /// [`Process::give_task`] does. Says whether it may be offered another task.
+    pub fn end_task(&mut self) -> Result<bool, Error> {
         self.prompt();
         let began = Instant::now();
-        while !self.awaits_task()? && began.elapsed() < TIDYING && !self.has_exited() {}
-        let has_drained = self.drain_pipeline(began)?;
-        if has_erred && !self.is_own {
-            self.silent_until = began + TIDYING;
+        while began.elapsed() < TIDYING && !self.has_exited() {
+            if self.awaits_task()? {
+                return self.comes_to_rest();
+            }
         }
-        Ok(has_drained)
+        Ok(true)
     }
 
-    /// Waits until [`TIDYING`] after `began` for every stage to read again, and says whether they were seen to.
-    fn drain_pipeline(&mut self, began: Instant) -> Result<bool, Error> {
+    /// It has read all. Waits for up to [`TIDYING`] to know that it will say no more of its last task.
+    fn comes_to_rest(&mut self) -> Result<bool, Error> {
         static WARNING: Once = Once::new();
-        let Some(line) = self.pipeline else { return Ok(true) };
-        loop {
+        let began = Instant::now();
+        while self.may_speak && !self.is_own && !self.says_begin {
             // In this order, as in `awaits_task`.
-            let stages = pipeline::stages(self.child.id(), line);
+            let state = rest::state(self.child.id(), &self.line);
             self.ensure_silence()?;
-            match stages {
-                Stages::Reading => return Ok(true),
-                Stages::Absent => {
-                    // A whole task has passed through it, so no stage is still to come.
-                    self.pipeline = None;
-                    return Ok(true);
-                }
-                Stages::Busy if began.elapsed() < TIDYING => {
+            match state {
+                State::AtRest => self.may_speak = false,
+                _ if self.has_exited() => return Ok(false),
+                State::Busy if began.elapsed() < TIDYING => {
                     thread::sleep(GLANCE.max(began.elapsed() / 10))
                 }
-                Stages::Busy | Stages::Unclear => {
-                    WARNING.call_once(|| {
-                        tracing::warn!(
-                            "a prover in a pipeline is replaced after each task at whose end it \
-                             is not seen to read: let it read its own input, to spare that"
-                        )
-                    });
+                State::Busy | State::Restless => {
+                    WARNING.call_once(|| tracing::warn!("{}", Error::Restless));
                     return Ok(false);
                 }
             }
         }
+        Ok(true)
     }
 
     /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
@@ -189,7 +199,7 @@ impl Process {
         let began = Instant::now();
         loop {
             // In this order: what it said before it read is then certain to be found.
-            let is_ready = self.has_read_all() && Instant::now() >= self.silent_until;
+            let is_ready = self.has_read_all();
             self.ensure_silence()?;
             let left = POLL.saturating_sub(began.elapsed());
             if is_ready || left.is_zero() {
@@ -205,11 +215,11 @@ impl Process {
         let late = match self.socket.buffer() {
             [] => recv(self.socket.get_ref(), &mut heard, flags)
                 .map_or(&[][..], |(len, _)| &heard[..len]),
-            buffered => &buffered[..buffered.len().min(heard.len())],
+            buffered => buffered,
         };
         match late {
             [] => Ok(()),
-            _ => Err(Error::LateLine(String::from_utf8_lossy(late).trim_end().into())),
+            _ => Err(late_line(late)),
         }
     }
 
@@ -276,7 +286,7 @@ impl Process {
         epoll::add(&stirrings, &ours, epoll::EventData::new_u64(0), changes)?;
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
-        let pipeline = Channel::of_own(&theirs)?;
+        let line = Channel::of_own(&theirs)?;
         let mut prover = Command::new(&launch.command[0]);
         prover.args(&launch.command[1..]).stderr(their_stderr);
         prover.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
@@ -315,9 +325,10 @@ impl Process {
             groups: Groups::default(),
             stirrings,
             is_prompted: false,
-            silent_until: began,
             is_own: launch.is_own,
-            pipeline: Some(pipeline),
+            says_begin: false,
+            may_speak: false,
+            line,
             stderr,
             types: Types::new(),
             kept: Vec::new(),
@@ -420,6 +431,10 @@ impl Drop for Process {
     fn drop(&mut self) {
         _ = self.kill();
     }
+}
+
+fn late_line(said: &[u8]) -> Error {
+    Error::LateLine(String::from_utf8_lossy(&said[..said.len().min(200)]).trim_end().into())
 }
 
 pub(crate) fn breach(line: &[u8], problem: Problem) -> Error {

@@ -34,15 +34,13 @@ pub(crate) fn in_prover(
         };
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_))) => {
-                match process.end_task(result.is_err()) {
-                    Ok(is_fit) => (result, is_fit.then_some(process)),
-                    Err(breach) => (result.and(Err(breach)), None),
-                }
-            }
+            result @ (Ok(()) | Err(Error::Reported(_))) => match process.end_task() {
+                Ok(is_fit) => (result, is_fit.then_some(process)),
+                Err(breach) => (result.and(Err(breach)), None),
+            },
             result @ Err(Error::UnknownType(_)) => (result, Some(process)),
             // It ended between two tasks, which is no fault of this one.
-            Err(Error::Ended { was_idle: true, .. }) if !is_new => continue,
+            Err(Error::Ended { was_idle: true, .. } | Error::Restless) if !is_new => continue,
             Err(error @ Error::LateLine(_)) if !is_new => {
                 tracing::warn!("{error}; it is replaced");
                 continue;
@@ -74,12 +72,16 @@ fn converse(
     let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
-    Conversation { process, program, tables, mapped: Vec::new(), copies: None }.obey(cx, 0)
+    let has_begun = process.says_begin;
+    Conversation { process, program, has_begun, tables, mapped: Vec::new(), copies: None }
+        .obey(cx, 0)
 }
 
 struct Conversation<'a> {
     process: &'a mut Process,
     program: Option<&'a TableRef>,
+    /// Whether the prover has said anything of this task.
+    has_begun: bool,
     /// The prover names tables by their index here.
     tables: Vec<TableRef>,
     /// A table's file lasts for as long as it is mapped.
@@ -125,7 +127,10 @@ impl Conversation<'_> {
         loop {
             let line = self.process.hear(&|| cx.is_cancelled())?;
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
+            let has_begun = std::mem::replace(&mut self.has_begun, true);
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
+                Message::Begin if has_begun => return refuse("that must be a task's first line"),
+                Message::Begin => self.process.says_begin = true,
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
                 Message::Once(key, goal) => cx.spawn_once(key, &self.task(&line, goal)?)?,
                 Message::Scope(then) => {

@@ -430,6 +430,62 @@ fn an_event_loop_behind_a_filter_gets_no_second_task() {
     assert_eq!(done(&submit(&up.client(), "root", "0")).counters.get("leaves"), Some(&1));
 }
 
+/// Its argument says how it reads, and what else it has. A `root` is followed by a stray `done`.
+const MANIFOLD: &str = r#"
+import os, queue, subprocess, sys, threading, time
+how, lines = sys.argv[1], queue.Queue()
+start = lambda work: threading.Thread(target=work, daemon=True).start()
+say = lambda *lines: os.write(1, "".join(f"{it}\n" for it in lines).encode())
+def stray():
+    while not os.path.exists(how): time.sleep(0.01)
+    say("done")
+if "thread" in how: start(lambda: [*map(lines.put, sys.stdin)])
+if "ticker" in how: start(lambda: time.sleep(600))
+if "solver" in how: solver = subprocess.Popen(["sleep", "600"], stdin=-1, stdout=-1)
+os.chdir(sys.argv[2])
+say("allback 1 root leaf pid")
+while line := lines.get() if "thread" in how else sys.stdin.readline():
+    if "begin" in how: say("begin")
+    if "pid" in line: say(f"emit : {os.getpid()}", "done")
+    elif "leaf" in line:
+        open(how, "w").close()
+        time.sleep(0.2)
+        say("add leaves 1", "done")
+    else:
+        say("spawn leaf :", "done")
+        if "timer" in how: start(stray)
+        elif "child" in how: os.fork() or (stray(), os._exit(0))
+        else:
+            while lines.empty(): time.sleep(0.01)
+            say("done")
+"#;
+
+fn manifold(turn: &Turn, how: &str) -> Up {
+    let notes = turn.path("");
+    let words = ["python3", "-c", MANIFOLD, how, notes.to_str().unwrap()];
+    up(turn, "--workers 1 --banks 1 --slots 1", &words)
+}
+
+#[test]
+fn a_late_line_counts_for_no_other_task_whatever_reads_ahead() {
+    for how in ["thread", "thread-begin", "timer", "child"] {
+        let turn = Turn::take();
+        let up = manifold(&turn, how);
+        let status = done(&submit(&up.client(), "root", "0"));
+        assert_eq!(status.counters.get("leaves"), Some(&1), "{how}");
+    }
+}
+
+#[test]
+fn a_prover_is_kept_if_it_is_at_rest_or_says_begin() {
+    for (how, is_kept) in [("thread-solver", true), ("ticker-begin", true), ("ticker", false)] {
+        let turn = Turn::take();
+        let up = manifold(&turn, how);
+        let client = up.client();
+        assert_eq!(prover_pid(&client) == prover_pid(&client), is_kept, "{how}");
+    }
+}
+
 #[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();

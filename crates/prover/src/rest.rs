@@ -1,0 +1,180 @@
+//! Tells whether a prover is at rest: whether it can say nothing more until it is given a task.
+//!
+//! That is so if every thread of every process that has the line sleeps without a time limit, and can be woken
+//! only by the worker or by others of which the same is true. Whatever `/proc` does not show to be so is not.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+use libc::c_long;
+
+use crate::family;
+
+/// The calls that wait for input from their first argument.
+const READS: &[c_long] =
+    &[libc::SYS_read, libc::SYS_readv, libc::SYS_recvfrom, libc::SYS_recvmsg, libc::SYS_splice];
+/// The calls in which a shell or a wrapper waits for its children.
+const WAITS: &[c_long] = &[libc::SYS_wait4, libc::SYS_waitid, libc::SYS_rt_sigsuspend];
+/// The calls that wait for any of several things.
+const POLLS: &[c_long] = &[
+    libc::SYS_ppoll,
+    libc::SYS_pselect6,
+    libc::SYS_epoll_pwait,
+    libc::SYS_epoll_pwait2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_poll,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_select,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_epoll_wait,
+];
+
+/// An open file, as `/proc` names it.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Channel(PathBuf);
+
+impl Channel {
+    pub fn of_own(end: &UnixStream) -> io::Result<Channel> {
+        let file = File::from(OwnedFd::from(end.try_clone()?)).metadata()?;
+        Ok(Channel(format!("socket:[{}]", file.ino()).into()))
+    }
+
+    fn is_pipe(&self) -> bool {
+        self.0.as_os_str().as_encoded_bytes().starts_with(b"pipe:[")
+    }
+}
+
+/// What a prover does between two tasks.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum State {
+    AtRest,
+    /// It has yet to come back for its next task.
+    Busy,
+    /// It waits, but a timer or an outsider may wake it, or it cannot be looked at.
+    Restless,
+}
+
+/// Looks at the prover whose standard input and output are `line`.
+pub(crate) fn state(prover: u32, line: &Channel) -> State {
+    match look(prover, line) {
+        // Threads are looked at in turn, so that shows one moment only if none has run since.
+        Ok((state, seen)) if look(prover, line).is_ok_and(|again| again.1 == seen) => state,
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => State::Restless,
+        _ => State::Busy,
+    }
+}
+
+#[derive(PartialEq)]
+struct Thread {
+    folder: PathBuf,
+    sleep: Sleep,
+    /// How often it has fallen asleep.
+    sleeps: String,
+}
+
+/// What can wake a thread.
+#[derive(PartialEq)]
+enum Sleep {
+    /// It runs, or waits for a disk.
+    Awake,
+    Read(Channel),
+    /// Another thread of its process.
+    Lock,
+    /// Another of the prover's processes.
+    Family,
+    Poll,
+    Other,
+}
+
+fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
+    let (mut others, mut threads, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
+    for pid in family::of(prover) {
+        others.push((pid, open_files(pid)?));
+    }
+    let written: Vec<_> = others.iter().flat_map(|it| &it.1).filter(|it| it.is_written).collect();
+    let written: Vec<_> = written.into_iter().map(|it| it.channel.clone()).collect();
+    // A solver that the prover talks to by pipes matters only while that waits for it.
+    let can_wake = |files: &[OpenFile], thread: &Thread| match &thread.sleep {
+        Sleep::Read(from) => files.iter().any(|it| it.is_written && it.channel == *from),
+        sleep => *sleep == Sleep::Family,
+    };
+    while let Some(at) = others.iter().position(|(_, files)| {
+        files.iter().any(|it| it.channel == *line) || threads.iter().any(|it| can_wake(files, it))
+    }) {
+        let (pid, files) = others.remove(at);
+        for folder in family::threads(pid) {
+            threads.extend(thread(folder, &files)?);
+        }
+        inputs.extend(files.into_iter().filter(|it| it.number == 0 && it.channel.is_pipe()));
+    }
+    let any = |sleep: Sleep| threads.iter().any(|it| it.sleep == sleep);
+    let is_unread = |input: &OpenFile| !any(Sleep::Read(input.channel.clone()));
+    let rests = |thread: &Thread| match &thread.sleep {
+        Sleep::Read(from) => from == line || (from.is_pipe() && written.contains(from)),
+        sleep => matches!(sleep, Sleep::Lock | Sleep::Family),
+    };
+    let state = if any(Sleep::Read(line.clone())) && threads.iter().all(rests) {
+        State::AtRest
+    } else if any(Sleep::Awake) || (inputs.iter().any(is_unread) && !any(Sleep::Poll)) {
+        State::Busy
+    } else {
+        State::Restless
+    };
+    Ok((state, threads))
+}
+
+struct OpenFile {
+    number: u64,
+    channel: Channel,
+    /// Whether it is a pipe's end for writing.
+    is_written: bool,
+}
+
+fn open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let entry = entry?;
+        let channel = Channel(fs::read_link(entry.path())?);
+        let is_written = channel.is_pipe() && entry.metadata()?.mode() & libc::S_IWUSR != 0;
+        let number = entry.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
+        files.push(OpenFile { number, channel, is_written });
+    }
+    Ok(files)
+}
+
+/// None if it has ended.
+fn thread(folder: PathBuf, files: &[OpenFile]) -> io::Result<Option<Thread>> {
+    let status = String::from_utf8_lossy(&fs::read(folder.join("status"))?).into_owned();
+    let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap_or("").trim();
+    let sleep = match field("State:").as_bytes().first() {
+        Some(b'Z') => return Ok(None),
+        Some(b'S') => sleep(&folder, files),
+        _ => Sleep::Awake,
+    };
+    Ok(Some(Thread { folder, sleep, sleeps: field("voluntary_ctxt_switches:").into() }))
+}
+
+fn sleep(thread: &Path, files: &[OpenFile]) -> Sleep {
+    let Ok(text) = fs::read_to_string(thread.join("syscall")) else { return Sleep::Other };
+    let mut words = text.split_whitespace();
+    let Some(Ok(call)) = words.next().map(str::parse::<c_long>) else { return Sleep::Awake };
+    let arguments: Vec<_> =
+        words.map_while(|word| u64::from_str_radix(word.get(2..)?, 16).ok()).collect();
+    match arguments[..] {
+        [from, ..] if READS.contains(&call) => {
+            let file = files.iter().find(|it| it.number == from);
+            file.map_or(Sleep::Other, |it| Sleep::Read(it.channel.clone()))
+        }
+        // The fourth argument is its time limit.
+        [_, how, _, 0, ..] if call == libc::SYS_futex => {
+            if how as i32 & libc::FUTEX_PRIVATE_FLAG != 0 { Sleep::Lock } else { Sleep::Family }
+        }
+        _ if WAITS.contains(&call) => Sleep::Family,
+        _ if POLLS.contains(&call) => Sleep::Poll,
+        _ => Sleep::Other,
+    }
+}
