@@ -183,6 +183,7 @@ Each says what happened, what found it, and what fixed it.
 - [A resumed Slurm cluster did not find its allocations](bugs/slurm-folder-spelling.md).
 - [Tasks and results arrived as other values](bugs/misread-values.md).
 - [A counter wrapped in silence](bugs/counter-overflow.md).
+- [A worker ran the old build of a library](bugs/rebuilt-library.md).
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).
 - [What a prover had started outlived its worker](bugs/prover-children.md).
 - [Showing a task's arguments or error stopped its worker](bugs/user-code-beside-the-lease.md).

@@ -31,7 +31,7 @@ The review of that fix found them.
   So such a module is refused if its file has changed since the process began, unless it is still running and its code is what the file compiles to. That also refuses a sound one which the process wrote before it imported it,
   or a shell did before `exec python`. An edit in the process's first 10 ms may be missed, and so may one on a file server whose clock is off.
 - **Compiled extensions were in no version.** Now the user's own are digested and shipped like any module, and a worker loads the bytes that it digested. Two builds of one source are two versions, unless the task has a `version`.
-  A shared library that an extension links to is in none.
+  A shared library that an extension links to [came later](rebuilt-library.md).
 - **A module that another worker wrote under a computed name** kept its old text. The import is now refused if any of the tasks' code writes files. So an edit during a run fails such a job, if a worker has yet to import that module.
 
 The tests are `test_a_module_that_is_edited_before_allback_is_imported_is_not_sent`, `test_a_compiled_extension_is_part_of_a_version` and `test_a_module_that_another_worker_may_have_written_under_any_name…`.

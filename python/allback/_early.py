@@ -15,7 +15,7 @@ import os
 import sys
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -59,6 +59,13 @@ def is_in_doubt(module: ModuleType, file: str, text: bytes) -> bool:
         is_cached = _is_cached(module, code)
         return False in findings | {is_cached} or (None in findings and not is_cached)
     return True
+
+
+def has_replaced(folder: Path, libraries: Iterable[str]) -> bool:
+    """Whether this process has loaded one of them from a file that is no longer there."""
+    maps = Path("/proc/self/maps").read_bytes()
+    files = (os.fsencode((folder / it).resolve()) for it in libraries)
+    return any(b" %b (deleted)\n" % it in maps for it in files)
 
 
 def _is_cached(module: ModuleType, code: CodeType) -> bool | None:

@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _native, _output, _pickling, _sources
+from . import _context, _libraries, _native, _output, _pickling, _sources
 from ._context import Context
 from ._task import TASKS, check_needs
 
@@ -36,6 +36,8 @@ def run(
             _sources.forget_edited()
         if _sources.strays and not TASKS[name].version:
             _sources.refuse_edited()
+        if _libraries.watched and not TASKS[name].version:
+            _libraries.refuse_rebuilt()
         args, kwargs, *needs = (
             _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
         )

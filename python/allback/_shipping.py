@@ -14,7 +14,6 @@ import linecache
 import marshal
 import os
 import pickle
-import re
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
@@ -31,9 +30,6 @@ from .errors import AllbackError
 NOTEBOOK = "__notebook__.pickle"
 # The one that has the versions of the tasks that do not travel, since they are installed.
 INSTALLED = "__installed__.json"
-# In a compiled file: a folder in which the linker looks, and a library that it may look for.
-ORIGIN = re.compile(rb"\$\{?ORIGIN\}?([\w/.+-]*)")
-LIBRARY = re.compile(rb"\0(lib[\w.+-]+\.so[\w.]*)(?=\0)")
 
 
 def is_in_notebook(module: str | None) -> bool:
@@ -64,8 +60,10 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     own = [source for source in sources if not source.is_installed]
     files = {source.name: source.text for source in own}
     for source in own:
-        if source.is_compiled:
-            _add_libraries(files, source.path, source.name)
+        for relative, data in source.libraries.items():
+            shipped = os.path.normpath(Path(source.name).parent / relative)
+            if not shipped.startswith("../"):
+                files.setdefault(shipped, data)
     # A package may import its parts by other means than statements.
     for package in (source for source in own if source.is_package and "." not in source.module):
         for path in package.path.parent.rglob("*.py"):
@@ -86,19 +84,6 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     if installed:
         files[INSTALLED] = json.dumps(installed).encode()
     return [source.module for source in modules.values()], files
-
-
-def _add_libraries(files: dict[str, bytes], path: Path, name: str) -> None:
-    """Those that the compiled file `name` looks for relative to itself, unless it would leave the program."""
-    text = files[name]
-    folders = {os.fsdecode(it).lstrip("/") for it in ORIGIN.findall(text)}
-    libraries = {os.fsdecode(it) for it in LIBRARY.findall(text)} if folders else ()
-    for relative in sorted(os.path.join(it, library) for it in folders for library in libraries):
-        file = path.parent / relative
-        shipped = os.path.normpath(Path(name).parent / relative)
-        if shipped not in files and not shipped.startswith("../") and file.is_file():
-            files[shipped] = file.read_bytes()
-            _add_libraries(files, file, shipped)
 
 
 def load_notebook(data: bytes) -> list[str]:

@@ -8,6 +8,7 @@ a worker also watches each module of the user's that it has loaded and that is i
 from __future__ import annotations
 
 import ast
+import ctypes
 import functools
 import hashlib
 import importlib.machinery
@@ -30,7 +31,7 @@ from types import CodeType, ModuleType
 from typing import Any, TypeVar
 from zipimport import zipimporter
 
-from . import _early, _modules
+from . import _early, _libraries, _modules
 from .errors import AllbackError
 
 T = TypeVar("T")
@@ -78,14 +79,19 @@ _look_at = 0.0
 # In a client: the user's files as they were loaded, each with the load that it is of.
 # There is no text of one that may have been edited before this package was imported.
 _loaded: dict[Path, tuple[object, bytes | None]] = {}
+# The libraries beside each extension, as they were when it was loaded. A worker reads them once.
+_linked: dict[Path, dict[str, bytes]] = {}
 
 
 class Source:
     """A module's file, as it was when the module was last loaded."""
 
-    def __init__(self, path: Path, module: str, load: object, text: bytes) -> None:
+    def __init__(
+        self, path: Path, module: str, load: object, text: bytes, libraries: dict[str, bytes]
+    ) -> None:
         self.path, self.module, self.load, self.text = path, module, load, text
-        self.digest = hashlib.blake2b(text).digest()
+        self.libraries = libraries
+        self.digest = b"".join(hashlib.blake2b(it).digest() for it in (text, *libraries.values()))
         self.is_package = path.name.startswith("__init__.")
         self.is_compiled = path.suffix == ".so"
         # Those in which a computed name may lie. `_names` finds them.
@@ -201,13 +207,17 @@ def of(module: str, *, is_new: bool = False) -> Source | None:
             text = _pinned_text(path)
         else:
             text = _loaded_text(path, load) if is_as_loaded and load else _read_file(path)
+        if path.suffix == ".so" and not (path in _linked and (is_pinned or is_as_loaded)):
+            _linked[path] = _libraries_of(path, text)
     except OSError:
         return None
-    if known and (known.text, known.module) == (text, module):
+    libraries = _linked.get(path, {})
+    is_same = known and (known.text, known.libraries) == (text, libraries)
+    if known and is_same and known.module == module:
         known.load = load or known.load
         return known
-    edits += bool(known and known.text != text)
-    source = _read[path] = Source(path, module, load, text)
+    edits += bool(known and not is_same)
+    source = _read[path] = Source(path, module, load, text, libraries)
     return source
 
 
@@ -239,12 +249,18 @@ def note_loads() -> None:
     installed = _installed_folders.__wrapped__()
     from_disk, start_extension = SourceFileLoader.get_code, ExtensionFileLoader.exec_module
 
+    def is_users(path: Path) -> bool:
+        return not str(path).startswith(installed)
+
     def note(module: object, file: str, *, is_early: bool = False) -> None:
         if type(module) is ModuleType and not file.startswith((*installed, f"{OWN}{os.sep}")):
             with suppress(OSError):
                 path = Path(file).absolute()
                 text = path.read_bytes()
                 is_in_doubt = is_early and _early.is_in_doubt(module, file, text)
+                if path.suffix == ".so":
+                    _linked[path] = _libraries.beside(path, text, is_users)
+                    is_in_doubt |= is_early and _early.has_replaced(path.parent, _linked[path])
                 _loaded[path] = _load_of(module), None if is_in_doubt else text
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
@@ -277,7 +293,7 @@ def pin(texts: dict[Path, bytes]) -> None:
     # It may import, and so must not be called for the first time during an import.
     _installed_folders()
     from_disk, open_extension = SourceFileLoader.get_code, ExtensionFileLoader.create_module
-    from_zip = zipimporter.get_code
+    from_zip, open_library = zipimporter.get_code, vars(ctypes)["_dlopen"]
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
@@ -308,7 +324,7 @@ def pin(texts: dict[Path, bytes]) -> None:
             return open_extension(loader, spec)
         if not _modules.is_loading and _text_for_task(path) is not None:
             rewritten[spec.name] = hashlib.blake2b(path.read_bytes(), digest_size=8).hexdigest()
-        elif (text := _pinned_text(path)) != path.read_bytes():
+        elif (text := _pinned_extension(path)) != path.read_bytes():
             # It stays open, since the linker knows a library by its path.
             copy = os.memfd_create(path.name)
             with open(copy, "wb", closefd=False) as file:
@@ -318,8 +334,15 @@ def pin(texts: dict[Path, bytes]) -> None:
         _note_stray(path)
         module = open_extension(loader, spec)
         module.__file__ = loader.path
+        _watch_libraries()
         return module
 
+    def dlopen(*args: Any) -> Any:
+        handle = open_library(*args)
+        _watch_libraries()
+        return handle
+
+    ctypes._dlopen = dlopen  # type: ignore[attr-defined]
     zipimporter.get_code = get_zipped_code  # type: ignore[assignment, method-assign]
     ExtensionFileLoader.create_module = create_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
@@ -335,6 +358,17 @@ def begin_tasks(modules: Iterable[str]) -> None:
     for path in {*_imported, *(Path(file).absolute() for file in files)}:
         _note_stray(path)
     _watch_unimported()
+    _watch_libraries()
+
+
+def _watch_libraries() -> None:
+    """In a worker: those that it has loaded, and that are neither modules nor in a version."""
+    if _versioned:
+        linked = (it.parent / name for it in _versioned for name in _linked.get(it, ()))
+        modules = (it for it in list(_imported) if it.suffix == ".so")
+        for path in _libraries.loaded() - {it.resolve() for it in (*linked, *modules)}:
+            if not _is_installed("", path) and OWN not in path.parents:
+                _libraries.watch(path)
 
 
 def _note_stray(path: Path) -> None:
@@ -517,6 +551,20 @@ def _pinned_text(path: Path) -> bytes:
             text += b"\n'This is not what was imported.'\n"
         _texts[path] = text
     return _texts[path]
+
+
+def _pinned_extension(path: Path) -> bytes:
+    """It is about to be loaded. The linker would take its libraries as they are now."""
+    text = _pinned_text(path)
+    now, loaded = _libraries_of(path, text), _libraries.loaded()
+    for name, data in _linked.setdefault(path, now).items():
+        if now.get(name, data) != data and (file := (path.parent / name).resolve()) not in loaded:
+            raise AllbackError(f"{file} has changed since this worker started: restart the workers")
+    return text
+
+
+def _libraries_of(extension: Path, text: bytes) -> dict[str, bytes]:
+    return _libraries.beside(extension, text, lambda it: not _is_installed("", it))
 
 
 def _file_with(path: Path) -> Path:

@@ -734,3 +734,53 @@ def test_an_early_edit_is_found_in_constants_wrappers_and_bytecode(text, elsewhe
     code += "os.system(f'{sys.executable} -m py_compile rules.py')\n" * elsewhere
     said = output("-c", code + textwrap.dedent(ASKS % "rules"), env=caching(True))
     assert said == ("refused" if is_edited else "accepted")
+
+
+def link(number, flags=None):
+    """Builds a library, and with `flags` the extension that links to it."""
+    put({"fast.c": "int n(void);" + EXTENSION, "n.c": f"int n(void) {{ return {number}; }}"})
+    cc = ["cc", "-shared", "-fPIC"]
+    subprocess.run([*cc, "n.c", "-o", "new"], check=True)
+    os.replace("new", "libn.so")
+    if flags:
+        words = ["-DNUMBER=n()", "fast.c", "-o", "fast.so", "-L.", "-ln", flags]
+        subprocess.run([*cc, *words], check=True)
+
+
+SOLVES = """
+    import work
+    try: print(*client.run(work.solve).results)
+    except allback.JobFailed as failure: print("libn.so has changed" in str(failure))
+"""
+
+
+@pytest.mark.parametrize("top", ["import fast\n", ""])
+def test_a_library_beside_an_extension_is_part_of_a_version(top):
+    link(2, "-Wl,-rpath,$ORIGIN")
+    put({"work.py": top + task("import fast; return fast.N")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        link(1000)
+        old = cluster.submit_json("as the worker began", "solve", None)
+        if top:
+            assert list(old.results()) == [2]
+        else:
+            assert "libn.so has changed" in (old.wait(check=False).reason or "")
+        assert client(cluster, SOLVES) == "1000"
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "import fast\n" + task("return fast.N"),
+        task("import fast; return fast.N"),
+        task("import ctypes; return ctypes.CDLL('./libn.so').n()"),
+    ],
+    ids=["top", "inside", "ctypes"],
+)
+def test_a_library_that_is_in_no_version_never_runs_its_old_build(work):
+    link(2, f"-Wl,-rpath,{os.getcwd()}")
+    put({"work.py": work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for number, expected in (2, "2"), (2, "2"), (1000, "True"):
+            link(number)
+            assert client(cluster, SOLVES) == expected
