@@ -17,11 +17,12 @@ import pickle
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import _pickling, _sources
+from . import _by_value, _pickling, _sources
 from ._native import TableRef
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -42,6 +43,7 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     _dumps((task, arguments), met)
     notebook = _definitions(met) if is_in_notebook("__main__") else {}
     _dumps(notebook, met)
+    _check_subclasses(met)
     names = {
         it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
         for it in met
@@ -100,6 +102,7 @@ def load_notebook(data: bytes) -> list[str]:
     main = sys.modules["__main__"] = ModuleType("__main__")
     definitions, _tasks, inner = pickle.loads(data)
     vars(main).update(definitions)
+    _by_value.finish()
     return list(inner)
 
 
@@ -121,6 +124,19 @@ def check_loaded(folder: Path) -> None:
         )
         if file and is_shipped and not Path(file).is_relative_to(folder):
             raise AllbackError(f"this worker's own {file} hides the {name} of the job")
+
+
+def _check_subclasses(met: list[Any]) -> None:
+    """Only what a notebook's code refers to travels, and a class does not refer to its subclasses."""
+    if any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met):
+        classes = [it for it in met if isinstance(it, type) and is_in_notebook(it.__module__)]
+        subclasses: list[Any] = [*chain.from_iterable(map(type.__subclasses__, classes))]
+        for cls in _definitions(subclasses).values():
+            if cls not in classes:
+                raise AllbackError(
+                    f"this notebook's task uses `__subclasses__`, but {cls.__qualname__} would not "
+                    "travel with it: keep the classes in a list, or in a file"
+                )
 
 
 def _definitions(met: list[Any]) -> dict[str, Any]:
@@ -173,10 +189,16 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
                 met.append(definition)
             if isinstance(value, Task) and is_in_notebook(definition.__module__):
                 return _revive, (definition, value.name, value._priority, value._key)
-            return NotImplemented if base is pickle.Pickler else super().reducer_override(value)
+            return NotImplemented if base is pickle.Pickler else mender.reduce(value)
 
     file = io.BytesIO()
-    Pickler(file, _pickling.PROTOCOL).dump(value)
+    pickler = Pickler(file, _pickling.PROTOCOL)
+    mender = _by_value.Mender(lambda it: base.reducer_override(pickler, it))
+    try:
+        pickler.dump(value)
+    finally:
+        # It is in a cycle, and would keep the tables that it has met.
+        pickler.clear_memo()
     return file.getvalue()
 
 

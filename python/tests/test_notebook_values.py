@@ -1,0 +1,86 @@
+"""A notebook's task gets the values that the notebook has."""
+
+import pytest
+from test_right_code import bare, client  # noqa: F401
+
+START = "import abc, dataclasses, enum, functools, typing\n"
+END = """
+@allback.task
+def solve(cx): return answer()
+try: print(client.run(solve).results == [answer()])
+except allback.AllbackError as error: print(error)
+"""
+CASES = {
+    "sets": """
+@dataclasses.dataclass(frozen=True)
+class Cell:
+    x: int
+    def cost(self): return COSTS.get(self, 1) + (self in WALLS) + (self in Cell.DOORS)
+WALLS, COSTS, Cell.DOORS = {Cell(1)}, {Cell(2): 20}, frozenset([Cell(3)])
+class Key:
+    def __init__(self, n): self.n = n
+    def is_seen(self): return self in SEEN
+    def __hash__(self): return SALTS[self.n]
+    def __eq__(self, other): return self.n == other.n
+SALTS = [7, 8]
+SEEN = {Key(1)}
+def answer(): return [len(SEEN), Key(1).is_seen(), *(Cell(x).cost() for x in range(5))]
+""",
+    "tuples and caches": """
+class Clause(typing.NamedTuple):
+    literals: tuple
+    def is_known(self): return self in KNOWN
+KNOWN = [Clause((1, 2))]
+@functools.cache
+def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)
+K = 3
+def answer(): return [Clause((1, 2)).is_known(), fib(80), globals().get("K")]
+""",
+    "enums": """
+class Move(enum.Enum):
+    UP = 0, 1
+    NORTH = 0, 1
+    DOWN = 0, -1
+    def __init__(self, dx, dy): self.dy = dy
+    @property
+    def back(self): return BACK[self]
+BACK = {Move.UP: Move.DOWN}
+class Mode(enum.IntFlag):
+    R = 1
+    W = 2
+    RW = 3
+def answer(): return [*Move.__members__, Move["NORTH"].back.dy, *Mode.__members__, Mode.RW + 0]
+""",
+    "registries": """
+RULES = []
+class Rule(abc.ABC):
+    __slots__ = ("n",)
+    def __init_subclass__(cls): RULES.append(cls.NAME)
+    @abc.abstractmethod
+    def apply(self): return 1
+    @classmethod
+    def make(cls): return cls()
+class Resolve(Rule):
+    NAME = "resolve"
+    def apply(self): return super().apply() + 1
+class Counted(type):
+    def __init__(cls, *parts): RULES.append(cls.__name__)
+class Other(metaclass=Counted): pass
+def answer():
+    before = [*RULES]
+    class Late(Rule): NAME = "late"
+    return [*before, RULES.pop(), Resolve.make().apply(), Other.__name__, *Late.__abstractmethods__]
+""",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_notebooks_classes_are_whole_before_their_instances_are_made(bare, case):  # noqa: F811
+    assert client(bare, START + CASES[case] + END) == "True"
+
+
+def test_a_notebook_cannot_look_for_subclasses_that_stay_behind(bare):  # noqa: F811
+    text = (
+        "class Rule: pass\nclass Cut(Rule): pass\ndef answer(): return len(Rule.__subclasses__())"
+    )
+    assert "Cut would not travel" in client(bare, text + END)
