@@ -12,6 +12,9 @@ After an edit it imports that anew if a task had imported it. Otherwise it fails
 **A zipped package** then travelled without its data files, and hid the worker's whole one, as a tester of the fix found. Now all of it travels, but for keys and hidden files.
 The test is `test_a_zipped_package_travels_with_its_data_and_without_keys`.
 
+**A task that one module makes of another's function,** as `allback.task(Solver(3).solve)` does, had only the digest of the function's module, as a tester of the Python client found. It now belongs to the module that makes it,
+which is also the one that is shipped and that a `LocalCluster` imports. The test is `test_a_task_has_the_version_of_the_module_that_makes_it`.
+
 **What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks. A file that is read and given to `exec` is data.
 
 **Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.

@@ -217,7 +217,7 @@ class Client(Tables):
     def _must_ship(self, task: Task[...], first: Call, needs: Needs) -> bool:
         if not task._is_defined:
             return False
-        if _shipping.is_in_notebook(task.function.__module__):
+        if _shipping.is_in_notebook(task._module):
             return True
         if not (self._native.can_run(first) or self._native.allows_programs()):
             workers = self._first_workers()
@@ -244,7 +244,7 @@ class Client(Tables):
             return self._native.can_run((other._type_now(), b"", (), 0, None))
 
         def shows(other: Task[...], source: _sources.Source | None) -> bool:
-            imports = source in _sources.closure([other.function.__module__])
+            imports = source in _sources.closure([other._module])
             return imports and not other.version and runs(other)
 
         def has(kind: str, name: str) -> bool:
@@ -252,9 +252,9 @@ class Client(Tables):
                 return name in TASKS and runs(TASKS[name])
             if name == "__main__":
                 # Only a script with tasks is imported, and so can be a worker's `__main__`.
-                own = [it for it in TASKS.values() if it.function.__module__ == name]
+                own = [it for it in TASKS.values() if it._module == name]
                 return not _shipping.is_in_notebook(name) and any(map(runs, own))
-            by_module = {it.function.__module__: it for it in [*TASKS.values(), task]}
+            by_module = {it._module: it for it in [*TASKS.values(), task]}
             return any(shows(other, _sources.of(name)) for other in by_module.values())
 
         return all(has(*need) for need in needs)

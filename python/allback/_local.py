@@ -53,7 +53,7 @@ class LocalCluster(Client):
         """
         check_not_loading()
         # Edits so far are in what the workers get.
-        _sources.closure({task.function.__module__ for task in TASKS.values()})
+        _sources.closure({task._module for task in TASKS.values()})
         self._edits = _sources.edits
         worker = [
             sys.executable,
@@ -101,15 +101,14 @@ class LocalCluster(Client):
 
 def _modules_with_tasks() -> list[str]:
     """`__main__` comes first, if it has any and is a file."""
-    functions = [task.function for task in TASKS.values()]
-    functions.sort(key=lambda function: function.__module__ != "__main__")
-    modules = list(dict.fromkeys(map(_modules.of, functions)))
+    names = sorted((task._module for task in TASKS.values()), key=lambda it: it != "__main__")
+    modules = list(dict.fromkeys(map(_modules.of, names)))
     return [module for module in modules if module]
 
 
 def _texts() -> IO[bytes]:
     """The tasks' files as they were loaded here, for workers that start or restart after an edit."""
-    sources = _sources.closure({task.function.__module__ for task in TASKS.values()})
+    sources = _sources.closure({task._module for task in TASKS.values()})
     file = tempfile.TemporaryFile()  # noqa: SIM115
     pickle.dump({source.path: source.text for source in sources if not source.is_installed}, file)
     file.flush()

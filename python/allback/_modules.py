@@ -20,10 +20,10 @@ is_loading = False
 is_shipped = False
 
 
-def of(function: Callable[..., object]) -> str | None:
-    """What `load` needs in order to define a function: a module's name or a script's path."""
-    if function.__module__ != "__main__":
-        return function.__module__
+def of(module: str) -> str | None:
+    """What `load` needs in order to import it: its name, or a script's path."""
+    if module != "__main__":
+        return module
     main = sys.modules["__main__"]
     # IPython's `%run` may leave it without one.
     spec = getattr(main, "__spec__", None)

@@ -48,8 +48,10 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
         for it in met
     }
+    tasks = [task for task in TASKS.values() if any(task.function is it for it in met)]
+    names.update(task._module for task in tasks)
     # An installed module is not shipped, but must be imported if it has tasks.
-    with_tasks = {task.function.__module__ for task in TASKS.values()}
+    with_tasks = {task._module for task in TASKS.values()}
     # The first is known as `__main__` too.
     modules = {
         name: source
@@ -72,16 +74,16 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
             name = Path(package.module, path.relative_to(package.path.parent))
             files.setdefault(str(name), path.read_bytes())
         files = _sources.zipped_with(package) | files
-    if typed_in := [it for it in met if is_in_notebook(getattr(it, "__module__", None))]:
+    if any(map(is_in_notebook, names)):
         # A task is known by its name, and not only as a function.
-        tasks = [task for task in TASKS.values() if any(task.function is it for it in typed_in)]
+        tasks = [task for task in tasks if is_in_notebook(task._module)]
         files[NOTEBOOK] = (
             _python() + b"\n" + _dumps((notebook, tasks, _sources.with_tasks(inner)), None)
         )
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
-        if (source := _sources.of(task.function.__module__)) and source.is_installed
+        if (source := _sources.of(task._module)) and source.is_installed
     }
     if installed:
         files[INSTALLED] = json.dumps(installed).encode()
@@ -112,7 +114,7 @@ def check_loaded(folder: Path) -> None:
         for name, (_, version) in json.loads((folder / INSTALLED).read_bytes()).items():
             if name in TASKS and TASKS[name]._type_now()[1] != version:
                 raise AllbackError(
-                    f"{TASKS[name].function.__module__} is installed, and so does not travel with "
+                    f"{TASKS[name]._module} is installed, and so does not travel with "
                     f"the job, but this worker has other code for its task {name}"
                 )
     # Python prefers any package that it has to a folder without an `__init__.py`.
@@ -187,7 +189,7 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
             definition = value._newest().function if isinstance(value, Task) else value
             if met is not None and (callable(definition) or isinstance(definition, ModuleType)):
                 met.append(definition)
-            if isinstance(value, Task) and is_in_notebook(definition.__module__):
+            if isinstance(value, Task) and is_in_notebook(value._newest()._module):
                 return _revive, (definition, value.name, value._priority, value._key)
             return NotImplemented if base is pickle.Pickler else mender.reduce(value)
 

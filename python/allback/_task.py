@@ -74,19 +74,32 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
         raise TypeError(f"{function.__name__} must be a plain function, without async or yield")
     new: Task[...] = Task(function, name or function.__name__, version)
     top = _top_level()
-    new._load = top.f_code if top else None
+    new._load, new._module = top.f_code if top else None, _maker(function, top)
     old = TASKS.get(new.name)
     if old and not new._replaces(old):
-        module = old.function.__module__
+        module = old._module
         raise ValueError(f"{module} has a task called {new.name} too: use @task(name=...)")
     _modules.name_main()
-    module = function.__module__
-    if not any(it._load is new._load and it.function.__module__ == module for it in TASKS.values()):
+    module = new._module
+    if not any(it._load is new._load and it._module == module for it in TASKS.values()):
         # Now, while the files that it has yet to import are as they were when it began.
         _sources.of(module, is_new=bool(top and top.f_globals.get("__name__") == module))
         _sources.closure([module])
     TASKS[new.name], new._is_defined = new, True
     return new
+
+
+def _maker(function: Any, top: FrameType | None) -> str:
+    """The module whose text decides what the task does, and which a worker imports to define it.
+
+    A bound method or a wrapper names its function's module, but has values from the one that made it.
+    """
+    own, maker = str(function.__module__), top.f_globals.get("__name__") if top else None
+    is_plain = getattr(sys.modules.get(own), function.__qualname__, None) is function
+    if is_plain or maker == own or not isinstance(maker, str):
+        return own
+    is_notebook = maker == "__main__" and not _sources.of(maker)
+    return maker if is_notebook or _sources.is_own(maker) else own
 
 
 def _top_level() -> FrameType | None:
@@ -109,6 +122,7 @@ class Task(Generic[P]):
         self._key: int | None = None
         self._is_defined = False
         self._load: CodeType | None = None
+        self._module = function.__module__
 
     def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
         """The same task, to be spawned with these options.
@@ -123,10 +137,10 @@ class Task(Generic[P]):
 
     def _replaces(self, old: Task[...]) -> bool:
         """Whether it is `old` defined anew, and not another task that has the same name."""
-        new_source, old_source = (_sources.of(it.function.__module__) for it in (self, old))
+        new_source, old_source = (_sources.of(it._module) for it in (self, old))
         # A script may be loaded under several names.
         is_same_file = new_source and old_source and new_source.path == old_source.path
-        if not is_same_file and _modules.of(old.function) != _modules.of(self.function):
+        if not is_same_file and _modules.of(old._module) != _modules.of(self._module):
             return False
         if not new_source:
             # A notebook's cells run again and again, in one module.
@@ -161,7 +175,7 @@ class Task(Generic[P]):
 
     def _type_now(self) -> tuple[str, str]:
         # Even with a version of the user's own, since that is how edits are noticed.
-        digest = _sources.digest(self.function.__module__)
+        digest = _sources.digest(self._module)
         return self.name, f"version {self.version or digest} of {_shapes.of(self.function)}"
 
 
@@ -237,7 +251,7 @@ def _note(needs: Needs, trusts_own_versions: bool, named: object) -> None:
 @_sources.cached_in_workers
 def _has_own_version(module: str) -> bool:
     """Whether the user answers for its code, by a task's `version`."""
-    modules = {task.function.__module__ for task in TASKS.values() if task.version}
+    modules = {task._module for task in TASKS.values() if task.version}
     return _sources.of(module) in _sources.closure(modules)
 
 
@@ -261,7 +275,7 @@ def _version(kind: str, name: str) -> str:
 
 def modules_with_inner_tasks() -> list[str]:
     """Those that have tasks, and that the tasks so far may import while they run."""
-    modules = _sources.with_tasks({task.function.__module__ for task in TASKS.values()})
+    modules = _sources.with_tasks({task._module for task in TASKS.values()})
     return [module for module in modules if module not in sys.modules]
 
 

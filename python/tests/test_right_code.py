@@ -784,3 +784,27 @@ def test_a_library_that_is_in_no_version_never_runs_its_old_build(work):
         for number, expected in (2, "2"), (2, "2"), (1000, "True"):
             link(number)
             assert client(cluster, SOLVES) == expected
+
+
+MADE_ELSEWHERE = {
+    "method": "solve = allback.task(lib.Solver(3).solve)",
+    "wrapper": "wrap = functools.wraps(lib.solve)\nsolve = allback.task(wrap(lambda cx: 3))",
+}
+
+
+@pytest.mark.parametrize("how", MADE_ELSEWHERE)
+def test_a_task_has_the_version_of_the_module_that_makes_it(how):
+    lib = """
+        def solve(cx): pass
+        class Solver:
+            def __init__(self, n): self.n = n
+            def solve(self, cx): return self.n
+    """
+    work = "import allback, functools, lib\n" + MADE_ELSEWHERE[how] + "\n"
+    put({"lib.py": lib, "work.py": work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, SOLVES, ship=False) == "3"
+        put({"work.py": work.replace("3", "1000")})
+        assert client(cluster, SOLVES) == "1000"
+        in_notebook = work.replace("3", "7") + "print(*client.run(solve).results)"
+        assert client(cluster, in_notebook) == "7"
