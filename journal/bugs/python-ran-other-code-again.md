@@ -49,3 +49,13 @@ A tester of the fix found them.
   The test is `test_a_changed_comment_fails_no_job`.
 - **A shipped extension lacked the library beside it,** where the worker used to load its own copy of both. Those that it finds through `$ORIGIN` now travel too, if they lie within the program.
   The test is `test_an_extension_travels_with_the_library_beside_it`.
+
+## An early edit is no longer guessed at
+
+An edit of a dictionary or of a call still got through once another process had cached it, and so did a statement that was taken out. Without bytecode, a sound module that called anything was refused. A tester of the fix found those.
+Nothing that is left after an import tells them apart, so all the comparing has gone. Instead `_allback_early.pth` has Python note a hash of each of the user's files as it imports it, from its start. A module is refused if its file now has another.
+
+The tests are those above, with the cases that had been left out.
+
+**Cost.** Every Python process of the environment imports one small module as it starts, and reads each file outside Python's own folders once more. Where the `.pth` file has not run, as under `-S`, in an editable installation, or in
+a session that began before `pip install`, a module that was written after the process began and imported before `allback` is refused, with what to do about it.

@@ -506,8 +506,8 @@ def _loaded_text(path: Path, load: object) -> bytes:
         return _read_file(path)
     if text is None:
         raise AllbackError(
-            f"{path} was imported before `import allback`, and has changed since this process "
-            "began, so it is unclear which text is meant. Import allback first, or reload that"
+            f"{path} was imported before `import allback`, and may have changed since, "
+            "so it is unclear which text is meant. Import allback first, or reload that"
         )
     del _loaded[path]
     return text

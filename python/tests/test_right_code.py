@@ -1,5 +1,6 @@
 """A job runs the code that it was given, or says why it cannot."""
 
+import importlib.metadata
 import os
 import py_compile
 import subprocess
@@ -640,7 +641,13 @@ def caching(does):
     return {**os.environ, "PYTHONDONTWRITEBYTECODE": "" if does else "1"}
 
 
-@pytest.mark.parametrize(("text", "caches"), [(PLAIN, False), (COMPUTED, True)], ids=["a", "b"])
+# A copy of the package's folder, which no installer has made, lacks `_allback_early.pth`.
+if_installed = pytest.mark.skipif(not importlib.metadata.files("allback"), reason="not installed")
+
+
+@if_installed
+@pytest.mark.parametrize("caches", [False, True])
+@pytest.mark.parametrize("text", [PLAIN, COMPUTED], ids=["plain", "computed"])
 def test_a_module_that_is_written_before_its_import_runs(bare, text, caches):
     """As in a notebook, or after a checkout by a shell that then becomes the script."""
     put({"new": text})
@@ -657,12 +664,13 @@ def test_a_module_that_is_written_before_its_import_runs(bare, text, caches):
         ("return N", "return -N", True),
         ("pi as", "e as", True),
         ("0.5", "0.6", False),
+        ("0.5", "0.6", True),
         ("'2'", "'3'", False),
+        ("'2'", "'3'", True),
         ("ROOT = int('2')", "", False),
     ],
 )
 def test_an_early_edit_is_refused_though_another_process_has_cached_it(old, new, elsewhere):
-    """An edit of a call or within a collection is found only if no other process has."""
     for caches in True, False:
         put({"rules.py": COMPUTED, "new": COMPUTED.replace(old, new) + "    # Edited."})
         edit = "import os, sys, time, rules; time.sleep(0.05); os.rename('new', 'rules.py')\n"
@@ -723,9 +731,10 @@ def test_a_zipped_package_travels_with_its_data_and_without_keys(bare):
         ("class Rule:\n  @staticmethod\n  def f(): return 1", True),
         ("class Rule:\n  @property\n  def f(self): return 1", True),
         ("import os; os.N = 1", False),
+        ("import os; os.N = 1", True),
     ],
 )
-@pytest.mark.parametrize("is_edited", [True, False])
+@pytest.mark.parametrize("is_edited", [True, pytest.param(False, marks=if_installed)])
 def test_an_early_edit_is_found_in_constants_wrappers_and_bytecode(text, elsewhere, is_edited):
     edited = text.replace("; os.N = 1", "").replace("1", "2") + "\n# Edited."
     put({"old": text, "new": edited})
