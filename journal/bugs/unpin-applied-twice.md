@@ -10,4 +10,13 @@
 
 **Test.** `limit_stories::an_unpin_that_is_repeated_spares_a_pin_that_was_made_since`.
 
-**Cost.** A second round trip for each `unpin`, and changes to the protocol and the snapshots. A `submit` that is repeated in this way still starts its job anew, if another client has deleted that meanwhile.
+**Cost.** A second round trip for each `unpin`, and changes to the protocol and the snapshots.
+
+## A `submit` that was repeated in this way
+
+It started its job anew, if another client had deleted that meanwhile. The author of the fix above found that by reading. Now each call draws a number, which all its tries have, also those of Python with a program that is put anew.
+The first bank remembers the numbers of the last 4,096 jobs that were deleted, and answers a repeat with the old job's id. So the call returns, and its job is then found to be gone, as if the reply had come in time.
+
+**Tests.** `jobs::tests::a_call_that_is_tried_again_does_not_start_its_deleted_job_anew` and `test_a_submit_that_lost_its_reply_does_not_start_a_deleted_job_anew`.
+
+**Cost.** Changes to the protocol and the snapshots, and up to 80 kB in those.

@@ -82,12 +82,12 @@ class Client(Tables):
         unshipped: Call | None = None
         guesses = self._guesses
 
-        def submit(first: Call) -> Job:
+        def submit(first: Call, number: int) -> Job:
             nonlocal submission, unshipped
             is_guess = self._guesses > guesses and task._is_defined
             unshipped = first if is_guess and first[0] == task._newest()._type else None
             submission = Future()
-            _settle(submission, lambda: self._submit(name, first))
+            _settle(submission, lambda: self._submit(name, first, number))
             return submission.result()
 
         try:
@@ -175,23 +175,25 @@ class Client(Tables):
 
     def _start(
         self,
-        submit: Callable[[Call], Job],
+        submit: Callable[[Call, int], Job],
         task: Task[...],
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
         may_repeat: bool = True,
     ) -> Job:
+        # By this the bank knows a later try, and starts no second job.
+        number = int.from_bytes(os.urandom(8))
         while True:
             first = self._call(task, args, kwargs, may_repeat)
             try:
-                return submit(first)
+                return submit(first, number)
             except Fenced:
                 # A fence has voided its tables. A program can be put anew, but the caller's cannot.
                 if not first[2] or _pickling.dumps((args, kwargs))[1]:
                     raise
 
-    def _submit(self, name: str, first: Call, *, keeps_lemmas: bool = False) -> Job:
-        return Job(self._native, self._native.submit(name, first, keeps_lemmas), name)
+    def _submit(self, name: str, first: Call, number: int, *, keeps_lemmas: bool = False) -> Job:
+        return Job(self._native, self._native.submit(name, first, keeps_lemmas, number), name)
 
     def _call(
         self,

@@ -82,14 +82,18 @@ impl Client {
         py.detach(|| drop(client.inspect(allback::Client::leave)));
     }
 
-    fn submit(&self, py: Python, name: String, call: Call, keeps_lemmas: bool) -> PyResult<Job> {
+    fn submit(
+        &self,
+        py: Python,
+        name: String,
+        call: Call,
+        keeps_lemmas: bool,
+        number: u64,
+    ) -> PyResult<Job> {
         let task = call.into_task();
-        let submit = if keeps_lemmas {
-            allback::Client::submit_keeping_lemmas
-        } else {
-            allback::Client::submit
-        };
-        self.call(py, move |client| Ok(Job(submit(client, &name, &task)?.id())))
+        self.call(py, move |it| {
+            Ok(Job(it.submit_in_call(&name, &task, keeps_lemmas, number)?.id()))
+        })
     }
 
     fn submit_json(&self, py: Python, name: String, task: String, json: String) -> PyResult<Job> {

@@ -152,6 +152,24 @@ def test_a_program_that_a_fence_has_voided_is_put_anew(cluster, monkeypatch):
     assert cluster.run(tasks.repeat, "a", 2).results == ["aa"]
 
 
+def test_a_submit_that_lost_its_reply_does_not_start_a_deleted_job_anew(cluster, monkeypatch):
+    native = cluster._native
+
+    def lose_reply(*args):
+        monkeypatch.setattr(cluster, "_native", native)
+        native.submit(*args)
+        job = cluster.job("once")
+        job.wait()
+        job.delete()
+        raise allback.Fenced("fenced")
+
+    monkeypatch.setattr(cluster, "_ship", True)
+    monkeypatch.setattr(cluster, "_native", Meddler(native, None))
+    cluster._native.submit = lose_reply
+    cluster.submit("once", tasks.repeat, "a", 2)
+    assert "once" not in [job.name for job in cluster.jobs()]
+
+
 def test_the_tests_of_ctrl_c_pass_where_sigint_is_ignored():
     test = f"{__file__}::test_ctrl_c_ends_everything[False]"
     words = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", test]

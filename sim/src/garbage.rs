@@ -70,6 +70,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             likeness: None,
             payload,
             keeps_lemmas: true,
+            call: None,
         }
     };
     let pin = Request::Pin { name: String::new(), table, extent: Default::default() };

@@ -188,6 +188,9 @@ pub enum Request {
         payload: Vec<u8>,
         /// Whether its shared goals that finish are kept until it is deleted.
         keeps_lemmas: bool,
+        /// Drawn at random for each call, and the same in each of its tries. A try starts no job if an
+        /// earlier one has, even if that has been deleted since.
+        call: Option<u64>,
     },
     /// Ends a job early.
     Cancel(JobId),

@@ -154,6 +154,7 @@ impl Identity {
             likeness: Some(Default::default()),
             payload: codec::encode(&mission.root).into(),
             keeps_lemmas: self.search_of(mission.root).is_some(),
+            call: None,
         };
         match self.request(request, tables).await {
             Outcome::Job(job) => {

@@ -99,7 +99,7 @@ impl Client {
     /// it began with a different task. Tables are compared by their bytes and by what they contain, so
     /// a program that starts again may put its own anew.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
-        self.submit_task(name, task, false)
+        self.submit_in_call(name, task, false, new_call()?)
     }
 
     // Gains: finished goals can be read after the job, even a cancelled one. What that saves a
@@ -109,21 +109,15 @@ impl Client {
     /// Like [`Client::submit`], but each [shared goal](crate::Context::wait_for) that finishes is kept
     /// as a [lemma](Job::lemmas) until the job is deleted, however the job ends.
     pub fn submit_keeping_lemmas<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
-        self.submit_task(name, task, true)
+        self.submit_in_call(name, task, true, new_call()?)
     }
 
     /// Like [`Client::submit`], for a task type that this program knows only by name.
     pub fn submit_json(&self, name: &str, type_name: &str, json: &str) -> Result<Job, Error> {
         serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
         payload::check_size(json.as_bytes(), &Handles::new())?;
-        self.submit_encoded(
-            name,
-            type_name,
-            Kind::of_json(type_name),
-            json.as_bytes(),
-            Handles::new(),
-            false,
-        )
+        let task = (type_name, Kind::of_json(type_name));
+        self.submit_encoded(name, task, json.as_bytes(), Handles::new(), false, new_call()?)
     }
 
     /// Whether some live worker could run `task` now: one that has its type, in this shape.
@@ -248,21 +242,28 @@ impl Client {
         *succession = None;
     }
 
-    fn submit_task(&self, name: &str, task: &impl Task, keeps_lemmas: bool) -> Result<Job, Error> {
+    /// For a caller that tries again after a fence. All its tries have one `call`, which is drawn at random.
+    #[doc(hidden)]
+    pub fn submit_in_call(
+        &self,
+        name: &str,
+        task: &impl Task,
+        keeps_lemmas: bool,
+        call: u64,
+    ) -> Result<Job, Error> {
         let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
-        let (type_name, kind) = shape::type_of(task)?;
-        self.submit_encoded(name, type_name, kind, &payload, tables, keeps_lemmas)
+        self.submit_encoded(name, shape::type_of(task)?, &payload, tables, keeps_lemmas, call)
     }
 
     fn submit_encoded(
         &self,
         name: &str,
-        type_name: &str,
-        kind: Kind,
+        (type_name, kind): (&str, Kind),
         payload: &[u8],
         tables: Handles,
         keeps_lemmas: bool,
+        call: u64,
     ) -> Result<Job, Error> {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
@@ -277,6 +278,7 @@ impl Client {
                 likeness,
                 payload,
                 keeps_lemmas,
+                call: Some(call),
             },
             tables,
         )? {
@@ -332,6 +334,10 @@ impl Client {
     fn ask(&self, query: Query) -> Result<Answer, Error> {
         pollster::block_on(self.0.first_bank.try_ask(query))
     }
+}
+
+fn new_call() -> Result<u64, Error> {
+    Ok(getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?)
 }
 
 fn one_job(answer: Answer) -> Result<JobStatus, Error> {

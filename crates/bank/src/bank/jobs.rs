@@ -3,7 +3,7 @@
 //! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
 //! share of each table that its results refer to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::Share;
 use allback_protocol::commit::Refusal;
@@ -21,10 +21,15 @@ use super::outputs::Outputs;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
+/// How many deleted jobs are remembered, for a submitter that was fenced before it had its reply.
+const DELETED_KEPT: usize = 4096;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
     by_id: BTreeMap<JobId, Job>,
     by_name: BTreeMap<String, JobId>,
+    /// The latest that were deleted, each with the call that had started it.
+    deleted: VecDeque<(u64, JobId)>,
     /// Roughly the memory that they and their results take.
     bytes: usize,
     /// How many have no verdict.
@@ -62,6 +67,7 @@ pub(super) struct FirstTask {
     pub tables: Vec<TableId>,
     pub likeness: Option<Likeness>,
     pub keeps_lemmas: bool,
+    pub call: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +80,7 @@ enum Phase {
 
 impl FirstTask {
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
-        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas } = other;
+        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call: _ } = other;
         (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
             && self.keeps_lemmas == *keeps_lemmas
             && (self.tables == *tables || likeness.is_some() && self.likeness == *likeness)
@@ -230,6 +236,9 @@ impl Jobs {
         first_task: &FirstTask,
         rules: &Rules,
     ) -> Result<Option<JobId>, Refusal> {
+        if let Some(&(_, id)) = self.deleted.iter().find(|it| Some(it.0) == first_task.call) {
+            return Ok(Some(id));
+        }
         match self.named(name) {
             Some(id) if self.by_id[&id].first_task.is_repeated_by(first_task) => Ok(Some(id)),
             Some(_) => Err(Refusal::NameTaken),
@@ -326,6 +335,8 @@ impl Jobs {
         let job = self.by_id.remove(&id).inspect(|job| {
             self.by_name.remove(&job.name);
             self.bytes -= job.bytes();
+            self.deleted.extend(job.first_task.call.map(|call| (call, id)));
+            self.deleted.drain(..self.deleted.len().saturating_sub(DELETED_KEPT));
         });
         Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))
     }
@@ -350,6 +361,7 @@ mod tests {
             tables: Vec::new(),
             likeness: None,
             keeps_lemmas: false,
+            call: None,
         }
     }
 
@@ -366,6 +378,17 @@ mod tests {
         assert_eq!(admit("job", 1), Ok(Some(id)));
         assert_eq!(admit("job", 2), Err(Refusal::NameTaken));
         assert_eq!(admit("other", 1), Ok(None));
+    }
+
+    #[test]
+    fn a_call_that_is_tried_again_does_not_start_its_deleted_job_anew() {
+        let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
+        let task = |call| FirstTask { call: Some(call), ..first_task(1) };
+        jobs.open(id, "job".into(), task(7), 0);
+        jobs.close(id, 0).unwrap();
+        assert!(jobs.delete(id).is_ok());
+        let admit = |call| jobs.admit("job", &task(call), &Rules::default());
+        assert_eq!([7, 8].map(admit), [Ok(Some(id)), Ok(None)]);
     }
 
     #[test]

@@ -87,6 +87,7 @@ fn submission(name: usize) -> Request {
         likeness: None,
         payload,
         keeps_lemmas: false,
+        call: None,
     }
 }
 

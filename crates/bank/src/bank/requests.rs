@@ -73,9 +73,19 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
-            Request::Submit { name, type_name, kind, tables, likeness, payload, keeps_lemmas } => {
+            Request::Submit {
+                name,
+                type_name,
+                kind,
+                tables,
+                likeness,
+                payload,
+                keeps_lemmas,
+                call,
+            } => {
                 let tables = tables.to_vec();
-                let task = FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas };
+                let task =
+                    FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call };
                 self.submit(worker, name, task)
             }
             Request::Cancel(job) => {

@@ -49,6 +49,7 @@ fn submit(bank: &mut Bank, name: &str) -> JobId {
         likeness: None,
         payload,
         keeps_lemmas,
+        call: None,
     };
     let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };
     job

@@ -44,7 +44,16 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
         let (name, type_name, (tables, likeness, payload)) =
             (name.into(), type_name.into(), Default::default());
         let kind = allback_protocol::kind::Kind(8);
-        Request::Submit { name, type_name, kind, tables, likeness, payload, keeps_lemmas: false }
+        Request::Submit {
+            name,
+            type_name,
+            kind,
+            tables,
+            likeness,
+            payload,
+            keeps_lemmas: false,
+            call: None,
+        }
     };
     let long = "x".repeat(257);
     let commits = |table| {

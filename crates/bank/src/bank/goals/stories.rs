@@ -32,6 +32,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         tables: Vec::new(),
         likeness: None,
         keeps_lemmas: false,
+        call: None,
     };
     bank.submit(CLIENT, name.into(), first).unwrap();
     let job = bank.jobs.named(name).unwrap();
