@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{ClientOptions, DynamicTask, Error, JobId};
+use allback::{ClientOptions, DynamicTask, Error, JobId, Unread};
 use allback_prover::{Program, Start};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
@@ -35,9 +35,9 @@ pub(crate) struct Job(JobId);
 #[pyclass(frozen, module = "allback._native")]
 pub(crate) struct Results {
     client: Client,
-    outputs: Mutex<Receiver<Result<Output, Error>>>,
-    /// One whose unpickling raised, as it does at Ctrl-C. It comes next, and is not skipped.
-    undecoded: Mutex<Option<Output>>,
+    outputs: Mutex<Receiver<Result<Unread, Error>>>,
+    /// One whose reading raised, as it does at Ctrl-C. It comes next, and is not skipped.
+    undecoded: Mutex<Option<Unread>>,
 }
 
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
@@ -269,7 +269,7 @@ impl Client {
     fn results(&self, py: Python, job: Job) -> PyResult<Results> {
         let job = self.call(py, move |client| client.job_with_id(job.0))?;
         let (sender, outputs) = mpsc::sync_channel(RESULTS_AHEAD);
-        let read = move || job.results().all(|output| sender.send(output).is_ok());
+        let read = move || job.unread_results().all(|output| sender.send(output).is_ok());
         thread::Builder::new().name("results".into()).spawn(read)?;
         Ok(Results {
             client: self.clone(),
@@ -293,7 +293,11 @@ impl Results {
                 .ok_or_else(|| PyStopIteration::new_err(()))?
                 .map_err(raise)?,
         };
-        output.clone().decode(py).inspect_err(|_| *self.undecoded.lock() = Some(output))
+        let read = match output.clone() {
+            output if output.has_tables() => self.client.call(py, move |_| output.read()),
+            output => output.read::<Output>().map_err(raise),
+        };
+        read.and_then(|it| it.decode(py)).inspect_err(|_| *self.undecoded.lock() = Some(output))
     }
 }
 

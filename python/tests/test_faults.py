@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
 from tasks import crash, err_just_before_a_signal, fibonacci, gate, halve, spin
+from test_scripts import run
 
 import allback
 
@@ -109,3 +110,26 @@ def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tm
 def test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged(tmp_path):
     with allback.LocalCluster(4) as cluster:
         assert cluster.run(err_just_before_a_signal, tmp_path).results == ["proved"]
+
+
+def test_results_that_are_read_after_a_fence_have_live_references(tmp_path):
+    (tmp_path / "work.py").write_text(
+        "import allback\n@allback.task\ndef make(cx):\n"
+        "    for n in range(3): cx.emit(cx.put(b'%d' % n))\n"
+    )
+    code = """if True:
+        import allback, os, time, work
+        with allback.LocalCluster(1) as cluster:
+            job = cluster.submit("job", work.make)
+            job.wait()
+            results = job.results()
+            first = next(results)
+            time.sleep(0.5)
+            os.system(f"kill -STOP {os.getpid()}; sleep 4; kill -CONT {os.getpid()}")
+            try:
+                while True: cluster.pin("first", first); time.sleep(0.1)
+            except allback.Fenced:
+                print(len([cluster.map(table) for table in results]))
+    """
+    ran = run("-c", code, timeout=120)
+    assert ran.stdout.strip() == "2", ran.stderr

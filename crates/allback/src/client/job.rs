@@ -56,6 +56,23 @@ impl<T> Lemma<T> {
     }
 }
 
+/// A result whose tables the client does not hold yet, so that a fence voids nothing of it.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct Unread(Job, Output);
+
+impl Unread {
+    /// Whether reading it waits for the cluster.
+    pub fn has_tables(&self) -> bool {
+        !self.1.tables.is_empty()
+    }
+
+    /// The result.
+    pub fn read<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        self.0.decode(&self.1)
+    }
+}
+
 impl Job {
     pub(super) fn new(client: &Client, status: JobStatus) -> Job {
         let (id, name) = (status.id, status.name.clone());
@@ -133,6 +150,13 @@ impl Job {
     pub fn results<T: DeserializeOwned>(&self) -> impl Iterator<Item = Result<T, Error>> + use<T> {
         let job = self.clone();
         self.outputs().map(move |output| job.decode(&output?))
+    }
+
+    /// Like [`Job::results`], for a caller that fetches them ahead of their use.
+    #[doc(hidden)]
+    pub fn unread_results(&self) -> impl Iterator<Item = Result<Unread, Error>> + use<> {
+        let job = self.clone();
+        self.outputs().map(move |output| Ok(Unread(job.clone(), output?)))
     }
 
     /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot

@@ -27,7 +27,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::background::Background;
-pub use self::job::{Best, Job, Lemma};
+pub use self::job::{Best, Job, Lemma, Unread};
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable, Queries};
