@@ -15,7 +15,10 @@ The test is `test_a_zipped_package_travels_with_its_data_and_without_keys`.
 **A task that one module makes of another's function,** as `allback.task(Solver(3).solve)` does, had only the digest of the function's module, as a tester of the Python client found. It now belongs to the module that makes it,
 which is also the one that is shipped and that a `LocalCluster` imports. The test is `test_a_task_has_the_version_of_the_module_that_makes_it`.
 
-**What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks. A file that is read and given to `exec` is data.
+**A script that a worker is given, and that changes its tasks' module** as `RULES.append(rule)` does, was in no version and not watched, as that tester found too. It is now watched, if its top calls, assigns into or decorates with what it imports from those.
+Any other edit of a script, as under `if __name__ == "__main__":`, must fail no job. The test is `test_a_script_that_changes_the_tasks_module_never_runs_its_old_text`.
+
+**What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks, and a script that acts on them only through a function of its own. A file that is read and given to `exec` is data.
 
 **Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.
 

@@ -22,7 +22,7 @@ import sysconfig
 import time
 import traceback
 import zipfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
 from itertools import dropwhile
@@ -64,6 +64,9 @@ unversioned: dict[str, Path] = {}
 # In a worker: the files of such modules that were loaded with the tasks, and when each had changed.
 strays: dict[Path, int] = {}
 
+# In a worker: those among them that it was told to load, and the packages of its tasks' modules.
+_scripts: set[Path] = set()
+_task_packages: set[str] = set()
 _read: dict[Path, Source] = {}
 # In a worker: the text of each file that has been read for an import or for a digest.
 _texts: dict[Path, bytes] = {}
@@ -348,10 +351,17 @@ def pin(texts: dict[Path, bytes]) -> None:
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
-def begin_tasks(modules: Iterable[str]) -> None:
-    """In a worker, once it has the versions of the tasks of these modules."""
+def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
+    """In a worker, once it has the versions of the tasks of these modules. It was given those `named`."""
     global _versioned
-    _versioned = {source.path for source in closure(modules)}
+    sources = closure(modules)
+    _versioned = {source.path for source in sources}
+    _task_packages.update(source.module.split(".")[0] for source in sources)
+    for source in closure(named):
+        if source.path not in _versioned and not (source.is_installed or source.is_compiled):
+            _scripts.add(source.path)
+            _note_stray(source.path)
+        _versioned.add(source.path)
     # A lazy module would be imported for any of its attributes.
     loaded = (vars(it) for it in list(sys.modules.values()) if type(it) is ModuleType)
     files = (file for it in loaded if isinstance(file := it.get("__file__"), str))
@@ -407,12 +417,58 @@ def refuse_edited() -> None:
     for path, changed_at in list(strays.items()):
         with suppress(OSError):
             now = _changed_at(path)
-            if now != changed_at and not _is_same_code(_read_file(path), _texts[path]):
+            is_same = _acts_alike if path in _scripts else _is_same_code
+            if now != changed_at and not is_same(_read_file(path), _texts[path]):
                 raise AllbackError(
                     f"{path} has changed since this worker loaded it, and is in no task's version, "
-                    "since no `import` statement names it. Add one, or restart the workers"
+                    "since no task's module imports it by a statement. Add one, or restart the workers"
                 )
             strays[path] = now
+
+
+def _acts_alike(one: bytes, other: bytes) -> bool:
+    """A script matters to the tasks that it imports only if its top acts on their modules."""
+
+    def code(text: bytes) -> list[str]:
+        top = [it for it in ast.parse(text).body if not _is_main_block(it)]
+        names = set()
+        for node in (node for it in top for node in ast.walk(it)):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                for alias in node.names:
+                    if (getattr(node, "module", None) or alias.name).split(".")[0] in _task_packages:
+                        names.add(alias.asname or alias.name.split(".")[0])
+        acts = any(root in names for it in top for root in _acted_on(it))
+        return [*map(ast.dump, top)] if acts else []
+
+    with suppress(SyntaxError, ValueError, RecursionError):
+        return code(one) == code(other)
+    # Nobody can have run that text.
+    return True
+
+
+def _is_main_block(node: ast.stmt) -> bool:
+    test = isinstance(node, ast.If) and not node.orelse and ast.unparse(node.test)
+    return test == "__name__ == '__main__'"
+
+
+def _acted_on(node: ast.AST) -> Iterator[str]:
+    """The names that a statement assigns into, calls for their effect, or decorates with."""
+    targets: list[ast.expr] = getattr(node, "decorator_list", [])
+    match node:
+        case ast.Expr(value=ast.Call() as call):
+            targets = [call]
+        case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+            targets = [node]
+        case ast.AugAssign(target=target):
+            targets = [target]
+    for target in targets:
+        while isinstance(target, ast.Call | ast.Attribute | ast.Subscript):
+            target = target.func if isinstance(target, ast.Call) else target.value
+        if isinstance(target, ast.Name):
+            yield target.id
+    if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+        for inner in ast.iter_child_nodes(node):
+            yield from _acted_on(inner)
 
 
 def _watch_unimported() -> None:

@@ -52,7 +52,7 @@ def main(modules: list[str]) -> NoReturn:
     types = [task._type for task in TASKS.values()]
     # One that is named here and has no task is versioned by the arguments that refer to it.
     named = [Path(it).stem if os.sep in it or it.endswith(".py") else it for it in modules]
-    _sources.begin_tasks({*named, *(task._module for task in TASKS.values())})
+    _sources.begin_tasks({task._module for task in TASKS.values()}, named)
     try:
         _native.work(types, run, restart)
     except AllbackError as error:

@@ -817,3 +817,16 @@ def test_a_task_has_the_version_of_the_module_that_makes_it(how):
         assert client(cluster, SOLVES) == "1000"
         in_notebook = work.replace("3", "7") + "print(*client.run(solve).results)"
         assert client(cluster, in_notebook) == "7"
+
+
+@pytest.mark.parametrize("acts", [True, False])
+def test_a_script_that_changes_the_tasks_module_never_runs_its_old_text(acts):
+    main = "import work\nfrom work import RULES\ndef rule(): return 3\n"
+    main += "RULES.append(rule)\n" * acts + "if __name__ == '__main__': print(1)\n"
+    put({"work.py": "RULES = []\n" + task("return sum(it() for it in RULES)"), "main.py": main})
+    with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
+        put({"main.py": main.replace("1", "2")})
+        assert list(cluster.submit_json("first", "solve", None).results()) == [3 * acts]
+        put({"main.py": main.replace("3", "1000")})
+        reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
+        assert ("main.py has changed" in (reason or "")) == acts
