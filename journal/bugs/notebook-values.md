@@ -13,3 +13,8 @@ Enums and caches are made whole. A function that calls `globals()` takes along t
 **Tests.** `python/tests/test_notebook_values.py`.
 
 **Cost.** It rests on the parts into which cloudpickle 3 reduces a class. A cache arrives empty.
+
+## A notebook that had run a file was taken for that
+
+`%run -i` and `python -i -m` leave a `__file__` behind. Later cells' tasks and values then had the file's version and text, as the same tester found. Now `__main__` is a file only while that is running, or if there is no prompt.
+The test is `test_a_prompt_that_has_run_a_file_is_still_a_prompt`.

@@ -9,6 +9,7 @@ import importlib.machinery
 import importlib.util
 import os
 import sys
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +25,8 @@ def of(module: str) -> str | None:
     """What `load` needs in order to import it: its name, or a script's path."""
     if module != "__main__":
         return module
+    if is_at_prompt():
+        return None
     main = sys.modules["__main__"]
     # IPython's `%run` may leave it without one.
     spec = getattr(main, "__spec__", None)
@@ -31,6 +34,17 @@ def of(module: str) -> str | None:
         return str(spec.name)
     path = getattr(main, "__file__", "")
     return os.path.abspath(path) if os.path.isfile(path) else None
+
+
+def is_at_prompt() -> bool:
+    """Whether `__main__` is a prompt's or a notebook's. It may still name a file that it has run."""
+    main = vars(sys.modules["__main__"])
+    frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
+    codes = (it.f_code for it in frames if it.f_globals is main)
+    files = {os.path.abspath(code.co_filename) for code in codes if code.co_name == "<module>"}
+    if os.path.abspath(main.get("__file__") or "") in files:
+        return False
+    return bool(files) or hasattr(sys, "ps1")
 
 
 def name_main() -> None:

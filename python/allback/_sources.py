@@ -188,6 +188,8 @@ class Source:
 def of(module: str, *, is_new: bool = False) -> Source | None:
     """A module's source, if it has any. Nothing is imported. `is_new` says that it has just run."""
     global edits
+    if module == "__main__" and not (is_pinned or _modules.is_shipped) and _modules.is_at_prompt():
+        return None
     loaded = sys.modules.get(module)
     spec = getattr(loaded, "__spec__", None)
     file = getattr(loaded, "__file__", None) if loaded else getattr(_find(module), "origin", None)
@@ -435,7 +437,9 @@ def _acts_alike(one: bytes, other: bytes) -> bool:
         for node in (node for it in top for node in ast.walk(it)):
             if isinstance(node, ast.Import | ast.ImportFrom):
                 for alias in node.names:
-                    if (getattr(node, "module", None) or alias.name).split(".")[0] in _task_packages:
+                    if (getattr(node, "module", None) or alias.name).split(".")[
+                        0
+                    ] in _task_packages:
                         names.add(alias.asname or alias.name.split(".")[0])
         acts = any(root in names for it in top for root in _acted_on(it))
         return [*map(ast.dump, top)] if acts else []

@@ -830,3 +830,11 @@ def test_a_script_that_changes_the_tasks_module_never_runs_its_old_text(acts):
         put({"main.py": main.replace("3", "1000")})
         reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
         assert ("main.py has changed" in (reason or "")) == acts
+
+
+def test_a_prompt_that_has_run_a_file_is_still_a_prompt(bare):
+    put({"work.py": "N = 1\n" + task("return N")})
+    ask = "print(*allback.Client().run(solve).results)\n"
+    typed = ask + "N = 2\n" + ask + task("return 4") + "\n" + ask
+    said = output("-i", "-m", "work", input=typed, env=join_env(bare))
+    assert said.split() == ["1", "2", "4"]
