@@ -463,8 +463,8 @@ def _acted_on(node: ast.AST) -> Iterator[str]:
             targets = [call]
         case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
             targets = [node]
-        case ast.AugAssign(target=target):
-            targets = [target]
+        case ast.AugAssign():
+            targets = [node.target]
     for target in targets:
         while isinstance(target, ast.Call | ast.Attribute | ast.Subscript):
             target = target.func if isinstance(target, ast.Call) else target.value
