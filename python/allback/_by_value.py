@@ -27,6 +27,7 @@ class Mender:
 
     def __init__(self, reduce: Callable[[Any], Any]) -> None:
         self._reduce = reduce
+        self._names: dict[int, str] = {}
         # The methods whose class fills them.
         self._bare: set[FunctionType] = set()
 
@@ -38,6 +39,12 @@ class Mender:
             return usual
         make, arguments, state, _, _, fill = usual
         if isinstance(value, type):
+            # In place of a random name, so that a `submit` can be repeated.
+            arguments = (
+                *arguments[:-2],
+                self._names.setdefault(id(value), str(len(self._names))),
+                None,
+            )
             steps = [*self._fill_class(value, fill, *state)]
         else:
             steps = [] if value in self._bare else [*self._fill_function(value)]

@@ -22,12 +22,13 @@ from . import _modules, _native, _output, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
 from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed, Refused
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
 
-atexit.register(_native.close_clients)
+# The latest submission of each `run` that has not returned, by its process, client and thread.
+_runs: dict[tuple[int, Client, int], Future[Job]] = {}
 
 HOW_TO_SHIP = (
     ", so it waits for one that does. To send the code along, use Client(ship=True) and "
@@ -78,6 +79,7 @@ class Client(Tables):
         name = f"{checked(task).name}-{uuid.uuid4().hex}"
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
+        key = os.getpid(), self, threading.get_ident()
         # Its first task, if that went without its code since there was no worker.
         unshipped: Call | None = None
         guesses = self._guesses
@@ -86,7 +88,7 @@ class Client(Tables):
             nonlocal submission, unshipped
             is_guess = self._guesses > guesses and task._is_defined
             unshipped = first if is_guess and first[0] == task._newest()._type else None
-            submission = Future()
+            submission = _runs[key] = Future()
             _settle(submission, lambda: self._submit(name, first, number))
             return submission.result()
 
@@ -100,15 +102,16 @@ class Client(Tables):
             status = job.wait()
             results = list(job.results())
             best = {name: offer for name in status.bounds if (offer := job.best(name))}
-        except KeyboardInterrupt:
-            # The cluster may be the very thing that the user is tired of waiting for.
-            tidying = threading.Thread(target=_discard, args=[submission], daemon=True)
-            tidying.start()
-            tidying.join(2)
-            raise
         except (JobFailed, JobCancelled):
-            job.delete()
+            with suppress(Refused):
+                # Closing the client may have done so.
+                job.delete()
             raise
+        except (KeyboardInterrupt, SystemExit):
+            _abandon([submission])
+            raise
+        finally:
+            _runs.pop(key, None)
         job.delete()
         return Outcome(results, status.counters, status.tasks, best)
 
@@ -164,7 +167,8 @@ class Client(Tables):
         return status
 
     def close(self) -> None:
-        """Gives up this client's table references. Its jobs carry on."""
+        """Gives up this client's table references. Its jobs carry on, but for those of `run`."""
+        _abandon_runs(self)
         self._native.close()
 
     def __enter__(self) -> Self:
@@ -476,6 +480,30 @@ def _settle(future: Future[Job], work: Callable[[], Job]) -> None:
             future.set_exception(error)
 
     threading.Thread(target=settle, daemon=True).start()
+
+
+@atexit.register
+def _close_clients() -> None:
+    _abandon_runs(None)
+    _native.close_clients()
+
+
+def _abandon_runs(of: Client | None) -> None:
+    """Other threads get no Ctrl-C, and nobody else knows of their jobs."""
+    runs = list(_runs.items())
+    _abandon([it for (pid, client, _), it in runs if pid == os.getpid() and of in (client, None)])
+
+
+def _abandon(submissions: list[Future[Job] | None]) -> None:
+    """It waits only briefly: the cluster may be the very thing that the user is tired of waiting for."""
+    threads = [threading.Thread(target=_discard, args=[it], daemon=True) for it in submissions]
+    deadline = time.monotonic() + 2
+    # Some versions of Python start no thread as they exit.
+    with suppress(RuntimeError):
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join(max(0, deadline - time.monotonic()))
 
 
 def _discard(submission: Future[Job] | None) -> None:

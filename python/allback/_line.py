@@ -14,6 +14,8 @@ from collections import deque
 from queue import SimpleQueue
 from typing import NamedTuple
 
+from .errors import AllbackError
+
 # So many bytes may wait to be sent.
 BUFFER_BYTES = 1 << 16
 
@@ -30,7 +32,7 @@ class Line:
     def __init__(self, reading: int, writing: int) -> None:
         self._from, self._to = open(reading, "rb"), open(writing, "wb")  # noqa: SIM115
         self._errands: deque[_Errand] = deque()
-        self._unsent = 0
+        self._unsent, self._pid = 0, os.getpid()
         self._turn = threading.Lock()
         self._calls: SimpleQueue[None] = SimpleQueue()
         threading.Thread(target=self._serve, name="allback", daemon=True).start()
@@ -54,6 +56,10 @@ class Line:
         return self._from.readline()[:-1]
 
     def _wait_for(self, lines: bytes, data: bytes, *, is_question: bool) -> list[bytes]:
+        if os.getpid() != self._pid:
+            raise AllbackError(
+                "a forked child cannot ask the worker, even for a table's id or size"
+            )
         outcome: SimpleQueue[list[bytes]] = SimpleQueue()
         self._unsent = 0
         self._errands.append(_Errand(lines, data, is_question, outcome))

@@ -97,17 +97,35 @@ def from_prover(text: bytes, is_pickle: bool, tables: Sequence[TableRef]) -> Any
     return {"value": json.loads(text), "tables": tables} if tables else json.loads(text)
 
 
-def is_plain(value: Any, depth: int = 32) -> bool:
-    """Whether JSON gives it back exactly as it is. Deeper data may be cyclic."""
+def is_plain(value: Any) -> bool:
+    """Whether JSON gives it back exactly as it is. Deeper data may be cyclic.
+
+    It must also fit in a result: a part that is shared is written out each time.
+    """
+    unread, room = [(value, 32)], 1 << 20
+    while unread:
+        value, depth = unread.pop()
+        room -= 1 + (len(value) if type(value) is str else 0)
+        if room < len(unread) or not _is_plain_itself(value):
+            return False
+        if type(value) in (list, dict):
+            if not depth:
+                return False
+            parts = value if type(value) is list else [*value, *value.values()]
+            unread += ((part, depth - 1) for part in parts)
+    return True
+
+
+def _is_plain_itself(value: Any) -> bool:
     kind = type(value)
     if kind is dict:
         # With those keys, it could be mistaken for a result that is pickled or refers to tables.
         has_plain_keys = all(type(key) is str and key not in ("tables", "$pickle") for key in value)
         # With these, it would be refused as a table reference that was read as plain data.
         is_mention = value.keys() == {"table_index", "len", "nesting"}
-        return has_plain_keys and not is_mention and is_plain([*value, *value.values()], depth)
+        return has_plain_keys and not is_mention
     if kind is list:
-        return depth > 0 and all(is_plain(item, depth - 1) for item in value)
+        return True
     if kind is str:
         return bool(value.isascii() or value == value.encode(errors="ignore").decode())
     if kind is int:

@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -23,8 +25,12 @@ use crate::task::Call;
 
 /// Empty once it is closed. Statuses reach Python as JSON.
 #[pyclass(frozen, module = "allback._native")]
-#[derive(Clone, Default)]
-pub(crate) struct Client(Arc<Slot>);
+#[derive(Clone)]
+pub(crate) struct Client {
+    slot: Arc<Slot>,
+    /// The process that made it. A forked child has none of its threads.
+    pid: u32,
+}
 
 /// A job's id, which Python only hands back.
 #[pyclass(frozen, from_py_object, module = "allback._native")]
@@ -43,6 +49,9 @@ pub(crate) struct Results {
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
 static OPEN: Mutex<Vec<(u32, Weak<Slot>)>> = Mutex::new(Vec::new());
 
+/// How many threads wait in a call. Each leaves that soon after its client is closed.
+static WAITING: AtomicUsize = AtomicUsize::new(0);
+
 type Slot = Mutex<Option<allback::Client>>;
 
 /// Closes the clients that a program has left open. Python need not drop them as it exits.
@@ -50,7 +59,14 @@ type Slot = Mutex<Option<allback::Client>>;
 pub(crate) fn close_clients(py: Python) {
     let open = std::mem::take(&mut *OPEN.lock());
     let own = open.into_iter().filter(|(pid, _)| *pid == std::process::id());
-    own.filter_map(|(_, client)| client.upgrade()).for_each(|client| Client(client).close(py));
+    for client in own.filter_map(|(pid, slot)| Some(Client { slot: slot.upgrade()?, pid })) {
+        client.close(py);
+    }
+    // Python ends a thread that comes back to it any later by unwinding it, which can crash.
+    let began = Instant::now();
+    while WAITING.load(Relaxed) > 0 && began.elapsed() < 10 * POLL {
+        py.detach(|| thread::sleep(POLL / 10));
+    }
 }
 
 const POLL: Duration = Duration::from_millis(50);
@@ -73,11 +89,11 @@ impl Client {
         let mut open = OPEN.lock();
         open.retain(|(_, client)| client.strong_count() > 0);
         open.push((std::process::id(), Arc::downgrade(&client)));
-        Ok(Client(client))
+        Ok(Client { slot: client, pid: std::process::id() })
     }
 
     fn close(&self, py: Python) {
-        let client = self.0.lock().take();
+        let client = self.slot.lock().take();
         // A call that was interrupted still has a clone, so dropping this one is not enough.
         py.detach(|| drop(client.inspect(allback::Client::leave)));
     }
@@ -303,7 +319,10 @@ impl Results {
 
 impl Client {
     fn open(&self) -> PyResult<allback::Client> {
-        self.0.lock().clone().ok_or_else(|| AllbackError::new_err("the client is closed"))
+        if self.pid != std::process::id() {
+            return Err(AllbackError::new_err("a forked child needs a client of its own"));
+        }
+        self.slot.lock().clone().ok_or_else(|| AllbackError::new_err("the client is closed"))
     }
 
     fn call<T: Send + 'static>(
@@ -336,7 +355,10 @@ fn receive<T: Send>(
 ) -> PyResult<Option<T>> {
     loop {
         py.check_signals()?;
-        match py.detach(|| messages.lock().recv_timeout(POLL)) {
+        WAITING.fetch_add(1, Relaxed);
+        let message = py.detach(|| messages.lock().recv_timeout(POLL));
+        WAITING.fetch_sub(1, Relaxed);
+        match message {
             Ok(message) => return Ok(Some(message)),
             Err(RecvTimeoutError::Disconnected) => return Ok(None),
             Err(RecvTimeoutError::Timeout) => check()?,

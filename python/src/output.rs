@@ -1,6 +1,7 @@
 //! Results. Plain data travels as itself, so that the command line and other languages can read it.
 //! Anything else is pickled.
 
+use allback::MAX_PAYLOAD_BYTES;
 use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -85,7 +86,7 @@ const BIG_NEGATIVE: u64 = 3;
 
 impl Output {
     pub fn encode(value: &Bound<PyAny>) -> PyResult<Output> {
-        if let Some(plain) = plain(value, PLAIN_DEPTH) {
+        if let Some(plain) = plain(value, PLAIN_DEPTH, &mut { MAX_PAYLOAD_BYTES }) {
             return Ok(Output::Plain(plain));
         }
         let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) = value
@@ -113,8 +114,12 @@ impl Output {
 }
 
 /// The value, if it would come back exactly as it is. A tuple or a subclass would not.
-fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
+///
+/// It must also fit in so many bytes of `room`: a part that is shared is written out each time.
+fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
     let depth = depth.checked_sub(1)?;
+    let text = value.cast_exact::<PyString>().map_or(Some(0), |text| text.len().ok())?;
+    *room = room.checked_sub(1 + text)?;
     Some(if value.is_none() {
         Value::Null
     } else if let Ok(truth) = value.cast_exact::<PyBool>() {
@@ -129,13 +134,13 @@ fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
     } else if let Ok(text) = value.cast_exact::<PyString>() {
         text.to_str().ok()?.into()
     } else if let Ok(list) = value.cast_exact::<PyList>() {
-        Value::Array(list.iter().map(|item| plain(&item, depth)).collect::<Option<_>>()?)
+        Value::Array(list.iter().map(|item| plain(&item, depth, room)).collect::<Option<_>>()?)
     } else {
         let entry = |(key, value): (Bound<PyAny>, _)| {
             // With those keys, it could be mistaken for a result that is pickled or refers to tables.
-            let key = plain(&key, depth)
+            let key = plain(&key, depth, room)
                 .filter(|key| key.as_text().is_some_and(|k| !["tables", "$pickle"].contains(&k)));
-            Some((key?, plain(&value, depth)?))
+            Some((key?, plain(&value, depth, room)?))
         };
         let dict = value.cast_exact::<PyDict>().ok()?;
         // With these, it would be refused as a table reference that was read as plain data.

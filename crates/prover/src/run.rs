@@ -294,19 +294,18 @@ impl Conversation<'_> {
         let tables = self.choose(line, &tables)?;
         let Process { types, is_own, .. } = &*self.process;
         let arguments = if *is_own { message::unescape_bytes(arguments) } else { arguments.into() };
-        let task = match self.program.filter(|_| types.contains_key(name)) {
+        let own = || (name, types.get(name).map_or("", String::as_str));
+        let (name, version) = name.split_once('@').unwrap_or_else(own);
+        let is_known = types.get(name).is_some_and(|known| known == version);
+        let task = match self.program.filter(|_| is_known) {
             Some(program) => program::task(name.into(), arguments, tables, program),
-            None => {
-                let own = || (name, types.get(name).map_or("", String::as_str));
-                let (name, version) = name.split_once('@').unwrap_or_else(own);
-                DynamicTask {
-                    name: name.into(),
-                    shape: version.into(),
-                    arguments,
-                    tables,
-                    priority: 0,
-                }
-            }
+            None => DynamicTask {
+                name: name.into(),
+                shape: version.into(),
+                arguments,
+                tables,
+                priority: 0,
+            },
         };
         Ok(task.with_priority(priority))
     }

@@ -56,6 +56,11 @@ impl TableBytes {
         }
         let file = File::open(path)?;
         let len = file.metadata()?.len();
+        // Those of `/proc` say that they are empty.
+        if len == 0 && file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0 {
+            let why = "the file has more than its size says: read it, and put its bytes";
+            return Err(io::Error::new(ErrorKind::InvalidInput, why));
+        }
         Ok(TableBytes(Place::File(Arc::new(file), len)))
     }
 

@@ -166,6 +166,18 @@ fn fail_a_program_s_disk(turn: &Turn) {
     done(&job);
 }
 
+#[test]
+fn a_shipped_prover_may_spawn_its_own_type_with_its_version() {
+    let turn = Turn::take();
+    let program = turn.path("go.sh");
+    let script = "echo allback 1 go@2\nwhile read -r _ _ _ _ n; do\n\
+                  [ $n = 1 ] || echo 'spawn go@2 : 1'; echo done\ndone\n";
+    fs::write(&program, script).unwrap();
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1");
+    assert_eq!(ship(&up, "job go 0", &program, &["sh", "go.sh"]).code, Some(0));
+    assert_eq!(done(&up.client().job("job").unwrap()).tally.finished, 2);
+}
+
 /// As when Slurm ends an allocation, and signals all of its processes.
 #[test]
 fn a_run_whose_child_is_stopped_with_its_worker_is_not_charged() {

@@ -1,0 +1,17 @@
+# Small ones in Python and provers
+
+**Found by** a tester of the Python client.
+
+| what showed | cause | now |
+|---|---|---|
+| A put of `/proc/cpuinfo` made an empty table. | Such a file says that its size is 0. | An error at the call. |
+| A result of 24 lists that share their parts took its worker to 2.3 GiB. | Plain data was written out in full before it was measured. | Beyond the size of a result it is pickled, which keeps what is shared. |
+| A shipped prover that greeted with `go@2` and said `spawn go@2` waited for ever. | With its version, the name was not found among the program's own. | It is. |
+| A forked child hung in a call of its parent's client, or as it asked for a table's size in a shipped task. | It lacks the threads that answer. | An error at the call. |
+| After Ctrl-C, the job of a `run` on another thread went on for ever. | Only `KeyboardInterrupt` discarded it. | So do closing its client and the program's end. |
+| A program that ended while a thread was in a call died of SIGSEGV. | Python unwinds a thread that comes back to it too late. | The end waits until those have left their calls. |
+| A notebook's repeated `submit` was refused if its task used a class. | cloudpickle gives each class a random name. | They are numbered. |
+
+**Tests.** `python/tests/test_odd_uses.py`, and `programs::a_shipped_prover_may_spawn_its_own_type_with_its_version`. The crash at the end shows only with the wheel that is published.
+
+**Cost.** A program's end waits up to 2 s for such jobs to be cancelled.

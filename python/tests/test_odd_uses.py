@@ -1,0 +1,85 @@
+"""Uses that are rare, and must still end with the right answer or a clear error."""
+
+import os
+import threading
+from pathlib import Path
+
+import pytest
+import tasks
+from support import within
+from test_right_code import bare, client, put, task  # noqa: F401
+
+import allback
+
+
+def test_a_file_that_hides_its_length_makes_no_empty_table(cluster):
+    with pytest.raises(OSError, match="more than its size"):
+        cluster.put(Path("/proc/cpuinfo"))
+
+
+@pytest.mark.parametrize("ship", [False, True])
+def test_a_result_whose_parts_are_shared_is_not_written_out(ship):
+    put({"work.py": task("it = []\n    for _ in range(21): it = [it, it]\n    return it")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import work; [it] = client.run(work.solve).results; print(it[0] is it[1])"
+        assert client(cluster, code, ship) == "True"
+
+
+def test_a_forked_child_is_told_that_the_client_is_its_parents(bare):  # noqa: F811
+    code = """
+        import os, signal
+        if not os.fork():
+            signal.alarm(20)
+            try: client.jobs()
+            except allback.AllbackError as error: print(error, flush=True)
+            os._exit(0)
+        os.wait()
+    """
+    assert "forked" in client(bare, code)
+
+
+def test_a_shipped_tasks_child_does_not_wait_for_its_worker(bare):  # noqa: F811
+    work = """
+        import allback, os, signal
+        @allback.task
+        def solve(cx):
+            table = cx.put(b"abc")
+            if not os.fork():
+                signal.alarm(20)
+                os._exit(table.nbytes)
+            return os.waitstatus_to_exitcode(os.wait()[1])
+    """
+    put({"work.py": work})
+    assert client(bare, "import work; print(*client.run(work.solve).results)") in ("1", "3")
+
+
+def test_closing_a_client_cancels_a_run_on_another_thread(cluster, tmp_path):
+    def run():
+        with pytest.raises(allback.AllbackError):
+            other.run(tasks.until_cancelled, tmp_path / "note")
+
+    with allback.Client(cluster.join, credentials=cluster.dir / "credentials") as other:
+        thread = threading.Thread(target=run)
+        thread.start()
+        within(30, (tmp_path / "note").exists)
+    thread.join()
+    within(30, lambda: all(job.verdict for job in cluster.jobs()))
+
+
+def test_a_program_exits_well_while_a_thread_is_in_a_call(bare):  # noqa: F811
+    code = f"""
+        import threading, time
+        job = client.submit_json("nobody's {os.getpid()}", "stranger", None)
+        threading.Thread(target=job.wait, daemon=True).start()
+        class Slow:
+            def __del__(self, sleep=time.sleep): sleep(0.2)
+        time.slow = Slow()
+        time.sleep(0.1)
+    """
+    client(bare, code)
+
+
+def test_a_notebook_that_runs_again_gets_its_job(bare):  # noqa: F811
+    code = "class Goal: pass\n" + task("return Goal.__name__")
+    code += "print(*client.submit('again', solve).results())"
+    assert [client(bare, code) for _ in range(2)] == ["Goal"] * 2
