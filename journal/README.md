@@ -246,4 +246,5 @@ Each says what happened, what found it, and what fixed it.
 - [A retirement failed a job, or made jobs wait for a bank that they had never been at](bugs/hand-over-without-looking.md).
 - [Three things that misled an operator](bugs/misleading-figures.md).
 - [A replica that was down as its bank was retired ran for ever](bugs/retired-replica-ran-on.md).
+- [Clean-ups that were over a bank's limit were dropped](bugs/cleanups-were-dropped.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).

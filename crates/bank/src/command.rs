@@ -4,8 +4,8 @@ use allback_catalog::Change;
 use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
-    MAX_CLIENTS_REFERENCES, MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_SEEN_KEYS,
-    MAX_SHARED_BYTES,
+    MAX_CLEANUP_BYTES, MAX_CLIENTS_REFERENCES, MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES,
+    MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES,
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
@@ -32,6 +32,8 @@ pub struct Rules {
     pub seen_keys: u64,
     /// The same for the references that clients keep.
     pub clients_references: usize,
+    /// The same for the clean-up tasks that wait.
+    pub cleanup_bytes: usize,
     /// How many seen keys or lemmas are kept in memory before they are moved to a blob.
     pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
@@ -51,6 +53,7 @@ impl Default for Rules {
             lemma_bytes: MAX_LEMMA_BYTES,
             seen_keys: MAX_SEEN_KEYS,
             clients_references: MAX_CLIENTS_REFERENCES,
+            cleanup_bytes: MAX_CLEANUP_BYTES,
             run_keys: 200_000,
             work_per_entry: 32_000,
             window_bytes: 4 << 20,

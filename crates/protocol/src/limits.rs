@@ -47,6 +47,8 @@ pub const MAX_KEPT_TABLES: usize = 1_000_000;
 pub const MAX_CLIENTS_REFERENCES: usize = 16_000_000;
 /// About the memory that each of those takes, with its table. So much of a clean-up task counts as one.
 pub const REFERENCE_BYTES: usize = 256;
+/// While more than this of clean-up tasks wait at a bank for a worker, it takes no new objects.
+pub const MAX_CLEANUP_BYTES: usize = 2 << 30;
 /// The most goals that one bank may have accepted for the jobs that have no verdict. Each takes about
 /// 18 bytes of every replica's disk.
 pub const MAX_SEEN_KEYS: u64 = 4_000_000_000;
@@ -147,6 +149,8 @@ pub enum Limit {
     ResultLevels,
     /// See [`MAX_CLIENTS_REFERENCES`].
     ClientsReferences,
+    /// See [`MAX_CLEANUP_BYTES`].
+    Cleanups,
 }
 
 impl Limit {
@@ -210,6 +214,11 @@ impl Limit {
                 Count(MAX_CLIENTS_REFERENCES),
                 "references that all clients keep at one bank",
                 "drop or unpin tables, or have tasks put them",
+            ),
+            Limit::Cleanups => (
+                Bytes(MAX_CLEANUP_BYTES),
+                "for the clean-up tasks that wait at one bank",
+                "start workers that can run them",
             ),
             Limit::Goals => (
                 Count(MAX_SEEN_KEYS as usize),
@@ -287,6 +296,7 @@ mod tests {
             Pins,
             KeptTables,
             ClientsReferences,
+            Cleanups,
             Goals,
         ]) {
             let (amount, what, _) = limit.words();

@@ -3,6 +3,7 @@
 use allback_credit::Share;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
+use allback_protocol::task::Place;
 use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
 use super::Bank;
@@ -98,7 +99,7 @@ impl Bank {
     fn drop_tasks(&mut self, tasks: Vec<Task>) {
         let mut later = Vec::new();
         for mut task in tasks {
-            if task.tables.len() > SHARES_PER_UNIT {
+            if task.tables.len() > SHARES_PER_UNIT && !task.is_cleanup() {
                 task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
                 later.push(Deferred::GiveBack(std::mem::take(&mut task.tables).into_vec()));
             }
@@ -146,7 +147,17 @@ impl Bank {
     }
 
     /// Ends an accepted task that will never finish.
-    pub(super) fn drop_task(&mut self, task: Task) {
+    ///
+    /// A clean-up may only have shared its job with one whose descendants have outgrown a bank. So it gets
+    /// a job of its own instead, and is given up only if that is cancelled too.
+    pub(super) fn drop_task(&mut self, mut task: Task) {
+        if task.is_cleanup()
+            && !std::mem::replace(&mut task.history.get_or_insert_default().is_set_apart, true)
+        {
+            let job = std::mem::replace(&mut task.job, self.ledger.open());
+            self.ledger.give_back(job);
+            return self.place_here(Place::Anywhere, task);
+        }
         let job = self.abandon(task);
         self.ledger.give_back(job);
     }

@@ -17,7 +17,7 @@ use super::identities::Identities;
 use super::queues::Queues;
 use super::ready_queue::ReadyQueue;
 use super::scopes::Scopes;
-use super::sizes::{MemorySize, SizesByJob};
+use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
 use super::unplaced::Unplaced;
 
 use super::task_report::{Ending, Failure, TaskReport};
@@ -57,6 +57,11 @@ impl Frontier<'_> {
         Some(self.largest_job(self.queues.disk_sizes(), limit)?.0)
     }
 
+    /// The size of the clean-up tasks that wait for a worker.
+    pub fn cleanup_bytes(&self) -> usize {
+        self.queues.all().map(ReadyQueue::cleanup_bytes).sum()
+    }
+
     /// Of the jobs that are not ending, if they exceed `limit` together.
     fn largest_job(
         &self,
@@ -64,7 +69,8 @@ impl Frontier<'_> {
         limit: usize,
     ) -> Option<MemorySize> {
         let mut jobs = SizesByJob::default();
-        all.filter(|(job, _)| !self.cancelled.contains(job)).for_each(|it| jobs.add(it));
+        all.filter(|(job, _)| *job != CLEANUPS && !self.cancelled.contains(job))
+            .for_each(|it| jobs.add(it));
         jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
     }
 
@@ -176,15 +182,18 @@ impl Bank {
 
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.
     fn share_of_job(&mut self, job: JobId) -> Option<Share> {
-        if let Some(task) = self.queues.pop_next_of(job) {
-            return Some(self.abandon(task));
+        if let Some(mut task) = self.queues.pop_next_of(job) {
+            let share = self.ledger.split(&mut task.job);
+            self.drop_task(task);
+            return Some(share);
         }
         if let Some(share) = self.goals.share_of(job) {
             return Some(self.ledger.split(share));
         }
-        let mut holders = self.identities.live.values_mut();
-        let holder = holders.find(|it| it.tasks.sizes().iter().any(|(held, _)| held == job));
-        let held = holder.and_then(|identity| {
+        let holders = self.identities.live.values_mut();
+        let mut holders =
+            holders.filter(|it| it.tasks.sizes().of(job) + it.tasks.sizes().of(CLEANUPS) > 0);
+        let held = holders.find_map(|identity| {
             let tasks = identity.tasks.iter_mut().filter(|(_, task)| task.job() == job);
             tasks.min_by_key(|&(id, _)| id).map(|(_, task)| task)
         });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::commit::{
-    Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
+    Cleanup, Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
 };
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
@@ -16,7 +16,7 @@ use super::Bank;
 use super::task::Task;
 use super::task_report::TaskReport;
 use crate::Rules;
-use crate::command::Command;
+use crate::command::{Command, Shortage};
 
 const KIND: Kind = Kind(8);
 
@@ -400,4 +400,95 @@ fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
         story.bank.apply(&[]);
     }
     assert_eq!(story.bank.catalog.len(), 0);
+}
+
+const OBJECTS: usize = 100;
+
+fn object() -> Request {
+    let cleanup =
+        Some(Cleanup { kind: KIND, tables: Default::default(), payload: vec![0; 20_000] });
+    Request::OpenTableWith(Contents { references: Vec::new(), cleanup })
+}
+
+impl Story {
+    /// Has 2 MB of clean-ups fall due in one entry.
+    fn drop_objects(&mut self) {
+        let table = |reply| if let Reply::Table(table, _) = reply { table } else { panic!() };
+        let dropped = self.ask(vec![object(); OBJECTS]).into_iter().map(table).collect();
+        self.commit(Commit { dropped, ..Commit::default() });
+    }
+
+    /// Does what a leader with a limit of 1 MiB would, and then the worker. Says whether a job was over it.
+    fn enforce_frontier(&mut self) -> bool {
+        let Some(job) = self.bank.frontier().job_over_memory_limit(1 << 20) else { return false };
+        self.apply(Command::Overflow { job, shortage: Shortage::Memory { limit_mb: 1 } });
+        self.commit(Commit { given_up: self.held(), ..Commit::default() });
+        true
+    }
+
+    fn held(&self) -> Vec<TaskId> {
+        self.bank.identities.live[&self.worker].tasks.ids()
+    }
+
+    /// Has a task that the worker holds stage 2 MB of children, and gives its id.
+    fn stage_too_much(&mut self) -> TaskId {
+        let parent = self.held()[0];
+        let task = self.bank.identities.live[&self.worker].tasks.get(&parent).unwrap();
+        let (label, payload) = (Label { depth: 1, ..task.label() }, &[0; 20_000]);
+        let child =
+            |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload };
+        let children = (0..100).map(child).collect();
+        let part =
+            Part { parent, account: label.job, children, outputs: vec![], goes_ahead: false };
+        self.commit(Commit { staged: vec![part], ..Commit::default() });
+        parent
+    }
+
+    /// Finishes all tasks, and says how many they were.
+    fn finish_all(&mut self) -> usize {
+        let mut count = 0;
+        while !self.held().is_empty() {
+            count += self.held().len();
+            self.commit(Commit { finished: self.held(), ..Commit::default() });
+        }
+        count
+    }
+}
+
+#[test]
+fn cleanups_that_are_over_the_frontiers_limit_all_run_and_fail_no_job() {
+    let mut story = Story::new(Rules { cleanup_bytes: 1 << 20, ..Rules::default() });
+    story.submit(0);
+    story.drop_objects();
+    assert!(!story.enforce_frontier());
+    assert_eq!(story.ask([object()]), [over(Limit::Cleanups)]);
+    assert_eq!(story.finish_all(), 1 + OBJECTS);
+    assert!(matches!(story.ask([object()])[..], [Reply::Table(..)]));
+}
+
+#[test]
+fn cleanups_outlive_the_children_of_another_that_outgrow_the_bank() {
+    let mut story = Story::new(Rules::default());
+    story.drop_objects();
+    let parent = story.stage_too_much();
+    story.commit(Commit { finished: vec![parent], ..Commit::default() });
+    let job = story.bank.frontier().job_over_memory_limit(1 << 20).unwrap();
+    story.apply(Command::SpillAbove(Some(1)));
+    assert!(story.bank.spilled_tasks() > 0);
+    story.apply(Command::Overflow { job, shortage: Shortage::Disk { limit_mb: 1 } });
+    story.commit(Commit { given_up: story.held(), ..Commit::default() });
+    assert_eq!(story.finish_all(), OBJECTS - 1);
+    assert!(story.bank.cancelled.accounts().is_empty());
+}
+
+#[test]
+fn a_cleanup_whose_own_run_outgrows_the_bank_is_not_tried_for_ever() {
+    let mut story = Story::new(Rules::default());
+    let [Reply::Table(table, _)] = story.ask([object()])[..] else { panic!() };
+    story.commit(Commit { dropped: vec![table], ..Commit::default() });
+    for _ in 0..2 {
+        story.stage_too_much();
+        assert!(story.enforce_frontier());
+    }
+    assert_eq!(story.finish_all(), 0);
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::blobs::Blobs;
 use super::child_batch::ChildBatch;
 use super::deferred::Budget;
-use super::sizes::{MemorySize, SizesByJob};
+use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
 use super::spill::Spill;
 use super::task::Task;
 use super::throttle::Throttle;
@@ -76,6 +76,10 @@ impl ReadyQueue {
     pub(super) fn sizes(&self) -> impl Iterator<Item = MemorySize> {
         let levels = |job| self.queue.levels(job) * FRONTIER_LEVEL_BYTES;
         self.sizes.iter().map(move |(job, bytes)| (job, bytes + levels(job)))
+    }
+
+    pub(super) fn cleanup_bytes(&self) -> usize {
+        self.sizes.of(CLEANUPS)
     }
 
     /// No less than the sum of those, and quicker to work out.
@@ -152,19 +156,26 @@ impl ReadyQueue {
     }
 
     /// Moves the worst tasks of `job` to disk: as many as `budget` lets it, and half at most.
+    ///
+    /// Clean-ups stay, since what is on disk is dropped unread if its job is cancelled.
     pub(super) fn spill(&mut self, job: JobId, mut budget: Budget) {
         // Little enough that what was read and is not needed yet does not call for the next spill.
         self.refill = budget.left().div_ceil(64);
         let half = self.queue.count(job, None, 2 * budget.left()) / 2;
-        let mut worst = Vec::new();
+        let (mut worst, mut cleanups) = (Vec::new(), Vec::new());
         while !budget.is_spent()
             && worst.len() < half
             && let Some(task) = self.queue.pop_worst_of(job)
         {
+            if task.is_cleanup() {
+                cleanups.push(task);
+                continue;
+            }
             budget.spend(task.shares().count(), task.payload.len());
             self.sizes.remove(task.memory_size());
             worst.push(task);
         }
+        cleanups.into_iter().for_each(|task| self.queue.push(&task.label(), task));
         if !worst.is_empty() {
             self.spills.entry(job).or_default().write(worst);
         }

@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use allback_protocol::JobId;
+use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
 /// A job, and so many bytes of it.
 pub(crate) type MemorySize = (JobId, usize);
+
+/// What clean-up tasks are counted under, in place of their jobs. No account has this id.
+///
+/// To drop them would leave their objects for ever, so they have a limit of their own, which refuses new objects.
+pub(crate) const CLEANUPS: JobId = JobId::new(BankId(u16::MAX), (1 << 48) - 2);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SizesByJob {
@@ -34,6 +39,10 @@ impl SizesByJob {
 
     pub fn total(&self) -> usize {
         self.total
+    }
+
+    pub fn of(&self, job: JobId) -> usize {
+        self.by_job.get(&job).copied().unwrap_or(0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = MemorySize> {

@@ -82,6 +82,9 @@ impl Bank {
         worker: WorkerId,
         commit::Contents { references, cleanup }: commit::Contents,
     ) -> Result<Contents, Refusal> {
+        if cleanup.is_some() && self.frontier().cleanup_bytes() > self.rules.cleanup_bytes {
+            return Err(Refusal::OverLimit(Limit::Cleanups));
+        }
         let identity = self.identities.committing(worker);
         let of_cleanup = cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         let named = references.iter().map(|(table, _)| table).chain(of_cleanup);
@@ -189,14 +192,15 @@ impl Bank {
         }
         if let Some(Cleanup { kind, tables, payload }) = cleanup {
             let job = job.get_or_insert_with(|| self.ledger.open());
-            let task = Task::first(self.ledger.split(job), kind, tables, &payload, born);
+            let mut task = Task::first(self.ledger.split(job), kind, tables, &payload, born);
+            task.history.get_or_insert_default().is_cleanup = true;
             self.totals.tasks_logged += 1;
             self.place_here(Place::Anywhere, task);
         }
     }
 
-    /// Nobody reads what a clean-up task reports, and its failure stops no other, unless they have
-    /// outgrown a bank.
+    /// Nobody reads what a clean-up task reports, and its failure stops no other. If their descendants have
+    /// outgrown a bank, those are dropped.
     pub(super) fn file_for_cleanup(&mut self, mut report: TaskReport) {
         if report.ending.is_some() {
             self.cancel_job(report.share.account());

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
-use super::sizes::MemorySize;
+use super::sizes::{CLEANUPS, MemorySize};
 
 /// After this many fences, people are told of a task.
 const SUSPECT_FENCES: u32 = 3;
@@ -76,6 +76,10 @@ pub(crate) struct History {
     /// How many runs were stopped through no fault of its own, and what stopped the last.
     pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
+    /// Whether it is a table's clean-up, and not just a descendant of one. Few are, so this is kept here.
+    pub is_cleanup: bool,
+    /// Whether such a one has been given a job of its own.
+    pub is_set_apart: bool,
 }
 
 /// A task, and where it would like to run.
@@ -140,7 +144,8 @@ impl Task {
     /// What it counts against the limit on a bank's frontier.
     pub fn memory_size(&self) -> MemorySize {
         let shares = FRONTIER_SHARE_BYTES * self.tables.len();
-        (self.job(), FRONTIER_TASK_BYTES + shares + self.payload.len())
+        let job = if self.is_cleanup() { CLEANUPS } else { self.job() };
+        (job, FRONTIER_TASK_BYTES + shares + self.payload.len())
     }
 
     pub fn scope(&self) -> Option<ScopeId> {
@@ -163,6 +168,10 @@ impl Task {
         self.tables.insert(0, scope);
         self.is_scoped = true;
         left
+    }
+
+    pub fn is_cleanup(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_cleanup)
     }
 
     /// Whether it must run alone.

@@ -1,0 +1,14 @@
+# Clean-ups that were over a bank's limit were dropped
+
+**How it showed.** By reading, and then in a story: 2 MB of clean-ups fell due at a bank with a limit of 1 MiB. They were dropped with one `cleanup_failed` event, and their objects stayed for ever.
+
+**Found by** its author, by reading.
+
+**Cause.** The clean-ups of one entry make a job, and the job with the most unfinished tasks is failed. For the same reason clean-ups could fail a user's job, and one whose descendants ran away took its neighbours with it.
+
+**Fix.** A clean-up no longer counts toward the limits on the frontier: its bytes were in memory before its table was freed. What it spawns does count. If that has its job cancelled, each clean-up that has not finished
+moves to a job of its own, and is given up only if that is cancelled too. Clean-ups never go to disk, where tasks are dropped unread. So that those which no worker can run do not fill a bank, it refuses `put_object` while 2 GiB of them wait.
+
+**Tests.** The three about clean-ups in `limit_stories.rs`.
+
+**Cost.** That new limit, where over 2 GiB of clean-ups that fell due in large batches could wait on disk before. A waiting clean-up takes about 80 bytes more.
