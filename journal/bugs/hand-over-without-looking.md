@@ -13,4 +13,4 @@ in memory and on disk. Until then the bank stays at `draining`, where its tasks 
 
 **What it cost.** A retirement may last as long as the jobs that fill the banks. One more message between banks, and one more command in the log.
 
-**What is left.** A bank that fails just as the hand-over begins still holds it up, and with it the retiring bank's scopes and tables. And a job that goes on growing has one bank fewer to do so in.
+**What is left.** A job that goes on growing has one bank fewer to do so in. A bank that failed just as the hand-over began [still held it up](hand-over-held-up.md).

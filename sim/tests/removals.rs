@@ -252,6 +252,35 @@ fn jobs_end_while_a_retirement_waits_for_a_bank_that_is_out_of_reach() {
     }
 }
 
+#[test]
+fn a_job_ends_though_a_third_bank_falls_silent_at_any_moment_of_a_hand_over() {
+    let mut called_off = 0;
+    for seed in 0..60 {
+        let shape = Shape { seed, banks: vec![1; 4], workers: vec![Some(1)], ..Shape::default() };
+        let mut world = World::new(shape);
+        world.run(ms(2000));
+        let root = long_scopes(&mut world, 1);
+        let root = world.task(root);
+        world.submit(Mission::new(root));
+        world.run(ms(1000));
+
+        world.inject(Fault::Retire(1));
+        world.run_until(|world| world.removal(1) == Some(Removal::HandingOver));
+        world.run(ms(seed / 2 * (seed / 2) / 4));
+        let [retiring, silent] = [1, 3].map(|bank| world.replicas(bank).start);
+        world.inject([Fault::Pause(silent), Fault::Cut(silent, retiring)][seed as usize % 2]);
+        world.run(ms(12_000));
+        assert_eq!(world.report().done, 1, "seed {seed}");
+        called_off += u32::from(world.removal(1) == Some(Removal::Draining));
+
+        world.inject(Fault::Reconnect);
+        world.inject(Fault::Start(silent));
+        world.run_until(|world| world.removal(1) == Some(Removal::Retired));
+        world.settle();
+    }
+    assert!((2..60).contains(&called_off), "{called_off} hand-overs were called off");
+}
+
 /// Opens scopes that count for 100 kB each, and that short tasks keep open for at least 6 s.
 fn long_scopes(world: &mut World, count: usize) -> Vec<Step> {
     let scope = |_| {

@@ -169,6 +169,8 @@ pub(crate) enum Command<'a> {
     },
     /// At the first bank: this retiring bank reaches every other, and there is room for what it has.
     HandOver(BankId),
+    /// At a retiring bank: another is out of reach, and would hold up the hand-over.
+    CallOff,
 }
 
 /// What a bank has no more of.

@@ -35,6 +35,8 @@ pub struct Membership {
     pub banks: Vec<BankInfo>,
     /// Every bank that is being removed, or was. Their numbers are never used again.
     pub removals: BTreeMap<BankId, Removal>,
+    /// How many hand-overs have begun. One may be called off and begin anew, so the latest has this number.
+    pub hand_overs: u64,
     /// The disks and tables that nobody is to wait for.
     pub written_off: WrittenOff,
     /// The version in which each of those disks was last written off. One may come back, and be lost again.

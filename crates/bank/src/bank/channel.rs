@@ -215,6 +215,11 @@ impl Channels {
         self.by_bank.entry(bank).and_modify(|channel| channel.owed = 0);
     }
 
+    /// Stops that, and gives what was kept, for [`Sender::push_all`].
+    pub(super) fn unpark(&mut self, bank: BankId) -> Option<Channel> {
+        self.parked.remove(&bank)
+    }
+
     /// Drops what `bank` has not acknowledged. It may have had it, so nobody else must.
     pub(super) fn close(&mut self, bank: BankId) {
         self.by_bank.remove(&bank);
@@ -258,9 +263,9 @@ impl Channels {
         outboxes.filter_map(take).collect()
     }
 
-    /// Whether all that was sent is known to have arrived.
-    pub(super) fn are_empty(&self) -> bool {
-        self.by_bank.values().all(Channel::is_empty)
+    /// Whether all that was sent to some `banks` is known to have arrived.
+    pub(super) fn are_empty_for(&self, banks: impl Fn(BankId) -> bool) -> bool {
+        self.by_bank.iter().all(|(&bank, channel)| !banks(bank) || channel.is_empty())
     }
 
     /// Forgets the batches that `bank` has replicated, and gives their size.
@@ -338,6 +343,13 @@ impl Sender<'_> {
         }
         let window_bytes = if lane == Lane::Work { self.window_bytes } else { usize::MAX };
         self.channel.outboxes[lane as usize].push(item, window_bytes);
+    }
+
+    /// Sends what was parked.
+    pub fn push_all(&mut self, parked: Channel) {
+        for (outbox, lane) in parked.outboxes.iter().zip(Lane::ALL) {
+            outbox.items_after(0).for_each(|item| self.push(lane, &item));
+        }
     }
 
     /// How many spare tasks the bank is still to be sent.
@@ -510,7 +522,7 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
     channel.push(Lane::Work, &Item::Goal(GoalKey::of(b"other"), second));
 
     let mut order = String::new();
-    while !channels.are_empty() {
+    while !channels.are_empty_for(|_| true) {
         channels.seal(Lane::Work);
         let outbox = &channels.by_bank[&to].outboxes[Lane::Work as usize];
         for item in codec::decode_each(outbox.batch(outbox.sealed()).unwrap()).flatten() {

@@ -302,7 +302,7 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
     other.ledger.give_back(share);
 
     let mut piled = 0;
-    while !other.channels.are_empty() {
+    while !other.channels.are_empty_for(|_| true) {
         Lane::ALL.into_iter().for_each(|lane| other.seal(lane));
         let outboxes = other.channels.get(BankId::FIRST).unwrap().outboxes();
         for (lane, outbox) in Lane::ALL.into_iter().zip(outboxes) {

@@ -46,6 +46,8 @@ pub(super) struct Peer {
     pub halt: Option<Need>,
     /// What it last said that it would hand over, and when.
     pub estate: Option<(Estate, Time)>,
+    /// When it last spoke on a link that it dialed, or else when this leader first looked.
+    pub called_at: Option<Time>,
     /// Since when this leader has found it unreachable.
     unheard_since: Option<Time>,
 }
@@ -83,6 +85,7 @@ impl Peer {
             knows: None,
             halt: None,
             estate: None,
+            called_at: None,
             unheard_since: None,
         }
     }
@@ -115,6 +118,11 @@ impl Peer {
     pub fn is_away(&mut self, was: bool, now: Time) -> bool {
         self.unheard_since = (!self.trades(now)).then(|| self.unheard_since.unwrap_or(now));
         self.unheard_since.is_some_and(|since| was || now >= since + AWAY)
+    }
+
+    /// Whether its own batches have long had no way here. It may answer this bank all the same.
+    pub fn has_stopped_calling(&mut self, now: Time) -> bool {
+        now >= *self.called_at.get_or_insert(now) + UNREACHABLE + AWAY
     }
 
     /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.

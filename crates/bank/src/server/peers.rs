@@ -45,6 +45,7 @@ impl Leader {
         let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else {
             return;
         };
+        peer.called_at = Some(now);
         match message {
             ToBank::Ping => {}
             ToBank::Batch { .. } if doubts => incoming.was_ignored = true,

@@ -32,15 +32,22 @@ impl Leader {
 
     /// Once a tick: a retiring bank says what it has, and the first bank lets one hand over if it can.
     ///
-    /// A hand-over cannot be taken back. It holds up the bank's accounts until every other bank has
-    /// answered, and what does not fit at the first bank would fail a job there.
+    /// A hand-over holds up the bank's accounts until every other bank has answered, so it is called off
+    /// if one goes away. And what does not fit at the first bank would fail a job there.
     pub fn tend_retirements(&mut self, state: &ServerState, now: Time) {
         let bank = &state.bank;
+        let is_cut_off = bank.epochs.circle().is_some()
+            || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
+        if is_cut_off && bank.may_call_off() {
+            self.proposals.push(&Command::CallOff);
+        }
         if bank.directory.membership().at(Removal::Draining).next().is_none() {
             return;
         }
         let own = Estate {
-            reaches_all: !self.doubts() && self.peers.values().all(|peer| peer.trades(now)),
+            reaches_all: !self.doubts()
+                && !is_cut_off
+                && self.peers.values().all(|peer| peer.trades(now)),
             ..holdings(state)
         };
         if bank.removal(bank.id) == Some(Removal::Draining)

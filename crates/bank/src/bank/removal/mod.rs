@@ -49,8 +49,10 @@ pub(super) struct Removals {
 pub(super) enum RemovalMessage {
     /// From a retiring bank to the first: its last worker has gone.
     Vacated,
-    /// To a retiring bank: no more tasks or credit will come in this lane.
-    Last,
+    /// To a retiring bank: no more tasks or credit will come in this lane, unless this hand-over is called off.
+    Last(u64),
+    /// From a retiring bank to the first: no account has left it in this hand-over, and none will.
+    CalledOff,
     /// From a retiring bank to the first: one of its accounts.
     TransferredAccount(Box<TransferredAccount>),
     /// From a retiring bank to the first: all that it ever sent has arrived.
@@ -187,6 +189,7 @@ impl Bank {
     /// At the first bank: moves the removal of `banks` on to `stage`.
     fn decide(&mut self, banks: &[BankId], stage: Removal) {
         let mut membership = self.directory.next_membership();
+        membership.hand_overs += u64::from(stage == Removal::HandingOver);
         for &bank in banks {
             membership.removals.insert(bank, stage);
             self.events.push(EventKind::Removal { bank, stage });
@@ -220,7 +223,9 @@ impl Bank {
             membership.written_off_in.iter().filter(|(_, version)| **version > before.version);
         self.catalog.write_off(new.map(|(&disk, _)| disk), &membership.written_off.tables);
         for (&bank, &stage) in &membership.removals {
-            if bank != own && before.removals.get(&bank) != Some(&stage) {
+            let is_anew =
+                stage == Removal::HandingOver && membership.hand_overs > before.hand_overs;
+            if bank != own && (is_anew || before.removals.get(&bank) != Some(&stage)) {
                 self.part_from(bank, stage);
             }
         }
@@ -233,8 +238,11 @@ impl Bank {
 
     /// Another bank's removal has reached `stage`.
     fn part_from(&mut self, bank: BankId, stage: Removal) {
-        if stage == Removal::HandingOver {
-            self.channels.push_in_both_lanes(bank, &RemovalMessage::Last.into());
+        if stage == Removal::Draining {
+            self.resume_trade(bank);
+        } else if stage == Removal::HandingOver {
+            let last = RemovalMessage::Last(self.directory.membership().hand_overs);
+            self.channels.push_in_both_lanes(bank, &last.into());
             self.channels.park(bank);
         } else if stage.is_out() {
             self.channels.close(bank);
@@ -298,7 +306,8 @@ impl Bank {
     ) {
         match message {
             RemovalMessage::Vacated => self.removals.retirees.add(Stage::Vacated, from),
-            RemovalMessage::Last => self.removals.departure.handle_last(from, lane),
+            RemovalMessage::Last(number) => self.removals.departure.handle_last(from, lane, number),
+            RemovalMessage::CalledOff => self.take_back_turn(from),
             RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
             RemovalMessage::Finished => self.removals.retirees.add(Stage::Finished, from),
             RemovalMessage::Counted(membership) => {

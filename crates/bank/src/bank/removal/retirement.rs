@@ -3,6 +3,9 @@
 //! Its workers move first, while it goes on as usual. Then every other bank sends it a last word in
 //! each lane, and parks whatever else it has for it. With nothing more to come, it sends its tasks and
 //! accounts to the first bank. Once all that it sent has arrived, what was parked goes there too.
+//!
+//! Its accounts stand still meanwhile, so that must not depend on a third bank. Until the first account
+//! leaves, it can call the hand-over off. And none leaves before the third banks have all that it sent them.
 
 use allback_catalog::Record;
 use allback_credit::{Books, Credit, Share};
@@ -80,12 +83,44 @@ impl Bank {
             && self.directory.admits_banks()
     }
 
-    /// There is no way back from this step, so the leader has looked that it can be completed.
+    /// This step holds up the bank's accounts, so the leader has looked that it can be completed.
     pub(in crate::bank) fn let_hand_over(&mut self, bank: BankId) {
         if self.may_hand_over(bank) {
             self.removals.retirees.remove(Stage::Vacated, bank);
             self.decide(&[bank], Removal::HandingOver);
         }
+    }
+
+    /// Whether this bank is to hand over, and can still go back to draining.
+    pub(crate) fn may_call_off(&self) -> bool {
+        self.removal(self.id) == Some(Removal::HandingOver)
+            && self.removals.departure.may_call_off(self.directory.membership().hand_overs)
+    }
+
+    pub(in crate::bank) fn call_off(&mut self) {
+        if self.may_call_off() {
+            self.removals.departure.call_off(self.directory.membership().hand_overs);
+            self.tell_first_bank(RemovalMessage::CalledOff);
+        }
+    }
+
+    /// At the first bank: has a bank that has called off its hand-over wait for another turn.
+    pub(super) fn take_back_turn(&mut self, bank: BankId) {
+        if self.removal(bank) == Some(Removal::HandingOver) {
+            self.removals.retirees.add(Stage::Vacated, bank);
+            self.decide(&[bank], Removal::Draining);
+        }
+    }
+
+    /// Sends a bank what was kept from it during a hand-over that is called off. The losses go first, or
+    /// the return of a new pledge could overtake them.
+    pub(super) fn resume_trade(&mut self, bank: BankId) {
+        let Some(parked) = self.channels.unpark(bank) else { return };
+        let mut channel = self.channels.with(bank);
+        while let Some((loss, lost)) = self.removals.pending.pop_of(bank) {
+            channel.push(Lane::Credit, &RemovalMessage::Loss(loss, lost).into());
+        }
+        channel.push_all(parked);
     }
 
     /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
@@ -112,7 +147,7 @@ impl Bank {
             Stage::Vacated if self.is_handing_over() => {
                 self.hand_over().then_some(Stage::Transferred)
             }
-            Stage::Transferred if self.channels.are_empty() => {
+            Stage::Transferred if self.channels.are_empty_for(|bank| bank == BankId::FIRST) => {
                 self.tell_first_bank(RemovalMessage::Finished);
                 Some(Stage::Finished)
             }
@@ -122,10 +157,18 @@ impl Bank {
 
     /// Whether it is this bank's turn, nothing more can come, and something is left to send.
     pub(super) fn is_handing_over(&self) -> bool {
+        let departure = &self.removals.departure;
         self.removal(self.id) == Some(Removal::HandingOver)
             && !self.removals.recount.is_on()
             && self.channels.untaken_bytes(BankId::FIRST) <= MAX_UNTAKEN_BYTES
-            && self.removals.departure.may_transfer(self.incoming_lanes())
+            && departure.may_transfer(self.directory.membership().hand_overs, self.incoming_lanes())
+            && (departure.is_transferring() || self.is_done_with_third_banks())
+    }
+
+    /// Once accounts leave, no credit moves. All that those banks may miss then is news of its epochs,
+    /// which they stop waiting for when it has retired.
+    fn is_done_with_third_banks(&self) -> bool {
+        self.channels.are_empty_for(|bank| bank != BankId::FIRST)
     }
 
     /// Sends as much as one entry may, and says whether nothing is left.
@@ -134,7 +177,7 @@ impl Bank {
         if !self.removals.departure.is_transferring() {
             self.send_tasks_away(&mut budget);
             self.seal(Lane::Credit);
-            if budget.is_spent() || self.has_deferred_work() {
+            if budget.is_spent() || self.has_deferred_work() || !self.is_done_with_third_banks() {
                 return false;
             }
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));

@@ -1,6 +1,6 @@
 //! How far a retirement has come, as the retiring bank sees it and as the first bank does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_catalog::{Catalog, Record};
 use allback_protocol::message::Lane;
@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Departure {
     stage: Stage,
-    /// The lanes in which nothing more will come.
-    ended: BTreeSet<(BankId, Lane)>,
+    /// For each lane, the hand-over during which nothing more will come in it.
+    ended: BTreeMap<(BankId, Lane), u64>,
+    /// The last hand-over that it has called off.
+    called_off: u64,
     /// While it sends its accounts: the records of those that are left. Its own catalog is empty by
     /// then, and so knows of no table that has closed, and has no copy deleted.
     records: Option<Catalog>,
@@ -43,13 +45,28 @@ impl Departure {
         (self.stage, self.records) = (self.stage.max(stage), None);
     }
 
-    pub fn handle_last(&mut self, from: BankId, lane: Lane) {
-        self.ended.insert((from, lane));
+    pub fn handle_last(&mut self, from: BankId, lane: Lane, hand_over: u64) {
+        self.ended.insert((from, lane), hand_over);
+    }
+
+    /// Whether no account has left yet, and it has not called this hand-over off already.
+    pub fn may_call_off(&self, hand_over: u64) -> bool {
+        self.stage == Stage::Vacated && !self.is_transferring() && self.called_off < hand_over
+    }
+
+    pub fn call_off(&mut self, hand_over: u64) {
+        self.called_off = hand_over;
     }
 
     /// Whether it has accounts left to send, and nothing more can come in any of the `incoming` lanes.
-    pub fn may_transfer(&self, mut incoming: impl Iterator<Item = (BankId, Lane)>) -> bool {
-        self.stage == Stage::Vacated && incoming.all(|lane| self.ended.contains(&lane))
+    pub fn may_transfer(
+        &self,
+        hand_over: u64,
+        mut incoming: impl Iterator<Item = (BankId, Lane)>,
+    ) -> bool {
+        self.stage == Stage::Vacated
+            && self.called_off < hand_over
+            && incoming.all(|lane| self.ended.get(&lane) == Some(&hand_over))
     }
 
     /// Whether some of this bank's books have gone, so that no credit may move in the rest.
@@ -86,12 +103,14 @@ fn accounts_leave_only_after_the_last_word_in_every_lane() {
     let (mut departure, lanes) = (Departure::default(), Lane::ALL.map(|it| (BankId::FIRST, it)));
     departure.advance(Stage::Vacated);
     for (from, lane) in lanes {
-        assert!(!departure.may_transfer(lanes.into_iter()));
-        departure.handle_last(from, lane);
+        assert!(!departure.may_transfer(1, lanes.into_iter()));
+        departure.handle_last(from, lane, 1);
     }
-    assert!(departure.may_transfer(lanes.into_iter()));
+    assert!(departure.may_transfer(1, lanes.into_iter()));
+
+    assert!(!departure.may_transfer(2, lanes.into_iter()), "those words were for an earlier one");
 
     departure.begin_transfer(Catalog::default());
     departure.advance(Stage::Transferred);
-    assert!(!departure.is_transferring() && !departure.may_transfer(lanes.into_iter()));
+    assert!(!departure.is_transferring() && !departure.may_transfer(1, lanes.into_iter()));
 }

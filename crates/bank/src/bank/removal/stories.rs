@@ -104,7 +104,7 @@ impl Story {
             bank.removal(BankId(REMOVED as u16)) == Some(end)
                 && !bank.is_behind()
                 && !bank.has_unsealed(Lane::Credit)
-                && bank.channels.are_empty()
+                && bank.channels.are_empty_for(|_| true)
         };
         while !stayers.iter().all(|&at| is_over(&self.banks[at])) {
             self.exchange_all();

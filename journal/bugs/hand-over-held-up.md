@@ -1,0 +1,14 @@
+# A bank that failed during the hand-over of another kept its scopes open
+
+**How it showed.** Bank 2 was paused just as bank 1 began to hand over. A job with a scope at bank 1, and nothing at bank 2, had no verdict until bank 2 was back.
+
+**Found by** a tester of [the fix before](hand-over-without-looking.md).
+
+**Cause.** The others park all that they have for a bank that hands over, and there was no way back. It waited for a third bank twice: for its last word, and in the end for it to acknowledge what it had been sent.
+
+**Fix.** Both waits now come before the first account leaves, and until then the retiring bank calls the hand-over off if another is away for 2.7 s, in either direction. The first bank puts it back to `draining`, and everyone
+sends what was parked. Hand-overs are numbered, so a last word counts only for the one that it was said in. Once accounts leave, only the first bank is needed.
+
+**Test.** `a_job_ends_though_a_third_bank_falls_silent_at_any_moment_of_a_hand_over`, in `sim/tests/removals.rs`.
+
+**Cost.** A hand-over may take one more round trip. Its stage can go back. What was parked is sent in one entry. The membership and the messages about removals have changed.
