@@ -13,5 +13,8 @@ To make the circles agree would have cut a healthy bank off from the first.
 
 **Cost.** While circles differ, each bank's news has an entry for every bank, and is sent more often. Snapshots have two more fields.
 
-**What is left.** Only news is relayed, and no credit. A worker that keeps a borrowed table of the bank that its own cannot hear gets no share of it, and clears no epoch until the link is mended.
-[A cut under load](../../known/banks/two_banks_apart_under_load.sh) still leaves tables, probably for that reason. Nor does the relay help while a fourth bank is down.
+**Under load it still left tables,** as a tester of the fix found. A worker that kept a borrowed table of the bank that its own could not hear got no share of it, and so cleared no epoch.
+That call and its answer now go by way of a bank whose circle has both, and are made again whenever the way changes. A call that is answered twice was harmless already.
+The test is `a_worker_gets_a_share_of_a_borrowed_table_by_way_of_a_third_bank`. Snapshots have one more field.
+
+**What is left.** No other credit is relayed, so a table of which the other bank has a share waits for the link. Nor does the relay help while a fourth bank is down.

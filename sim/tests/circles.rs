@@ -152,7 +152,9 @@ fn a_bank_frees_nothing_by_itself_while_another_still_trades_with_the_one_that_i
         let root = world.task(steps);
         world.submit(Mission { cancels_after: Some(ms(500)), ..Mission::new(root) });
         world.run(ms(15_000));
-        held += u64::from(world.report().frees == 0 && world.report().speculative_runs == 2);
+        // The run does not return, so its worker restarts. Only that one's four reserved ids may go.
+        let Report { frees, speculative_runs, .. } = world.report();
+        held += u64::from([0, 4].contains(&frees) && speculative_runs == 2);
         world.settle();
     }
     assert!(held > 0, "the task was never lent on");

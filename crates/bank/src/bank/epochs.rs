@@ -13,7 +13,8 @@
 //! the circle has to clear its epoch. Older tables wait for every bank. `models/src/circles.rs` checks this.
 //!
 //! Banks that draw different circles hear different banks. They **relay** what those have cleared, so
-//! two that are apart still finish their epochs by way of a third.
+//! two that are apart still finish their epochs by way of a third. So do the shares that their workers
+//! need for that, of the tables that they have borrowed from each other.
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,8 @@ pub(crate) struct Epochs {
     hearsay: BTreeMap<BankId, Epoch>,
     /// What this one last relayed of that and of what it has heard.
     relayed: BTreeMap<BankId, Epoch>,
+    /// For banks outside the circle, one inside that reaches them.
+    detours: BTreeMap<BankId, BankId>,
 }
 
 /// How far a bank has come.
@@ -94,6 +97,29 @@ impl Epochs {
     /// Whether nothing may be sent to `bank`. It might learn of a table that will be freed without its word.
     pub fn shuts_out(&self, bank: BankId) -> bool {
         self.circle().is_some_and(|banks| !banks.contains(&bank))
+    }
+
+    /// A bank in this one's circle that has both this one and `bank`, which is shut out, in its own.
+    fn go_between(&self, own: BankId, bank: BankId) -> Option<BankId> {
+        let reaches_both = |third: &BankId| {
+            let circle = self.heard.get(third).and_then(|it| it.circle.as_ref());
+            circle.is_none_or(|it| it.banks.contains(&own) && it.banks.contains(&bank))
+        };
+        self.circle()?.iter().copied().filter(|&third| third != own).find(reaches_both)
+    }
+
+    /// Finds the [detours](Epochs::way_to) anew, and gives the banks to which the way has changed.
+    pub(super) fn find_detours(&mut self, own: BankId, directory: &Directory) -> Vec<BankId> {
+        let outside = directory.ids().filter(|&bank| self.shuts_out(bank));
+        let detours =
+            outside.filter_map(|bank| Some((bank, self.go_between(own, bank)?))).collect();
+        let before = std::mem::replace(&mut self.detours, detours);
+        directory.ids().filter(|bank| before.get(bank) != self.detours.get(bank)).collect()
+    }
+
+    /// Where to send what must reach `bank` for an epoch to be cleared: there, or to one that passes it on.
+    pub(super) fn way_to(&self, bank: BankId) -> BankId {
+        self.detours.get(&bank).copied().unwrap_or(bank)
     }
 
     /// Draws a circle, or opens it. That is safe at any time, but all tables so far then count as old.

@@ -99,7 +99,7 @@ impl Bank {
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
             Item::Shared(message) => self.handle_graph_message(*message),
-            Item::RemoteCall(remote_call) => self.run_remote_call(remote_call),
+            Item::RemoteCall(remote_call) => self.run_remote_call(from, remote_call),
             Item::Return(credit) => {
                 let (account, ..) = credit.credit();
                 let reason = format!("bank {from} returned credit of {account} that is not out");

@@ -161,12 +161,19 @@ impl Bank {
         share.map(|share| (share, Extent::default())).into_iter().collect()
     }
 
-    pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
+    pub(super) fn run_remote_call(&mut self, from: BankId, remote_call: RemoteCall) {
+        if let Some(to) =
+            remote_call.detours_to().filter(|&to| self.directory.successor(to) != self.id)
+        {
+            return self.channels.with(to).push(Lane::Work, &Item::RemoteCall(remote_call));
+        }
         match remote_call {
             RemoteCall::Out(worker, work) => {
                 let (purpose, references) = self.do_at_home(work);
                 let answer = RemoteCall::Back(worker, purpose, references);
-                self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
+                // One that came by way of a third bank goes back by it.
+                let retraces = answer.detours_to().is_some() && from != self.id;
+                self.send_call(if retraces { from } else { worker.bank }, answer);
             }
             RemoteCall::Back(worker, purpose, references) => {
                 let unwanted = match self.identities.live.get_mut(&worker) {
@@ -249,9 +256,13 @@ impl Bank {
             return Ok(Some(self.do_at_home(work).1));
         }
         self.identities.committing(worker).remote_calls.begin(purpose);
-        let call = Item::RemoteCall(RemoteCall::Out(worker, work));
-        self.channels.with(purpose.home()).push(Lane::Work, &call);
+        self.send_call(purpose.home(), RemoteCall::Out(worker, work));
         Ok(None)
+    }
+
+    fn send_call(&mut self, to: BankId, call: RemoteCall) {
+        let next = if call.detours_to().is_some() { self.epochs.way_to(to) } else { to };
+        self.channels.with(next).push(Lane::Work, &Item::RemoteCall(call));
     }
 
     fn do_at_home(&mut self, work: TableWork) -> (Purpose, References) {

@@ -321,3 +321,39 @@ fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
     hop(&mut second, &mut first);
     assert_eq!((first.queues.len(), second.queues.len(), second.catalog.len()), (0, 0, 0));
 }
+
+#[test]
+fn a_worker_gets_a_share_of_a_borrowed_table_by_way_of_a_third_bank() {
+    let [mut between, mut left] = two_banks();
+    let mut right = Bank::new(BankId(2));
+    apply(&mut right, Command::Found { nonce: 1, rules: Rules::default() });
+    for bank in [&mut between, &mut left, &mut right] {
+        for id in [0, 1, 2].map(BankId) {
+            apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
+        }
+    }
+    // It asks as the link fails, so its first call is stuck.
+    let table = right.open_table(None);
+    assert_eq!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Later);
+    let prompts = |bank: &Bank| bank.identities.live[&identity(bank)].remote_calls.prompts();
+    apply(&mut left, Command::Circle(Some([0, 1].map(BankId).into())));
+    assert_eq!(prompts(&left), 1);
+    assert_eq!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Later);
+
+    hop(&mut left, &mut between);
+    hop(&mut between, &mut right);
+    hop(&mut right, &mut between);
+    hop(&mut between, &mut left);
+    assert!(matches!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Table(..)));
+
+    // When the link is mended, that call is answered too, and its share goes back.
+    apply(&mut left, Command::Circle(None));
+    commit(&mut left, Commit { dropped: vec![table.account()], ..Commit::default() });
+    right.ledger.give_back(table);
+    apply(&mut left, Command::Route { bank: right.id, reachable: true, open: true });
+    for _ in 0..2 {
+        hop(&mut left, &mut right);
+        hop(&mut right, &mut left);
+    }
+    assert_eq!(right.catalog.len(), 0);
+}
