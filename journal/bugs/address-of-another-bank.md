@@ -12,4 +12,8 @@ A tester of the fix found that a worker still exited if it had to join anew whil
 
 **Tests.** `replicas::an_address_that_has_passed_to_another_bank_shuts_nobody_out` and `removals::a_worker_that_must_move_outlasts_an_outage…`.
 
-**Cost.** That error comes 2.5 s later. A node that starts with such an address while the first bank has no leader for that long still gets it.
+**Cost.** That error comes 2.5 s later.
+
+**It came back in an outage,** as the same tester found: a node that started while the first bank had no leader for 2.5 s was still refused. So was a client that was connected already, after 3 s and for good.
+Now every replica of another bank says so at once, in a message of its own, and that is a refusal only when every address has said it. The test is `only_if_every_address_is_of_another_bank_is_a_reader_turned_away`.
+If the other addresses are dead, the error now comes only with the caller's timeout, after a warning.

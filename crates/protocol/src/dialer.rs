@@ -34,6 +34,8 @@ pub struct Dialer {
 struct Candidate {
     address: Address,
     state: DialState,
+    /// Whether its last word was that it is of another bank.
+    is_wrong: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +58,7 @@ impl Dialer {
         for address in addresses {
             if self.replicas.iter().all(|replica| replica.address != *address) {
                 let state = DialState::Closed { redial_at: Time::ZERO };
-                self.replicas.push(Candidate { address: address.clone(), state });
+                self.replicas.push(Candidate { address: address.clone(), state, is_wrong: false });
             }
         }
     }
@@ -131,6 +133,8 @@ impl Dialer {
             }
         };
         let leads = self.leader == Some(link);
+        let replica = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))?;
+        replica.is_wrong = matches!(message, FromBank::WrongBank(_));
         match message {
             FromBank::Replicas(addresses) => {
                 if leads {
@@ -149,6 +153,16 @@ impl Dialer {
             FromBank::TurnedAway(_) => {
                 self.close(link, now + GIVE_UP);
                 Some(message)
+            }
+            // Any other address may lead to the right bank, however long that has no leader.
+            FromBank::WrongBank(reason) => {
+                self.close(link, now + GIVE_UP);
+                let are_all_wrong = self.replicas.iter().all(|replica| replica.is_wrong);
+                Some(if are_all_wrong {
+                    FromBank::TurnedAway(reason)
+                } else {
+                    FromBank::WrongBank(reason)
+                })
             }
             FromBank::Fenced
             | FromBank::Move

@@ -117,6 +117,8 @@ pub enum FromBank<'a> {
     },
     /// The caller does not belong here, and this is why.
     TurnedAway(String),
+    /// This address is of another bank than the caller wants, in these words. Its other addresses may be right.
+    WrongBank(String),
     /// The caller's identity no longer stands.
     Fenced,
     /// The bank is being retired, or a revoked node may know the worker's secret: let the running tasks

@@ -30,6 +30,8 @@ pub struct Reader<T> {
     revoked: Option<Vec<Credential>>,
     /// When and why it was first turned away since its last welcome.
     rejection: Option<(Time, String)>,
+    /// What an address that is of another bank has said since then.
+    wrong_bank: Option<String>,
     estrangement: Option<String>,
     /// When any replica was last heard.
     heard_at: Time,
@@ -53,6 +55,7 @@ impl<T> Reader<T> {
             turned_away: None,
             revoked: None,
             rejection: None,
+            wrong_bank: None,
             estrangement: None,
             heard_at: Time::ZERO,
             needs: BTreeMap::new(),
@@ -89,14 +92,19 @@ impl<T> Reader<T> {
         let link = event.link();
         self.needs
             .retain(|&said_on, _| said_on != link && self.dialer.links().any(|l| l == said_on));
+        let message = self.dialer.handle_link(event, now);
+        if let Some(FromBank::WrongBank(reason)) = message {
+            self.wrong_bank = Some(reason);
+            return None;
+        }
         if let LinkEvent::Frame(..) | LinkEvent::Progress(_) = event {
             self.heard_at = now;
         }
-        match self.dialer.handle_link(event, now)? {
+        match message? {
             FromBank::Leaderless(need @ Need::SoundDisks(_)) => self.halt = Some(need),
             FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
-                (self.rejection, self.halt) = (None, None);
+                (self.rejection, self.halt, self.wrong_bank) = (None, None, None);
                 if position < self.position {
                     self.estrangement = Some(format!("bank {} has been rolled back", self.bank));
                 }
@@ -156,7 +164,8 @@ impl<T> Reader<T> {
         } else if let Some(halt) = &self.halt {
             halt.clone()
         } else if now >= self.heard_at + SILENCE {
-            Need::AnyReplica(self.dialer.addresses())
+            let silent = || Need::AnyReplica(self.dialer.addresses());
+            self.wrong_bank.clone().map_or_else(silent, Need::RightCluster)
         } else {
             self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()
         };
@@ -177,5 +186,29 @@ impl<T> Reader<T> {
     /// Why a replica last turned this reader away.
     pub fn take_turned_away(&mut self) -> Option<String> {
         self.turned_away.take()
+    }
+}
+
+#[test]
+fn only_if_every_address_is_of_another_bank_is_a_reader_turned_away() {
+    let refusal = allback_protocol::codec::encode(&FromBank::WrongBank("this is bank 1".into()));
+    for addresses in [&["wrong"][..], &["wrong", "silent"]] {
+        let replicas = Vec::from_iter(addresses.iter().map(|it| it.to_string()));
+        let mut reader = Reader::<()>::new(BankId::FIRST, &replicas, None);
+        for now in (0..60).map(Duration::from_secs) {
+            reader.handle_timeout(now);
+            while let Some(command) = reader.poll_link() {
+                if let LinkCommand::Dial(link, address) = command
+                    && address == "wrong"
+                {
+                    reader.handle_link(&LinkEvent::Frame(link, refusal.clone()), now);
+                }
+            }
+        }
+        let is_hopeless = addresses.len() == 1;
+        assert_eq!(reader.take_turned_away().is_some(), is_hopeless);
+        assert_eq!(reader.estrangement().is_some(), is_hopeless);
+        let need = reader.wait(Duration::from_secs(60)).unwrap().need;
+        assert_eq!(need, Need::RightCluster("this is bank 1".into()));
     }
 }

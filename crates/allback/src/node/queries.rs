@@ -228,7 +228,7 @@ async fn serve(
         let mut refusal = hub.take_refusal();
         let mut turned_away = reader.take_turned_away().map(Error::TurnedAway);
         if greeter.is_some() {
-            // The same goes for an address that has passed to another bank, which refuses faster
+            // The same goes for an address that has passed to another cluster, which refuses faster
             // than the right one welcomes.
             stranger = turned_away.take_if(|_| has_others).or(stranger.take());
             let is_late = reader.cluster().is_none() && born.elapsed() >= REFUSALS;

@@ -167,9 +167,6 @@ fn is_impostor(ServerState { bank, links, .. }: &ServerState, link: LinkId) -> b
 }
 
 fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<String> {
-    if hello.bank != bank {
-        return Some(format!("this is bank {bank}, not bank {}", hello.bank));
-    }
     let may_be_new = match hello.caller {
         Caller::Joining(_) | Caller::Reader => true,
         Caller::Bank { .. } => bank == BankId::FIRST,

@@ -406,6 +406,10 @@ impl Server {
             (_, Ok(message), _) if !role.may_send(&message) => {
                 state.links.refuse(link, format_args!("a message that is not for the role {role}"));
             }
+            (None, Ok(ToBank::Hello(hello)), _) if hello.bank != state.bank.id => {
+                let reason = format!("this is bank {}, not bank {}", state.bank.id, hello.bank);
+                state.links.dismiss(link, &FromBank::WrongBank(reason));
+            }
             (None, Ok(ToBank::Hello(hello)), leader) => {
                 state.links.open(link, hello, role, now);
                 state.links.send(link, &FromBank::Replicas(state.addresses()));
