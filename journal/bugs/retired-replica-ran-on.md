@@ -14,4 +14,5 @@
 its state was empty, or had the old cluster's id. A replica now notes its cluster in the file `cluster`, which a restore moves on, and names that when it asks.
 The test is `a_restored_replica_is_not_retired_by_a_first_bank_that_outlived_the_backup`.
 
-**What is left.** A replica that has never had data knows no cluster, and [believes any first bank](../../known/banks/spare_beside_another_cluster.sh) that its `--join` leads to.
+A replica that has never had data knows no cluster, and still believed any first bank that its `--join` led to, as the same tester found. The first bank now says where a removed bank has ever had replicas,
+and such a one exits only if it or one of its `--peers` is among those. The same test has that spare too. Its other spare, which shows that the old first bank has answered, had relied on this bug: it now names two of its bank's real seats.

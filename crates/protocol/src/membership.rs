@@ -35,6 +35,8 @@ pub struct Membership {
     pub banks: Vec<BankInfo>,
     /// Every bank that is being removed, or was. Their numbers are never used again.
     pub removals: BTreeMap<BankId, Removal>,
+    /// Wherever each of those is known to have had a replica. A spare that knows no cluster tells its bank by that.
+    pub seats: BTreeMap<BankId, BTreeSet<Address>>,
     /// How many hand-overs have begun. One may be called off and begin anew, so the latest has this number.
     pub hand_overs: u64,
     /// The disks and tables that nobody is to wait for.

@@ -5,7 +5,10 @@
 //!
 //! It must name its cluster, or it might take the word of another. The state cannot tell it which: that
 //! may be empty until there is a leader, or be from before a restore. So there is a note beside the log.
+//! One that has never had data has no note, and believes only of a bank at its own or its peers' addresses.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -28,6 +31,8 @@ const NOTE: &str = "cluster";
 pub(crate) struct Straggler {
     bank: BankId,
     first_bank: Vec<Address>,
+    /// Its own address, and those of its peers.
+    seats: Vec<Address>,
     security: Security,
     dir: PathBuf,
     /// As of when it last had a leader. A replica that has never had data knows none.
@@ -38,7 +43,9 @@ pub(crate) struct Straggler {
 
 impl Straggler {
     pub fn new(options: &Options, security: Security) -> Straggler {
+        let own = options.advertise.as_ref().unwrap_or(&options.listen);
         Straggler {
+            seats: options.peers.iter().chain([own]).cloned().collect(),
             bank: BankId(options.bank),
             first_bank: options.join.clone(),
             security,
@@ -65,11 +72,29 @@ impl Straggler {
         } else if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;
             let asked = ask(self.first_bank.clone(), self.cluster, self.security.clone());
-            self.asking.spawn(async { tokio::time::timeout(ASK_EVERY, asked).await.ok() });
+            let (bank, seats, has_named) = (self.bank, self.seats.clone(), self.cluster.is_some());
+            self.asking.spawn(async move {
+                let membership = tokio::time::timeout(ASK_EVERY, asked).await.ok()?;
+                let is_ours = has_named || overlap(&seats, membership.seats.get(&bank)?).await;
+                is_ours.then_some(membership)
+            });
         }
         let membership = self.asking.try_join_next()?.ok()??;
         Halt::of_removal(self.bank, *membership.removals.get(&self.bank)?)
     }
+}
+
+/// Whether the two have an address in common, however that is spelled.
+async fn overlap(ours: &[Address], theirs: &BTreeSet<Address>) -> bool {
+    async fn resolve(addresses: impl IntoIterator<Item = &Address>) -> BTreeSet<SocketAddr> {
+        let mut found = BTreeSet::new();
+        for address in addresses {
+            found.extend(tokio::net::lookup_host(address).await.into_iter().flatten());
+        }
+        found
+    }
+    ours.iter().any(|it| theirs.contains(it))
+        || !resolve(ours).await.is_disjoint(&resolve(theirs).await)
 }
 
 /// Makes the note in `dir`, if there is one, name the restored cluster.

@@ -3,8 +3,11 @@
 //! This is the one place that says which banks are members. A retiring bank is one until it has handed
 //! everything over, and a lost bank until it is declared so.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::BankId;
 use allback_protocol::kind::TaskTypes;
+use allback_protocol::link::Address;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::BankInfo;
 use serde::{Deserialize, Serialize};
@@ -21,6 +24,8 @@ pub(crate) struct Directory {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub info: BankInfo,
+    /// The addresses of its replicas, present and past.
+    pub seats: BTreeSet<Address>,
     /// Whether it is heard from, and tasks may be exchanged with it. Never so for this bank.
     pub reachable: bool,
     /// Whether keyed tasks are sent there. Never so for this bank.
@@ -101,10 +106,14 @@ impl Directory {
         self.version += 1;
         let found = self.find(info.id);
         match found {
-            Ok(index) => self.routes[index].info = info,
+            Ok(index) => {
+                self.routes[index].seats.extend(info.replicas.iter().cloned());
+                self.routes[index].info = info;
+            }
             Err(index) => self.routes.insert(
                 index,
                 Route {
+                    seats: info.replicas.iter().cloned().collect(),
                     info,
                     reachable: false,
                     open: false,

@@ -253,11 +253,18 @@ fn a_restored_replica_is_not_retired_by_a_first_bank_that_outlived_the_backup() 
     site.run(1, seat);
     // A spare of the old cluster starts later, and so hears later.
     std::thread::sleep(Duration::from_secs(1));
-    site.addresses[1] = (0..4).map(|_| free_address()).collect();
+    // So does one of a bank that is somewhere else, and of which that first bank knows nothing.
+    let mut old =
+        std::mem::replace(&mut site.addresses[1], (0..5).map(|_| free_address()).collect());
+    site.run(1, 4);
+    std::thread::sleep(Duration::from_secs(1));
+    old[seat] = free_address();
+    site.addresses[1][..3].clone_from_slice(&old);
     site.run(1, 3);
     let mut has_exited = |seat| !site.running.get_mut(&(1, seat)).unwrap().is_running();
     within(30, "the spare has exited", || has_exited(3));
     assert!(!has_exited(seat));
+    assert!(!has_exited(4), "the spare of another bank 1 has exited");
 }
 
 #[test]

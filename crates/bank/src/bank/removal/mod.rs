@@ -192,6 +192,7 @@ impl Bank {
         membership.hand_overs += u64::from(stage == Removal::HandingOver);
         for &bank in banks {
             membership.removals.insert(bank, stage);
+            membership.seats.extend(self.directory.get(bank).map(|it| (bank, it.seats.clone())));
             self.events.push(EventKind::Removal { bank, stage });
         }
         self.adopt(membership);
