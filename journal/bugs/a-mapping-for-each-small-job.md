@@ -17,4 +17,6 @@ many jobs they belong to. Past that limit a new job that would keep its lemmas i
 
 **Cost.** A merge reads up to 24 MiB within an entry. A deleted job's small pages leave the disk only when their blob is merged or empty. Snapshots have changed.
 
-**What remains.** The seen keys of running jobs are not merged, so that they leave the disk with their job. Thousands of jobs that each have several hundred thousand at once could still need more mappings than Linux allows by default.
+**Seen keys had the same fault,** as its author saw by reading: 10,000 running jobs with several runs each need more mappings than Linux allows. They were not merged, so that they leave the disk with their job.
+They now are, but only once 24,000 blobs are small, which a few jobs cannot reach. From then on an ended job's keys may stay in a shared blob until that is merged again or empty.
+The test is `the_seen_keys_of_thousands_of_jobs_do_not_use_up_the_mappings`.

@@ -18,7 +18,7 @@ use super::blobs::Blobs;
 use super::gathered::{Gathered, Links};
 use super::index::Index;
 use super::largest::Largest;
-use super::parts::{PartId, Parts};
+use super::parts::{MOST_SMALL, PartId, Parts};
 use super::results::Results;
 use super::sizes::MemorySize;
 use crate::Rules;
@@ -67,7 +67,7 @@ struct Record {
 impl Default for Lemmas {
     fn default() -> Lemmas {
         let (logs, index, open_bytes, disk_bytes, lookups) = Default::default();
-        let parts = Parts::merged_below(MAX_LEMMA_BYTES / MOST_BLOBS);
+        let parts = Parts::merged_below(MAX_LEMMA_BYTES / MOST_BLOBS, MOST_SMALL);
         Lemmas { logs, index, parts, open_bytes, disk_bytes, lookups }
     }
 }

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 
-/// When there are so many small blobs, each new part has the oldest merged.
-const MOST_SMALL: usize = 64;
+/// The most blobs that are merged at once. Unless there is a reason to put that off, no more are ever small.
+pub(super) const MOST_SMALL: usize = 64;
 
 /// Names a part for as long as it lasts, whichever blob it is moved to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub(super) struct Parts {
     pub blobs: Blobs,
     /// A blob is small if the parts that are left in it take less than this.
     small_bytes: usize,
+    /// When there are so many small blobs, each new part has the oldest merged.
+    most_small: usize,
     /// Each part's group, and where it is in that group's blob.
     places: FxHashMap<PartId, (u64, Range<usize>)>,
     groups: BTreeMap<u64, Group>,
@@ -75,16 +77,16 @@ impl Part<'_> {
 }
 
 impl Parts {
-    /// Parts that share blobs, if they are under `small_bytes`.
-    pub fn merged_below(small_bytes: usize) -> Parts {
-        Parts { small_bytes, ..Parts::default() }
+    /// Parts that share blobs, once `most_small` of those are under `small_bytes`.
+    pub fn merged_below(small_bytes: usize, most_small: usize) -> Parts {
+        Parts { small_bytes, most_small, ..Parts::default() }
     }
 
     pub fn add(&mut self, bytes: Vec<u8>) -> PartId {
         self.serial += 1;
         let (id, len) = (PartId(self.serial), bytes.len());
         self.add_group(bytes, vec![(id, 0..len)]);
-        if self.small_groups.len() >= MOST_SMALL {
+        if self.small_groups.len() >= self.most_small.max(2) {
             self.merge_oldest();
         }
         id
@@ -143,7 +145,8 @@ impl Parts {
 #[test]
 fn parts_keep_their_bytes_in_few_blobs_however_they_come_and_go() {
     const SMALL: usize = 1000;
-    let (mut parts, mut rng) = (Parts::merged_below(SMALL), fastrand::Rng::with_seed(0));
+    let (mut parts, mut rng) =
+        (Parts::merged_below(SMALL, MOST_SMALL), fastrand::Rng::with_seed(0));
     let (mut kept, mut most_bytes) = (Vec::new(), 0);
     for round in 0..20_000 {
         // Many have the same bytes as others.
@@ -165,7 +168,7 @@ fn parts_keep_their_bytes_in_few_blobs_however_they_come_and_go() {
 fn unused_bytes_go_a_few_blobs_at_a_time() {
     const SMALL: usize = 1000;
     for len in [10, SMALL] {
-        let mut parts = Parts::merged_below(SMALL);
+        let mut parts = Parts::merged_below(SMALL, MOST_SMALL);
         let ids = Vec::from_iter((0..50_000).map(|n| parts.add(format!("{n:10}").into_bytes())));
         (0..ids.len()).filter(|n| n % 100 > 0).for_each(|n| parts.remove(ids[n]));
         assert!(parts.blobs.bytes() > 400 * SMALL as u64);

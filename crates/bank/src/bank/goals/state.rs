@@ -21,6 +21,11 @@ use crate::bank::task::Task;
 const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
 /// A job is modest if so many of its size would be within the limit on seen keys.
 const MODEST_JOBS: u64 = 4000;
+/// Runs of seen keys share blobs only once they are this many, which is more than the keys of a few jobs
+/// ever make. Until then each leaves the disk with its job. Linux allows 65,530 mappings.
+const MOST_OWN_BLOBS: usize = 24_000;
+/// Blobs of this size hold all the seen keys that a bank may have in about 17,000.
+const SHARED_BLOB_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(in crate::bank) struct Goals {
@@ -28,7 +33,7 @@ pub(in crate::bank) struct Goals {
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     seen_keys: Index<()>,
-    /// The older seen keys. Only running jobs have any, so those need not share blobs.
+    /// The older seen keys. Only running jobs have any, so those seldom need to share blobs.
     runs: Parts,
     /// How many jobs that had any of those have ended.
     forgotten: u64,
@@ -40,6 +45,10 @@ pub(in crate::bank) struct Goals {
 }
 
 impl Goals {
+    pub fn new() -> Goals {
+        Goals { runs: Parts::merged_below(SHARED_BLOB_BYTES, MOST_OWN_BLOBS), ..Goals::default() }
+    }
+
     /// Whether some job that has no verdict yet keeps seen keys at `bank`.
     pub fn is_owner(&self, bank: BankId) -> bool {
         self.owners.values().any(|owners| owners.contains(&bank))
@@ -185,4 +194,24 @@ impl Goals {
             + self.waiting.jobs().len()
             + self.seen_keys.len() as usize
     }
+}
+
+#[test]
+fn the_seen_keys_of_thousands_of_jobs_do_not_use_up_the_mappings() {
+    let (mut goals, rules) = (Goals::new(), Rules { run_keys: 4, ..Rules::default() });
+    let jobs = || (0..10_000).map(|serial| JobId::new(BankId::FIRST, serial));
+    let keys = |job: JobId, round: u64| {
+        [0, 1, 2, 3].map(|n| GoalKey::of(&(job.serial() << 8 | round << 2 | n).to_le_bytes()))
+    };
+    for (round, job) in (0..7).flat_map(|round| jobs().map(move |job| (round, job))) {
+        assert_eq!(goals.seen_keys.insert(job, &keys(job, round), &goals.runs), [true; 4]);
+        goals.tidy(&rules);
+    }
+    let blobs = goals.blobs().all().len();
+    assert!(blobs <= MOST_OWN_BLOBS, "{blobs} blobs");
+    for job in jobs() {
+        assert_eq!(goals.seen_keys.insert(job, &keys(job, 0), &goals.runs), [false; 4]);
+        goals.forget(job);
+    }
+    assert_eq!(goals.blobs().bytes(), 0);
 }
