@@ -248,4 +248,5 @@ Each says what happened, what found it, and what fixed it.
 - [A replica that was down as its bank was retired ran for ever](bugs/retired-replica-ran-on.md).
 - [Clean-ups that were over a bank's limit were dropped](bugs/cleanups-were-dropped.md).
 - [A bank that failed during the hand-over of another kept its scopes open](bugs/hand-over-held-up.md).
+- [A restart of the workers failed a job that had tasks on disk](bugs/moving-tasks-counted-twice.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).

@@ -193,13 +193,13 @@ impl Queues {
         }
     }
 
-    pub(super) fn has_displaced(&self) -> bool {
+    pub fn has_displaced(&self) -> bool {
         !self.displaced.is_empty()
     }
 
     pub(super) fn pop_displaced(&mut self) -> Option<Task> {
         loop {
-            match self.displaced.last_mut()?.pop_next() {
+            match self.displaced.last_mut()?.pop_to_move() {
                 Some(task) => return Some(task),
                 None => _ = self.displaced.pop(),
             }

@@ -24,7 +24,7 @@ const PLENTY: usize = 1 << 14;
 
 /// A [`Queue`] that knows how much memory each job takes in it, and can keep the worst tasks on disk.
 ///
-/// The task that a job should run next is always in memory.
+/// The task that a job should run next is always in memory, until [all are to move](ReadyQueue::pop_to_move).
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReadyQueue {
     queue: Queue<Task>,
@@ -112,6 +112,19 @@ impl ReadyQueue {
 
     pub(super) fn pop_next_of(&mut self, job: JobId) -> Option<Task> {
         self.take(|queue| queue.pop_next_of(job))
+    }
+
+    /// Takes a task of a queue that is being emptied into others.
+    ///
+    /// It reads one run at a time. In order of rank, each would stay on disk until the end, beside its copy.
+    pub(super) fn pop_to_move(&mut self) -> Option<Task> {
+        if self.queue.is_empty() {
+            let &job = self.spills.keys().next()?;
+            self.read(job, |spill, take| spill.read_best_run(take));
+        }
+        let task = self.queue.pop_next()?;
+        self.sizes.remove(task.memory_size());
+        Some(task)
     }
 
     /// Takes the task that a worker should have next.
@@ -287,6 +300,27 @@ mod tests {
             ledger.give_back(share);
             assert_eq!((ledger.settle(), ready_queue.spills().count()), (vec![job], 0));
         }
+    }
+
+    #[test]
+    fn a_queue_that_moves_gives_up_its_disk_as_it_goes() {
+        let (mut ledger, mut ready_queue) =
+            (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());
+        let mut share = ledger.open();
+        // Equal runs would share a blob, so each round has a depth of its own.
+        for depth in 0..50 {
+            (0..1000).for_each(|priority| {
+                push(&mut ready_queue, ledger.split(&mut share), priority, depth)
+            });
+            (0..8).for_each(|_| ready_queue.spill(share.account(), Budget::new(1000)));
+        }
+        let on_disk = |it: &ReadyQueue| it.spills().map(|(_, it)| it.blobs.bytes()).sum::<u64>();
+        let before = on_disk(&ready_queue);
+        for left in (0..50_000).rev() {
+            ready_queue.pop_to_move().unwrap().discard(&mut ledger);
+            assert!(on_disk(&ready_queue) <= before * (left + 5000) / 50_000, "{left} are left");
+        }
+        assert!(ready_queue.pop_to_move().is_none());
     }
 
     #[test]

@@ -113,6 +113,11 @@ impl Spill {
         }
     }
 
+    /// Gives `take` all of the run that has the best task.
+    pub fn read_best_run(&mut self, take: impl FnMut(Task)) {
+        self.read_whole(self.runs.last_key_value().map(|(&key, _)| key), take);
+    }
+
     /// Whether any task is in one of `scopes`.
     pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
         self.scopes.credit().any(|(scope, ..)| scopes(scope))

@@ -26,7 +26,9 @@ impl FrontierWatch {
             fail(job, Shortage::Disk { limit_mb: frontier_disk_mb });
         }
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
-        if self.has_grown(short.map(|_| bank.blob_bytes()))
+        // Tasks that move to another queue leave the disk and come back, which is no growth.
+        let is_steady = !bank.queues.has_displaced();
+        if self.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()))
             && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
         {
             fail(job, Shortage::Room { replica: &replica.address });
