@@ -249,4 +249,5 @@ Each says what happened, what found it, and what fixed it.
 - [Clean-ups that were over a bank's limit were dropped](bugs/cleanups-were-dropped.md).
 - [A bank that failed during the hand-over of another kept its scopes open](bugs/hand-over-held-up.md).
 - [A restart of the workers failed a job that had tasks on disk](bugs/moving-tasks-counted-twice.md).
+- [Tables that were put long into an outage waited for the bank that was down](bugs/old-ids-in-a-circle.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).

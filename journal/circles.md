@@ -72,7 +72,7 @@ To drop those references instead would mean leaving, for one that is in `cx.kept
 
 ## What is left
 
-- Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.
+- Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back.
 - Whenever the circle changes, as when a second bank is away for over 2 s, all tables so far count as old. Each such change strands the tables of some seconds until every bank is back.
 - If two banks cannot hear each other but a third hears both, no two circles agree, and the third [relays](bugs/two-banks-apart.md) what they have cleared, and the shares of tables that their workers have borrowed.
   That frees nothing while some other bank is down.

@@ -193,6 +193,7 @@ impl Peers {
         let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
         let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];
         FromBank::News(News {
+            new_since: None,
             banks: vec![(BankId::FIRST, false)],
             changes,
             epoch: 0,

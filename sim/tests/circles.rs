@@ -24,6 +24,18 @@ fn new_tables_of_lent_tasks_are_freed_while_a_bank_is_down() {
 }
 
 #[test]
+fn no_new_table_gets_an_id_from_before_the_circle() {
+    let mut world = cluster();
+    world.inject(Fault::PowerOff(world.replicas(AWAY).start));
+    world.run(ms(6000));
+    put_along_a_chain(&mut world, 400);
+    world.run_until(|world| world.report().done == 1);
+    world.run(ms(20_000));
+    let freed = world.report().frees;
+    assert_eq!(freed, world.settle().frees, "the rest have waited for that bank");
+}
+
+#[test]
 fn the_same_holds_while_that_bank_is_only_cut_from_the_others() {
     let mut world = cluster();
     let away = 1 << world.replicas(AWAY).start;

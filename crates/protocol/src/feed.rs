@@ -73,6 +73,8 @@ pub struct News {
     pub epoch: Epoch,
     /// While some bank is out of reach: the only banks to whose workers a datagram may be sent.
     pub circle: Option<Vec<BankId>>,
+    /// Once that circle holds: the epoch after which tables count as new in it. Ids from before do not.
+    pub new_since: Option<Epoch>,
 }
 
 impl Fact {

@@ -92,7 +92,7 @@ impl Fleet {
         self.buckets.iter().map(|(&bank, buckets)| (bank, buckets.version)).collect()
     }
 
-    pub fn handle_news(&mut self, News { banks, changes, epoch, circle }: News) {
+    pub fn handle_news(&mut self, News { banks, changes, epoch, circle, .. }: News) {
         // A deposed leader may not know of a circle that this worker has since promised to keep to.
         if epoch >= self.circle.0 {
             self.circle = (epoch, circle);
@@ -307,7 +307,7 @@ mod tests {
             (id.bank, Changes { version, facts, ..Changes::default() })
         });
         let banks = vec![(NEAR.bank, false), (FAR.bank, true)];
-        fleet.handle_news(News { banks, changes: changes.into(), epoch, circle });
+        fleet.handle_news(News { banks, changes: changes.into(), epoch, circle, new_since: None });
     }
 
     /// The stamp of a datagram to `worker`, if one is sent.

@@ -94,6 +94,11 @@ impl Epochs {
         self.circle.as_ref().map(|circle| &circle.banks[..])
     }
 
+    /// The epoch after which this bank's tables count as new, once its circle holds.
+    pub fn new_since(&self) -> Option<Epoch> {
+        Some(self.circle.as_ref()?.new_tables?.cleared)
+    }
+
     /// Whether nothing may be sent to `bank`. It might learn of a table that will be freed without its word.
     pub fn shuts_out(&self, bank: BankId) -> bool {
         self.circle().is_some_and(|banks| !banks.contains(&bank))

@@ -35,6 +35,7 @@ pub(super) struct Follower {
     cursors: BTreeMap<BankId, Cursor>,
     banks: Vec<(BankId, bool)>,
     epoch: Option<Epoch>,
+    new_since: Option<Epoch>,
     due_at: Time,
 }
 
@@ -161,17 +162,20 @@ impl Feeds {
             Some((id, feed.changes(follower.cursors.entry(id).or_default(), wants)?))
         });
         let (changes, epoch): (Vec<_>, _) = (changes.collect(), bank.epochs.current());
+        let new_since = bank.epochs.new_since();
         let banks = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));
-        let is_told =
-            follower.epoch == Some(epoch) && banks.clone().eq(follower.banks.iter().copied());
+        let is_told = follower.epoch == Some(epoch)
+            && follower.new_since == new_since
+            && banks.clone().eq(follower.banks.iter().copied());
         if is_told && changes.is_empty() {
             return None;
         }
-        (follower.banks, follower.epoch) = (banks.collect(), Some(epoch));
+        (follower.banks, follower.epoch, follower.new_since) =
+            (banks.collect(), Some(epoch), new_since);
         follower.due_at = now + NEWS_INTERVAL;
         // The circle changes only with the epoch.
         let circle = bank.epochs.circle().map(Vec::from);
-        Some(News { banks: follower.banks.clone(), changes, epoch, circle })
+        Some(News { banks: follower.banks.clone(), changes, epoch, circle, new_since })
     }
 
     /// How many jobs it keeps bounds of.

@@ -58,6 +58,7 @@ impl Worker {
             Some(FromBank::News(news)) => {
                 let of_first_bank = news.changes.iter().filter(|(bank, _)| *bank == BankId::FIRST);
                 of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
+                self.renew_reserved_ids(news.new_since, now);
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.set_epoch(self.borrower.epoch().unwrap_or_default());
