@@ -16,3 +16,5 @@ A cancelled *job* is still told at once. A bank that a job has outgrown cancels 
 **Cost.** One more field in snapshots.
 
 **What remains.** Each job that ends early, or has unique tasks, still leaves some tens of bytes for a bank that is down.
+That breaks no promise, so it is not listed as a bug. It is two or four items with little but the job's id, whatever the job does, and they go when the bank is back or written off. A million such jobs in
+one outage leave some 30 MB, which is far less than the first bank keeps for them until they are deleted. No job waits for those items meanwhile, or is throttled or failed for them. The figures are by reading.
