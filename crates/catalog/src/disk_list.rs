@@ -102,8 +102,10 @@ impl DiskList {
         owners.get(owners.binary_search_by_key(&worker, |(worker, _)| *worker).ok()?)
     }
 
+    /// A bank that is away fences nobody, so its word counts only if the disk has come to no other.
     pub fn by_disk(&self, disk: DiskId) -> Option<&DiskOwner> {
-        self.by_worker(*self.disks.get(&disk)?.last()?)
+        let workers = self.disks.get(&disk)?.iter();
+        self.by_worker(*workers.max_by_key(|worker| !self.away.contains(&worker.bank))?)
     }
 
     /// Draws a disk that `suits`: one that is not shunned, and of the bank `near`, if possible.
@@ -134,4 +136,16 @@ impl DiskList {
             blind.or_else(|| rng.choice(owners.iter().filter(suits).collect::<Vec<_>>()))
         })
     }
+}
+
+#[test]
+fn a_disk_that_has_left_a_bank_that_is_away_is_found_at_its_new_one() {
+    let (mut list, id) = (DiskList::default(), DiskId(7));
+    for bank in [BankId(2), BankId(0)] {
+        let disk = Disk { id, address: bank.to_string(), domain: "zone".into() };
+        list.replace(bank, vec![(WorkerId { bank, serial: 0 }, disk)]);
+    }
+    list.set_away([BankId(2)].into());
+    assert_eq!(list.by_disk(id).unwrap().0.bank, BankId(0));
+    assert!(!list.is_away(id));
 }
