@@ -374,6 +374,8 @@ pub enum Query {
     },
     /// Which banks there are.
     Directory,
+    /// With which other banks it exchanges batches just now.
+    Partners,
     /// How far the removals of banks have come, and what was written off.
     Membership,
     /// How this bank is.

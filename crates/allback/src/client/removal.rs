@@ -25,6 +25,18 @@ impl Client {
         self.order(Order::Retire(bank))
     }
 
+    /// Whether `bank` answers this client, or trades with the first bank. Then it is not lost.
+    pub fn bank_answers(&self, bank: BankId) -> Result<bool, Error> {
+        if self.status()?.banks.iter().any(|live| live.id == bank) {
+            return Ok(true);
+        }
+        // It may only be slow, or out of this machine's reach.
+        match self.ask(Query::Partners)? {
+            Answer::Banks(partners) => Ok(partners.iter().any(|partner| partner.id == bank)),
+            _ => Err(Error::Protocol),
+        }
+    }
+
     /// Declares a bank lost for good, with the tables whose home it was. **This cannot be undone.**
     ///
     /// Jobs that had work there fail and say so, and the others carry on. Once this returns, the

@@ -5,7 +5,9 @@ use allback_protocol::credential::{Credential, Role};
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::{Membership, Order};
-use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Profile, Query, ToBank};
+use allback_protocol::message::{
+    Answer, BankInfo, Caller, FromBank, Hello, Profile, Query, ToBank,
+};
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::summary::{JobSummary, QueueSummary};
 use allback_protocol::{BankId, TableId, WorkerId, codec};
@@ -178,4 +180,30 @@ fn readers_take_turns_at_explanations() {
         sent.extend(story.run(0));
         assert!(sent.iter().any(|it| matches!(it, (3, FromBank::Answer { .. }))), "{commits}");
     }
+}
+
+#[test]
+fn the_first_bank_says_with_whom_it_trades() {
+    let (mut story, id) = (Story::new(), BankId(1));
+    let info = BankInfo { id, nonce: 1, version: 0, replicas: vec!["there".into()] };
+    story.server.apply(&codec::encode(&Command::Learn(info)), story.now);
+    story.call(1, Role::Operator, Caller::Reader);
+    let partners = |story: &mut Story| {
+        story.send(1, Role::Operator, &ToBank::Query { id: 0, query: Query::Partners });
+        story.run(1).into_iter().find_map(|(_, message)| match message {
+            FromBank::Answer { answer: Answer::Banks(banks), .. } => Some(banks.len()),
+            _ => None,
+        })
+    };
+    assert_eq!(partners(&mut story), Some(0));
+
+    let link = story.server.leader.as_ref().unwrap().peers[&id].dialer.links().next().unwrap();
+    let cluster = story.server.bank().cluster.unwrap();
+    for word in [FromBank::Welcome { cluster, position: 0, worker: None }, FromBank::Trading] {
+        let event = LinkEvent::Frame(link, codec::encode(&word));
+        story.server.handle_link_of(Role::Replica, event, story.now);
+    }
+    assert_eq!(partners(&mut story), Some(1));
+    story.run(20);
+    assert_eq!(partners(&mut story), Some(0));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
-use allback_protocol::message::{Answer, FromBank, Query};
+use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
 use allback_protocol::status::{BankStatus, Explanation, WorkerStatus};
 use allback_protocol::tables::DiskId;
 use allback_protocol::{BankId, codec};
@@ -121,6 +121,11 @@ impl Leader {
             ),
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
+            Query::Partners => {
+                let trades =
+                    |it: &BankInfo| self.peers.get(&it.id).is_some_and(|it| it.trades(now));
+                Answer::Banks(bank.directory.infos().into_iter().filter(trades).collect())
+            }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(state)), waits::of(self, state)),
             Query::Jobs { from } => {

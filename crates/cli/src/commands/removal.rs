@@ -89,7 +89,7 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
 fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
     // A mistyped number must not cost a healthy bank its work.
     ensure!(
-        bank == BankId::FIRST || client.status()?.banks.iter().all(|live| live.id != bank),
+        bank == BankId::FIRST || !client.bank_answers(bank)?,
         "bank {bank} answers, so it is not lost: run `allback retire {bank}`, or stop it first"
     );
     client.write_off_bank(bank)?;
