@@ -27,3 +27,7 @@ is listed. Once it is about 110 tables ahead of its saves it waits for them, and
 `allback events` can have an inner table freed seconds before one that was put around it. In the case that we traced, the outer one was never saved, and its home had neither copies nor a list of it. What
 closed late was its reserved id, which is held back for an epoch like any table that a borrower has passed on. Whoever has a reference to such a table has handles to all that is in it, so no reader can meet
 this. To order the two events, a bank would have to be told the contents of every unsaved table before it is used, which a putter that dies cannot do.
+
+`known/tables/inner_table_event_first.sh` now shows it at will, with no fault. The simulator demands that nothing inside a table is freed while a live node holds that, and also that no live node comes by such a
+table afterwards, as from a datagram or a queue. 2,500 seeds and 800 with `--outages` met neither. An exact order needs each `put_with` to wait for its home's log, which would take a nested line from a datagram
+to a commit for each link, and would stop it while the home of any table inside is down. We did not pay that for the order of two events.

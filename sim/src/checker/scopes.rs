@@ -19,6 +19,8 @@ pub(super) struct Contents {
     put_unsaved: FxHashMap<TableId, Vec<TableId>>,
     /// The unsaved tables that each table was put in.
     put_in: FxHashMap<TableId, Vec<TableId>>,
+    /// For each of those in which a table has been freed, that table.
+    pub hollow: FxHashMap<TableId, TableId>,
     objects: Vec<Object>,
 }
 
@@ -107,6 +109,11 @@ impl Checker {
             next.extend(outer.filter(|&outer| !self.is_lost(outer.home()) && around.insert(outer)));
         }
         around
+    }
+
+    /// A table that has been freed, though `table` leads to it.
+    pub(super) fn freed_inside(&self, table: TableId) -> Option<TableId> {
+        self.contents.hollow.get(&table).copied().filter(|_| !self.is_lost(table.home()))
     }
 
     pub fn took_references(&mut self, table: TableId, got: &[TableId]) {
