@@ -14,7 +14,7 @@ had left a copy of them in `cx.kept`. A client's second `map` gave them too.
 - Before a prover gets a task, `/proc` says which of the copies that it was given it still maps. Those are watched during the task. If one has left the cache, the prover is replaced.
 - A client's `map` checks all that has been paged in again before it returns.
 
-**What is left.** A change while a client holds its mapping: there is no run to void. A mapping in a `static` is checked for other runs only once the run that made it has ended.
+**What is left.** A change while a client holds a mapping that is [too large for its memory](paged-in-unchecked.md): there is no run to void. A mapping in a `static` is checked for other runs only once the run that made it has ended.
 
 **Tests.** `a_mapping_that_is_kept…` and `what_a_misled_run_has_kept…` in `reading.rs`, and `a_mapping_that_a_prover_has_kept…` in `provers.rs`, end to end; `cache::a_reader_outside_any_run…` in `crates/store`.
 

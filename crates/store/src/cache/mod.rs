@@ -11,6 +11,7 @@
 //!  reader          what a task has mapped
 //!  copy  parts     one copy, and filling it; what partial reads have fetched
 //!  index  machine  what the other workers hold, and where there is room
+//!  spare           what memory is left beyond the budget
 //!  files  witness  what is behind a copy, and how it is kept from harm
 //! ```
 
@@ -21,6 +22,7 @@ mod index;
 mod machine;
 mod parts;
 mod reader;
+mod spare;
 mod witness;
 
 use std::io::{self, ErrorKind};
@@ -438,6 +440,8 @@ impl Cache {
         let still_hangs =
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
+        // A disk may change a page under its reader, and a client has no run that could be voided for that.
+        let shuns_disk = self.name.is_none() && len <= spare::memory() / 2;
         let decision = self.update(|machine| {
             // The lock may have taken a while.
             let now = uptime();
@@ -458,6 +462,7 @@ impl Cache {
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
+                    let tier = if shuns_disk { Tier::Memory } else { tier };
                     let room = Arc::new(Room {
                         number: fastrand::u64(..),
                         table,

@@ -204,7 +204,7 @@ async fn a_cache_folder_that_has_gone_is_reported_and_tried_again() {
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let folder = cluster.dir.path().join("cache");
     let options =
-        Options { memory_budget: 0, cache_dir: Some(folder.clone()), ..Options::default() };
+        Options { memory_budget: 0, cache_dir: Some(folder.clone()), ..cluster.options("reader") };
     let node = cluster.start(options).await;
     fs::remove_dir(&folder).unwrap();
     let error = tables[0].map(&node.store).await.unwrap_err();
@@ -311,4 +311,21 @@ async fn a_reader_outside_any_run_maps_no_bytes_that_a_disk_has_changed_meanwhil
     drop(file);
     lease(libc::F_RDLCK);
     table.read(&nodes[0]).await;
+}
+
+#[tokio::test]
+async fn a_client_holds_no_mapping_of_a_disk_while_its_machine_has_memory_to_spare() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB, MB]).await;
+    let cache_dir = Some(cluster.dir.path().join("cache"));
+    let options = Options { memory_budget: 0, cache_dir, ..Options::default() };
+    let (client, mut held) = (cluster.start(options).await, Vec::new());
+    for table in &tables {
+        let mapped = table.map(&client.store).await.unwrap();
+        let file = fs::read_link(mapped.path().unwrap()).unwrap();
+        assert!(file.to_string_lossy().starts_with("/memfd:"), "{}", file.display());
+        held.push(mapped);
+    }
+    drop(held);
+    within(10, "it is within its budget again", || client.store.usage().memory_bytes == 0).await;
 }
