@@ -21,4 +21,4 @@
 **Tests.** `a_line_that_runs_ahead…`, `puts_that_each_have_some…`, `objects_that_each_have_some…`, `runs_that_each_have_one…` and all `a_cancel_frees…` in `crates/cli/tests/end_to_end/saving.rs`.
 
 **Cost.** A task that has ended, or has made other tables, runs again if the disks are full for over 5 s, where it used to wait, and may do so on each worker that has not learned that yet. A worker that still needs a table which its saver has given up leaves and joins anew, as if that had died.
-Runs that compete for room for just one of them take turns slowly: of twelve, three ended in 90 s.
+Runs that competed for room for just one of them [crawled](room-for-one-run.md).

@@ -19,6 +19,7 @@ use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
+use crate::precedence::Putter;
 use crate::vetting;
 use crate::wire::{
     CLIENT_SILENCE, Failure, Refusal, Reply, Request, Save, Step, Wish, busy, recv, recv_chunk,
@@ -72,7 +73,7 @@ const RELAY_QUEUE: usize = 16;
 pub(crate) async fn receive(
     node: &Arc<StoreState>,
     table: TableId,
-    Save { manifest, partner, is_from_partner }: Save,
+    Save { manifest, partner, is_from_partner, putter }: Save,
     is_trusted: bool,
     incoming: &mut Incoming,
     outgoing: &mut Outgoing,
@@ -80,8 +81,9 @@ pub(crate) async fn receive(
     let admit = vetting::admit(node, table, manifest.digest(table), is_trusted);
     let is_vouched = busy(outgoing, async { Ok(admit.await?) }).await?;
     let partner = partner.filter(|_| is_vouched);
-    let stream = Stream::new(node.arrivals.join(node, table, &manifest), is_from_partner);
-    let mut relay = partner.map(|partner| Relay::start(node.clone(), partner, table, &manifest));
+    let putter = putter.filter(|_| is_trusted);
+    let stream = Stream::new(node.arrivals.join(node, table, &manifest, putter), is_from_partner);
+    let mut relay = partner.map(|to| Relay::start(node.clone(), to, table, &manifest, putter));
     loop {
         match busy(outgoing, stream.round(incoming, &manifest, relay.take())).await? {
             lacking @ Reply::Lacking(_) => send(outgoing, &encode(&lacking)).await?,
@@ -96,6 +98,7 @@ impl Arrivals {
         node: &Arc<StoreState>,
         table: TableId,
         manifest: &Arc<Manifest>,
+        putter: Option<Putter>,
     ) -> Arc<Arrival> {
         let checksum = manifest.digest(table).checksum;
         let mut arrivals = self.0.lock();
@@ -103,7 +106,7 @@ impl Arrivals {
         // One that is over says nothing about now: its copy may since have been set aside.
         let known = arrivals.get(&checksum).and_then(Weak::upgrade);
         known.filter(|it| it.state.borrow().outcome.is_none()).unwrap_or_else(|| {
-            let arrival = Arc::new(Arrival::start(node.clone(), table, manifest.clone()));
+            let arrival = Arc::new(Arrival::start(node.clone(), table, manifest.clone(), putter));
             arrivals.insert(checksum, Arc::downgrade(&arrival));
             arrival
         })
@@ -111,14 +114,19 @@ impl Arrivals {
 }
 
 impl Arrival {
-    fn start(node: Arc<StoreState>, table: TableId, manifest: Arc<Manifest>) -> Arrival {
+    fn start(
+        node: Arc<StoreState>,
+        table: TableId,
+        manifest: Arc<Manifest>,
+        putter: Option<Putter>,
+    ) -> Arrival {
         let (to_writer, mut queue) = mpsc::channel(CHUNKS_PER_WRITE);
         let lacking = manifest.chunks();
         let has = vec![false; lacking];
         let state =
             watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
         let write = async move {
-            let mut writer = CopyWriter::new(&node, table, &manifest).await?;
+            let mut writer = CopyWriter::new(&node, table, &manifest, putter).await?;
             let mut left = manifest.chunks();
             while left > 0 {
                 let mut chunks = Vec::new();
@@ -221,8 +229,10 @@ impl Relay {
         partner: Disk,
         table: TableId,
         manifest: &Arc<Manifest>,
+        putter: Option<Putter>,
     ) -> Relay {
-        let save = Save { manifest: manifest.clone(), partner: None, is_from_partner: true };
+        let save =
+            Save { manifest: manifest.clone(), partner: None, is_from_partner: true, putter };
         let request = encode(&Request { to: node.name(partner.id), table, wish: Wish::Save(save) });
         let (queue, chunks) = mpsc::channel(RELAY_QUEUE);
         let mut pass = ChunkPass { request, queue: chunks };

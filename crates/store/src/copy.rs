@@ -25,13 +25,14 @@ use crate::given::TableBytes;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
+use crate::precedence::Putter;
 use crate::vetting;
 use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
 
 /// What a copy is made from.
 pub(crate) enum Original {
-    /// The bytes of a put.
-    Given(TableBytes, Arc<Manifest>),
+    /// The bytes of a put, and the run that waits for it.
+    Given(TableBytes, Arc<Manifest>, Option<Putter>),
     /// This node's own copy, in a repair.
     Saved(Arc<SavedCopy>),
 }
@@ -55,7 +56,7 @@ const MAX_STREAMS: usize = 3;
 impl Original {
     pub fn manifest(&self) -> &Arc<Manifest> {
         match self {
-            Original::Given(_, manifest) => manifest,
+            Original::Given(_, manifest, _) => manifest,
             Original::Saved(copy) => &copy.manifest,
         }
     }
@@ -74,9 +75,13 @@ impl Original {
         movers.run(len, async move { transfer.run(partner).await }).await
     }
 
+    fn putter(&self) -> Option<Putter> {
+        if let Original::Given(.., putter) = self { *putter } else { None }
+    }
+
     async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         let chunk = match self {
-            Original::Given(bytes, manifest) => bytes.chunk(manifest, index).await,
+            Original::Given(bytes, manifest, _) => bytes.chunk(manifest, index).await,
             Original::Saved(copy) => copy.read(index).await,
         };
         chunk.map_err(Failure::Unreadable)
@@ -124,7 +129,8 @@ impl Transfer {
         let manifest = self.original.manifest();
         if self.node.owns(self.disk.id) {
             vetting::admit(&self.node, self.table, manifest.digest(self.table), true).await?;
-            let mut writer = CopyWriter::new(&self.node, self.table, manifest).await?;
+            let mut writer =
+                CopyWriter::new(&self.node, self.table, manifest, self.original.putter()).await?;
             for first in (0..manifest.chunks()).step_by(CHUNKS_PER_WRITE) {
                 let (end, mut chunks) =
                     (manifest.chunks().min(first + CHUNKS_PER_WRITE), Vec::new());
@@ -147,7 +153,7 @@ impl Round<'_> {
     fn request(&self) -> Bytes {
         let Transfer { node, original, disk, table, .. } = self.transfer;
         let (manifest, partner) = (original.manifest().clone(), self.partner.clone());
-        let save = Save { manifest, partner, is_from_partner: false };
+        let save = Save { manifest, partner, is_from_partner: false, putter: original.putter() };
         let wish = match **original {
             Original::Given(..) => Wish::Save(save),
             Original::Saved(_) => Wish::Repair(save),

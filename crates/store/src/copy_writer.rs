@@ -8,10 +8,13 @@ use crate::drive::is_disk_full;
 use crate::folder::{Folder, OWN_FILE_BYTES, PartialCopy};
 use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
+use crate::precedence::Putter;
 use crate::wire::Refusal;
 
 /// Takes each chunk of a table once, in any order. Its bytes must have been [admitted](crate::vetting::admit).
-pub(crate) struct CopyWriter {
+pub(crate) struct CopyWriter<'a> {
+    node: &'a StoreState,
+    putter: Option<Putter>,
     table: TableId,
     manifest: Arc<Manifest>,
     target: Target,
@@ -35,12 +38,13 @@ pub(crate) const CHUNKS_PER_WRITE: usize = 16;
 /// bank's log on the same disk.
 const SYNC_BYTES: usize = 8 << 20;
 
-impl CopyWriter {
+impl<'a> CopyWriter<'a> {
     pub async fn new(
-        node: &StoreState,
+        node: &'a StoreState,
         table: TableId,
         of: &Arc<Manifest>,
-    ) -> Result<CopyWriter, Refusal> {
+        putter: Option<Putter>,
+    ) -> Result<Self, Refusal> {
         let ours = node.folder.clone().zip(node.cluster.get().copied());
         let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
         let drive = folder.drive.clone();
@@ -48,6 +52,8 @@ impl CopyWriter {
         folder.dedicate(cluster).await?;
         let target = if folder.contains(table) && folder.verify(table).await.is_ok() {
             Target::Nowhere
+        } else if let Err(behind) = node.precedence.admit(putter) {
+            return Err(behind);
         } else if len < OWN_FILE_BYTES {
             let mut bytes = Vec::with_capacity((len + Manifest::trailer_len(len)) as usize);
             bytes.resize(len as usize, 0);
@@ -57,9 +63,11 @@ impl CopyWriter {
             if partial.as_ref().is_err_and(is_disk_full) {
                 node.cache.make_way_for_saves().await;
             }
-            Target::File { partial: Arc::new(partial?), unsynced: 0 }
+            let partial = partial.map_err(Refusal::from);
+            let partial = partial.inspect_err(|it| node.precedence.note(putter, Some(it)))?;
+            Target::File { partial: Arc::new(partial), unsynced: 0 }
         };
-        Ok(CopyWriter { table, manifest: of.clone(), target })
+        Ok(CopyWriter { node, putter, table, manifest: of.clone(), target })
     }
 
     pub async fn write(&mut self, chunks: Vec<Chunk>) -> Result<(), Refusal> {
@@ -85,12 +93,15 @@ impl CopyWriter {
     }
 
     pub async fn save(self) -> Result<(), Refusal> {
-        Ok(match self.target {
+        let outcome = match self.target {
             Target::Nowhere => Ok(()),
             Target::Pack(folder, bytes) => folder.pack(self.table, &self.manifest, bytes).await,
             Target::File { partial, .. } => {
                 partial.drive().clone().write(move || partial.save(&self.manifest)).await
             }
-        }?)
+        };
+        let outcome = outcome.map_err(Refusal::from);
+        self.node.precedence.note(self.putter, outcome.as_ref().err());
+        outcome
     }
 }

@@ -10,6 +10,7 @@
 //!  given  writer                            what a put is given
 //!  copy  arrival  copy_writer               how one copy is sent, received and written
 //!  vetting  standing                        which bytes a disk takes, and vouches for
+//!  precedence                               whose bytes it takes first
 //!  home  outline  peers  wire               whom it talks to, and how
 //!  patience  obstacles                      what it says while it waits
 //!  folder  packs  cache  unsaved            where bytes are
@@ -42,6 +43,7 @@ mod pack;
 mod packs;
 mod patience;
 mod peers;
+mod precedence;
 mod proof;
 mod put;
 mod rent;
@@ -62,6 +64,8 @@ pub use given::TableBytes;
 pub use home::SendHome;
 pub use nested::Nested;
 pub use options::{Options, Role};
+pub use precedence::Putter;
+pub use put::Unplaced;
 pub use store::{Saving, Store};
 pub use unsaved::Unsaved;
 #[doc(hidden)]

@@ -15,6 +15,7 @@ use crate::home::Homes;
 use crate::movers::Movers;
 use crate::outline::Outlines;
 use crate::peers::Peers;
+use crate::precedence::Precedence;
 use crate::rent::Rentals;
 use crate::serve::Turns;
 use crate::unsaved::Offers;
@@ -26,6 +27,7 @@ pub(crate) struct StoreState {
     /// The temporary folder, as it was before any task could change the working directory.
     pub temp_dir: PathBuf,
     pub arrivals: Arrivals,
+    pub precedence: Precedence,
     pub cache: Cache,
     pub watch: Arc<Watch>,
     pub gates: Gates,

@@ -19,7 +19,8 @@ use crate::drive::HUNG_AFTER;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
-use crate::wire::Failure;
+use crate::precedence::Putter;
+use crate::wire::{Failure, Refusal};
 use crate::{StoreError, TableBytes};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -30,18 +31,35 @@ const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
 
+/// Why a put has ended without its copies.
+#[derive(Debug)]
+pub struct Unplaced {
+    /// What to tell its caller.
+    pub error: StoreError,
+    /// Whether an older run waits for room. This one should then give back what it has.
+    pub is_in_the_way: bool,
+}
+
+impl From<StoreError> for Unplaced {
+    fn from(error: StoreError) -> Unplaced {
+        Unplaced { error, is_in_the_way: false }
+    }
+}
+
 pub(crate) async fn save(
     node: Arc<StoreState>,
     table: TableId,
     bytes: TableBytes,
-) -> Result<Copies, StoreError> {
+    putter: Option<Putter>,
+) -> Result<Copies, Unplaced> {
     let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
     let digest = manifest.digest(table);
     let put = Put {
-        original: Arc::new(Original::Given(bytes.clone(), manifest)),
+        original: Arc::new(Original::Given(bytes.clone(), manifest, putter)),
         bytes,
         table,
         digest,
+        has_others: putter.is_some_and(|it| it.has_others),
         copies: usize::MAX,
         saved: Vec::new(),
         running: Vec::new(),
@@ -80,6 +98,8 @@ struct Put {
     digest: Digest,
     bytes: TableBytes,
     original: Arc<Original>,
+    /// Whether its run may have room for other tables.
+    has_others: bool,
     /// How many are needed, once home has said.
     copies: usize,
     /// Each in a failure domain of its own.
@@ -108,7 +128,7 @@ struct Attempt {
 
 impl Put {
     /// Goes on until enough failure domains have a copy, and returns their disks.
-    async fn run(mut self) -> Result<Vec<DiskId>, StoreError> {
+    async fn run(mut self) -> Result<Vec<DiskId>, Unplaced> {
         let (began, mut patience) = (Instant::now(), Patience::new());
         let mut next_question = began;
         while self.saved.len() < self.copies {
@@ -124,9 +144,11 @@ impl Put {
                 if let Some(full) = self.failures.iter().find(is_full)
                     && self.hopeful_domains() < self.copies
                 {
-                    if began.elapsed() > FULL_WAIT {
-                        let (table, reason) = (self.table, explain(full));
-                        return Err(StoreError::TablesFull { table, reason });
+                    let is_in_the_way = self.is_in_the_way();
+                    if began.elapsed() > FULL_WAIT || is_in_the_way {
+                        let error =
+                            StoreError::TablesFull { table: self.table, reason: explain(full) };
+                        return Err(Unplaced { error, is_in_the_way });
                     }
                     // Puts that each kept some copies while they waited could wait for each other for ever.
                     self.running.drain(..).for_each(|attempt| attempt.task.abort());
@@ -154,6 +176,13 @@ impl Put {
             .filter(|it| it.lag.is_some())
             .for_each(|it| self.node.peers.suspect(it.disk.id));
         Ok(self.saved.iter().map(|disk| disk.id).collect())
+    }
+
+    /// Whether its run has room that an older one may be waiting for.
+    fn is_in_the_way(&self) -> bool {
+        let is_behind =
+            |(_, why): &(Disk, Failure)| matches!(why, Failure::Refused(Refusal::Behind));
+        self.failures.iter().any(is_behind) && (self.has_others || !self.saved.is_empty())
     }
 
     /// The failure domains that have a copy, or will soon.

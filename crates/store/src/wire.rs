@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::precedence::Putter;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -63,6 +64,7 @@ pub(crate) struct Save {
     /// A disk that is saving the same table, and is to be passed this stream's chunks.
     pub partner: Option<Disk>,
     pub is_from_partner: bool,
+    pub putter: Option<Putter>,
 }
 
 /// What comes next on such a stream.
@@ -104,6 +106,8 @@ pub(crate) enum Refusal {
     Disk(Trouble, String),
     #[error("the table's home does not vouch for these bytes")]
     OtherBytes,
+    #[error("an older run waits for its room")]
+    Behind,
 }
 
 /// Why a transfer failed. Another peer, or another attempt, may do better.
@@ -199,6 +203,7 @@ impl Failure {
     pub fn trouble(&self) -> Trouble {
         match self {
             Failure::Refused(Refusal::Disk(trouble, _)) => *trouble,
+            Failure::Refused(Refusal::Behind) => Trouble::Full,
             _ => Trouble::Unreachable,
         }
     }

@@ -25,6 +25,8 @@ pub(super) struct Spending {
     sent_bytes: u32,
     flushes: u32,
     tables: u32,
+    /// When it first waited for a put, in nanoseconds since 1970, or else zero.
+    pub puts_since: u64,
 }
 
 impl Spending {

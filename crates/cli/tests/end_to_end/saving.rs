@@ -28,6 +28,8 @@ pub enum Putter {
     Objects(u32),
     /// Saves a table of 900 KB, and behind the gate another beside it.
     Pair(Gate),
+    /// Spawns so many tasks that each put 2 MB inside 2.4 MB, and drop both.
+    Hoards(u32),
     /// Spawns so many tasks that each save a table of 900 KB, and pass it to a `Consume`.
     Produce(u32),
     /// It runs only when no other task waits.
@@ -93,6 +95,15 @@ impl Task for Putter {
             }
             Putter::Produce(tasks) => (0..tasks).try_for_each(|_| cx.spawn(&Putter::Produce(0)))?,
             Putter::Consume(_) => {}
+            Putter::Hoards(0) => {
+                let inner = cx.put(vec![1; 2_000_000])?;
+                cx.put_with(vec![1; 2_400_000], &[inner])?;
+            }
+            Putter::Hoards(tasks) => {
+                for key in 0..tasks {
+                    cx.spawn_at(Place::Key(key.into()), &Putter::Hoards(0))?;
+                }
+            }
             Putter::Crowd(0) => {
                 let put = cx.start_put(vec![1; 900_000])?;
                 cx.finish_put(put)?;
@@ -202,6 +213,14 @@ fn runs_that_each_have_one_of_their_two_tables_do_not_wait_for_each_other_for_ev
     eventually("the disks are full", || gates.iter().all(|(_, gate)| !gate.arrived().is_empty()));
     gates.iter().for_each(|(_, gate)| gate.open());
     jobs.iter().for_each(|job| drop(done(job)));
+}
+
+#[test]
+fn runs_take_turns_at_disks_that_have_room_for_the_tables_of_only_one() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=4500000";
+    let up = Up::with_test_tasks(&turn, flags);
+    done(&up.client().submit("job", &Putter::Hoards(12)).unwrap());
 }
 
 #[test]
