@@ -64,3 +64,23 @@ fn nobody_is_sent_away_while_the_first_bank_is_down() {
     assert_eq!(world.identities(1), Some(4));
     world.settle();
 }
+
+#[test]
+fn a_worker_that_restarts_is_not_sent_back_to_a_bank_that_is_down() {
+    // One of the two was at the second bank.
+    for restarted in 0..2 {
+        let shape =
+            Shape { banks: vec![1; 2], workers: vec![None; 2], keepers: 2, ..Shape::default() };
+        let mut world = World::new(shape);
+        world.run(ms(3000));
+        world.inject(Fault::Kill(world.leader(1).expect("nothing has failed")));
+        (0..2).for_each(|n| world.inject(Fault::Kill(world.worker(n))));
+        world.run(ms(4000));
+        world.inject(Fault::Start(world.worker(restarted)));
+        let root = world.task([]);
+        world.submit(Mission::new(root));
+        world.run(ms(5000));
+        assert!(world.is_done(root), "worker {restarted} has joined no bank");
+        world.settle();
+    }
+}

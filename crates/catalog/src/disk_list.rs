@@ -97,6 +97,13 @@ impl DiskList {
         live.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
     }
 
+    /// The same, without those at banks that are away. Nobody would say if their workers had gone.
+    pub fn sure_domains(&self, disks: &[DiskId]) -> usize {
+        let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
+        let sure = live.filter(|(worker, _)| !self.away.contains(&worker.bank));
+        sure.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
+    }
+
     pub fn by_worker(&self, worker: WorkerId) -> Option<&DiskOwner> {
         let owners = self.banks.get(&worker.bank)?;
         owners.get(owners.binary_search_by_key(&worker, |(worker, _)| *worker).ok()?)

@@ -42,8 +42,9 @@ pub struct Placer {
     announced: BTreeMap<TableId, Digest>,
     /// Frees that leave together at the next timeout.
     frees: BTreeMap<WorkerId, Vec<TableId>>,
-    /// So does word of the copies that have just been recorded. Their workers then need no home to read them.
-    recorded: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
+    /// So does word of the copies that have just been recorded, or that the sweep has just passed. Their
+    /// workers then need no home to read them. Answers would wait behind word of a whole sweep at once.
+    expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
     /// The disks that were chosen for each table after their write-off. One that saves it is back.
@@ -67,8 +68,6 @@ pub enum Action {
 struct Sweep {
     starts: Time,
     reached: Option<TableId>,
-    /// What each live disk should have.
-    expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     short_of_copies: u64,
 }
 
@@ -102,7 +101,7 @@ impl Placer {
             savers: BTreeMap::new(),
             announced: BTreeMap::new(),
             frees: BTreeMap::new(),
-            recorded: BTreeMap::new(),
+            expected: BTreeMap::new(),
             returning: BTreeMap::new(),
             trials: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
@@ -204,7 +203,7 @@ impl Placer {
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {
                         let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
-                        self.recorded
+                        self.expected
                             .entry(worker)
                             .or_default()
                             .push((copies.table, copies.digest));
@@ -249,15 +248,15 @@ impl Placer {
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
-        let recorded = std::mem::take(&mut self.recorded);
-        self.send_lists(recorded, FromCatalog::Expect);
+        if now >= self.sweep.starts {
+            self.sweep(catalog, now);
+        }
+        let expected = std::mem::take(&mut self.expected);
+        self.send_lists(expected, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
         if now >= self.repairs_begin {
             self.repair(catalog, now);
-        }
-        if now >= self.sweep.starts {
-            self.sweep(catalog, now);
         }
     }
 
@@ -485,7 +484,6 @@ impl Placer {
             let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
             self.short_of_copies = Some(finished.short_of_copies);
-            self.send_lists(finished.expected, FromCatalog::Expect);
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
@@ -502,13 +500,13 @@ impl Placer {
         for &disk in &record.disks {
             match self.disk_list.by_disk(disk) {
                 Some(&(worker, _)) => {
-                    let expected = self.sweep.expected.entry(worker).or_default();
+                    let expected = self.expected.entry(worker).or_default();
                     expected.extend(record.digest.map(|digest| (table, digest)));
                 }
                 None => absent.push(disk),
             }
         }
-        let is_short = self.disk_list.domains(&record.disks) < self.copies;
+        let is_short = self.disk_list.sure_domains(&record.disks) < self.copies;
         self.sweep.short_of_copies += u64::from(is_short && record.digest.is_some());
         if absent.len() > self.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));

@@ -396,3 +396,36 @@ fn disks_are_told_at_once_which_bytes_are_on_record() {
     let told = Action::Send(worker(2), FromCatalog::Expect(vec![(table(0), digest)]));
     assert!(bank.wait(Time::ZERO).contains(&told));
 }
+
+/// Answers go by the same links, and would wait behind a list of all of a disk's tables.
+#[test]
+fn a_disk_is_told_what_to_expect_a_little_at_a_time() {
+    let (mut bank, tables) = (Bank::new(), 20_000);
+    bank.disk_list(0..3, |n| n);
+    (0..tables).for_each(|n| bank.save(table(n), 1000, [0, 1, 2]));
+    let mut told = BTreeSet::new();
+    while told.len() < tables as usize {
+        let before = told.len();
+        for action in bank.wait(Time::ZERO) {
+            if let Action::Send(to, FromCatalog::Expect(tables)) = action {
+                told.extend(tables.iter().filter(|_| to == worker(0)).map(|&(table, _)| table));
+            }
+        }
+        assert!(told.len() - before <= 1024, "it was told of {} at once", told.len() - before);
+        assert!(bank.now < Time::from_secs(6), "it was told of only {}", told.len());
+        bank.now += Time::from_millis(50);
+    }
+}
+
+#[test]
+fn a_copy_at_a_bank_that_is_away_does_not_keep_a_table_from_being_short() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..10, |n| n);
+    bank.disk_list(1000..1003, |n| n);
+    bank.save(table(0), 1000, [0, 1, 1000]);
+    for (away, short) in [(None, 0), (Some(BankId(1)), 1), (None, 0)] {
+        bank.placer.handle_away(away);
+        bank.wait(Time::from_secs(5));
+        assert_eq!(bank.placer.short_of_copies(), short);
+    }
+}

@@ -176,10 +176,13 @@ impl Leader {
         })
     }
 
-    /// The bank that the disk was last seen at, or else the one with the fewest workers.
+    /// The bank that the disk was last seen at, unless that is down, or else the one with the fewest workers.
     fn refer(&mut self, state: &ServerState, disk: Option<DiskId>, now: Time) -> BankId {
         let stays = |bank: &BankId| state.bank.removal(*bank).is_none();
-        let mut disk_lists = self.disk_lists.iter().filter(|(bank, _)| stays(bank));
+        let mut disk_lists = self
+            .disk_lists
+            .iter()
+            .filter(|(bank, _)| stays(bank) && !state.bank.epochs.shuts_out(**bank));
         if let Some((&bank, _)) = disk_lists
             .find(|(_, disk_list)| disk_list.iter().any(|(_, known)| Some(known.id) == disk))
         {
