@@ -237,6 +237,9 @@ Each says what happened, what found it, and what fixed it.
 - [A job hung for ever on a slow or shared link](bugs/slow-link-hung-a-job.md).
 - [Wrong bytes of a cached table outlived the run that was voided for them](bugs/kept-wrong-bytes.md).
 - [Puts held room on the disks while they waited for more](bugs/puts-held-room.md).
+- [Runs that each put several tables crawled on disks with room for one run's](bugs/room-for-one-run.md).
+- [Answers waited behind the list of all of a disk's tables](bugs/sweep-came-at-once.md).
+- [Homes believed the last disk list of a bank that was down](bugs/disks-of-a-bank-that-is-down.md).
 - [Holding disks to home's checksum made them need home](bugs/vetting-needed-home.md).
 - [Tasks that asked a stopped bank for references stopped every job](bugs/references-kept-their-slots.md).
 - [Runs that waited in their slots stopped every job, and starved the tasks that they waited for](bugs/waits-in-slots.md).

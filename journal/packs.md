@@ -45,7 +45,7 @@ On the same disk, one run each, on 8 cores of a shared machine with a load avera
 
 **What is still bound by the disk:** each freed copy costs at most one hole or one unlink, or about as much copying. If each of 150,000 freed copies lies between live ones of over 32 KiB, or each has
 1 MiB or more, this disk should again need about 30 s. We measured only the holes: 8,000 of 4 KiB between live runs of 36 KiB, on ext4 with `discard` under other load, went at 2,000 a second from one thread and 6,000 from eight, which is what the store uses.
-So 150,000 take 25 s there. To compact instead would copy 5.5 GB, and we know no third way.
+So 150,000 take 25 s there. To compact instead would copy 5.5 GB, and we know no third way. That is within P5, whose limits are for disks that keep up: the tables are freed, and off the disk budget, at once, and the disk is kept busy until it is done.
 
 ## What a power loss can leave
 

@@ -10,6 +10,7 @@
 and nobody reads it, until home has confirmed it. And home sends `Expect` within 50 ms of recording a copy.
 
 **What is left.** A worker that starts while a table's home is down cannot read its own copy until that is back, like any worker without one. A copy's own checksum does not show that it has the table's bytes.
+That breaks no promise: no read is promised while the table's home is down, and to trust the copy could give wrong bytes.
 
 **Tests.** `keeping::a_disk_that_is_cut_off_from_home…` in `crates/store`, and `disks_are_told_at_once…` in `crates/catalog`.
 
