@@ -72,7 +72,11 @@ fn a_worker_that_restarts_is_not_sent_back_to_a_bank_that_is_down() {
         let shape =
             Shape { banks: vec![1; 2], workers: vec![None; 2], keepers: 2, ..Shape::default() };
         let mut world = World::new(shape);
+        (0..2).for_each(|n| world.inject(Fault::Kill(world.worker(n))));
         world.run(ms(3000));
+        (0..2).for_each(|n| world.inject(Fault::Start(world.worker(n))));
+        world.run(ms(3000));
+        assert_eq!(world.identities(1), Some(1));
         world.inject(Fault::Kill(world.leader(1).expect("nothing has failed")));
         (0..2).for_each(|n| world.inject(Fault::Kill(world.worker(n))));
         world.run(ms(4000));
