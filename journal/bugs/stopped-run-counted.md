@@ -11,3 +11,17 @@
 **Test.** `saving::a_run_that_stops_because_its_put_said_so_does_not_count`.
 
 **Cost.** None. The error's text still speaks of a job that is ending.
+
+## A borrowed run that stopped with its worker
+
+**Found by** a tester of the Python client.
+
+**How it showed.** A worker got a second SIGTERM, or had no time to drain. A task saw `is_cancelled()` and returned, as it is told to. Its job was `done` without that task's descendants.
+
+**Cause.** An identity that has ended can commit nothing, so its runs were not abandoned. But a borrowed run needs no commit: its own thread sends the loan's return, and the owner took that.
+
+**Fix.** An identity that has ended sends no datagram. The owner takes the loan back, as after a crash.
+
+**Test.** `test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count`.
+
+**Cost.** A borrowed run that does finish just after that moment runs again.

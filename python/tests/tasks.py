@@ -645,3 +645,18 @@ def err_just_before_a_signal(cx, folder):
         note.touch()
         threading.Timer(0.02, os.kill, [os.getpid(), signal.SIGTERM]).start()
     raise RuntimeError("no solver")
+
+
+@allback.task
+def stop_on_the_way(cx, folder, left):
+    """A chain that goes from worker to worker. Now and then a step stops its own, and obeys."""
+    note = folder / str(left)
+    if left % 60 == 30 and not note.exists():
+        note.touch()
+        os.kill(os.getpid(), signal.SIGTERM)
+        while not cx.is_cancelled():
+            pass
+        return
+    cx.add("steps")
+    if left > 1:
+        cx.spawn(stop_on_the_way.options(key=left), folder, left - 1)

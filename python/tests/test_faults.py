@@ -4,7 +4,7 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import crash, err_just_before_a_signal, fibonacci, gate, halve, spin
+from tasks import crash, err_just_before_a_signal, fibonacci, gate, halve, spin, stop_on_the_way
 from test_scripts import run
 
 import allback
@@ -133,3 +133,9 @@ def test_results_that_are_read_after_a_fence_have_live_references(tmp_path):
     """
     ran = run("-c", code, timeout=120)
     assert ran.stdout.strip() == "2", ran.stderr
+
+
+def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path, monkeypatch):
+    monkeypatch.setenv("ALLBACK_DRAIN_TIMEOUT", "0s")
+    with allback.LocalCluster(4, modules=["tasks"]) as cluster:
+        assert cluster.run(stop_on_the_way, tmp_path, 600).counters["steps"] == 600

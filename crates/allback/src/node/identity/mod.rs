@@ -184,7 +184,11 @@ impl Identity {
         };
         drop(state);
         // From this thread, since waking another would take longer than the trip.
-        if let Some(Mailbox { socket, .. }) = &self.mailbox {
+        // Once it has ended its runs are told to stop, and a loan's return would have such a one count.
+        if let Some(Mailbox { socket, .. }) = &self.mailbox
+            && !outgoing.is_empty()
+            && !self.has_ended()
+        {
             outgoing.iter().for_each(|(to, datagram)| socket.send(to, datagram));
         }
         if is_due {
