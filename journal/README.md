@@ -207,6 +207,7 @@ Each says what happened, what found it, and what fixed it.
 - [On ext4 without a journal, a power loss could take confirmed copies](bugs/no-journal.md).
 - [Jobs hung or failed for want of room that was there](bugs/room-for-tables.md).
 - [Other users of a machine could read the data folders](bugs/folders-open-to-other-users.md).
+- [A client's task could read the key that signs all credentials](bugs/task-read-the-authoritys-key.md).
 - [Any user of the machine could run code in a `LocalCluster`](bugs/local-cluster-without-credentials.md).
 - [One message from a client stopped a bank](bugs/one-message-stopped-a-bank.md).
 - [A watcher stalled a bank, or filled its memory](bugs/watcher-stalled-a-bank.md).

@@ -1,6 +1,7 @@
-# Tasks run as the owner of `allback up`, so a client's program can read the key that signs all credentials.
+# Tasks run as the owner of `allback up`, and without `--tls` nothing is hidden from them. So a client's program
+# can read the key that signs all credentials.
 . "$(dirname "$0")/../rig.sh"
-up --banks 1 --workers 3 --tls --allow-programs
+up --banks 1 --workers 3 --allow-programs
 mkdir "$top/program"
 cat >"$top/program/run.sh" <<END
 echo allback 1 look

@@ -33,7 +33,8 @@ pub fn run(Args { dir, cluster, program, slurm }: Args) -> Result<Exit> {
     Security::load(cluster.credentials.as_deref(), &[Role::Worker])?;
     let (client, folder) = (Client::connect(cluster.clone())?, Folder::claim(Some(&dir))?);
     let mut interrupts = Interrupts::catch()?;
-    let workers = Workers { cluster: &cluster, program: &program, variables: Vec::new() };
+    let (variables, secrets) = (Vec::new(), Vec::new());
+    let workers = Workers { cluster: &cluster, program: &program, variables, secrets };
     let allocations = Allocations::new(&folder.path, &slurm, workers)?;
     note("Slurm will be asked for workers when tasks wait. Ctrl-C cancels them.");
     let follow = allocations.follow();

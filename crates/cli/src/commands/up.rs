@@ -87,8 +87,8 @@ fn allocate(
         ("ALLBACK_CACHE_DISK_BUDGET", local.cache_disk_budget.map(|size| size.0.to_string())),
     ];
     let variables = variables.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
-    let workers =
-        Workers { cluster: &cluster.client_options(), program: &local.program, variables };
+    let (options, secrets) = (cluster.client_options(), cluster.secrets());
+    let workers = Workers { cluster: &options, program: &local.program, variables, secrets };
     Allocations::new(&cluster.dir, slurm, workers)
 }
 

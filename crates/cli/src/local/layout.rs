@@ -30,6 +30,9 @@ pub struct Size {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub tls: bool,
+    /// Whether its owner has ever asked for credentials, and so may have given some to others.
+    #[serde(default)]
+    pub is_shared: bool,
     /// How other machines reach it, if they do.
     #[serde(default)]
     host: Option<String>,
@@ -67,6 +70,7 @@ impl Layout {
             layout.host.map_or("without --slurm".into(), |it| format!("with --slurm on {it}")),
         );
         layout.host.clone_from(&options.host);
+        layout.is_shared |= options.tls;
         layout.tls |= options.needs_tls();
         layout.grow(options, ports).with_context(|| format!("cannot use {}", dir.display()))?;
         Ok(layout)

@@ -5,6 +5,7 @@ mod layout;
 mod nodes;
 mod os;
 mod ports;
+mod shield;
 mod supervisor;
 
 use std::collections::HashSet;
@@ -28,6 +29,7 @@ pub use self::layout::{Size, cores};
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
+pub use self::shield::Shield;
 pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
 use crate::output::note;
 
@@ -109,6 +111,7 @@ pub struct Cluster {
     pub nodes: Arc<[Node]>,
     pub processes: Processes,
     options: Options,
+    is_shared: bool,
     /// This program.
     allback: PathBuf,
 }
@@ -138,6 +141,7 @@ impl Owner {
             processes: supervisor.processes().clone(),
             dir,
             options,
+            is_shared: layout.is_shared,
             allback: std::env::current_exe()?,
         };
         if cluster.options.has_signposts() {
@@ -224,6 +228,16 @@ impl Cluster {
         ClientOptions { credentials: self.credentials.clone(), ..ClientOptions::new(&self.join) }
     }
 
+    /// The folders that tasks must not see, if others than the owner can send their code. A shield has
+    /// a price, such as that `sudo` fails behind it, so a cluster of the owner's alone does without.
+    pub fn secrets(&self) -> Vec<PathBuf> {
+        if !(self.is_shared && self.options.runs_callers_code()) {
+            return Vec::new();
+        }
+        let banks = self.nodes.iter().filter(|node| node.role == Role::Bank);
+        self.credentials.iter().chain(banks.map(|node| &node.dir)).cloned().collect()
+    }
+
     /// Kills a random worker with SIGKILL.
     pub fn kill_worker(&self) -> Option<&Node> {
         self.kill(fastrand::usize(self.count(Role::Bank)..self.nodes.len()))
@@ -246,8 +260,10 @@ impl Cluster {
     }
 
     fn launch(&self, role: Role) -> Result<()> {
+        let runs_tasks = role == Role::Worker && !self.options.tables_only;
+        let shield = runs_tasks.then(|| Shield::new(self.secrets())).flatten();
         let mut nodes = self.nodes.iter().filter(|node| node.role == role);
-        nodes.try_for_each(|node| self.processes.add(node.program(self)))
+        nodes.try_for_each(|node| self.processes.add(node.program(self, shield.clone())))
     }
 
     fn connect(&self) -> Result<Client> {

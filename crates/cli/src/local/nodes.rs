@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use serde::Serialize;
 
 use super::layout::{Layout, cores};
-use super::{Cluster, Program};
+use super::{Cluster, Program, Shield};
 
 /// One process of a local cluster. Each is its own failure domain.
 #[derive(Serialize)]
@@ -95,7 +95,7 @@ impl Node {
         })
     }
 
-    pub(super) fn program(&self, cluster: &Cluster) -> Program {
+    pub(super) fn program(&self, cluster: &Cluster, shield: Option<Shield>) -> Program {
         let text = |value: &dyn ToString| Some(OsString::from(value.to_string()));
         let mut env = vec![
             ("ALLBACK_DIR", Some(self.dir.clone().into())),
@@ -155,6 +155,7 @@ impl Node {
             env,
             log: Some(log),
             can_be_removed: self.role == Role::Bank,
+            shield,
         }
     }
 }

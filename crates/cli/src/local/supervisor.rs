@@ -18,6 +18,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
 use super::os::{self, Pid};
+use super::shield::Shield;
 use crate::exit::Exit;
 
 /// Owns the processes: dropping it kills them, and waits until they are gone.
@@ -41,6 +42,8 @@ pub struct Program {
     pub log: Option<PathBuf>,
     /// Whether it is a replica, which is not restarted once it says that its bank was removed.
     pub can_be_removed: bool,
+    /// What hides the cluster's secrets from it.
+    pub shield: Option<Shield>,
 }
 
 impl Supervisor {
@@ -253,6 +256,7 @@ impl Program {
             let log = File::options().create(true).append(true).open(log)?;
             command.stdout(log.try_clone()?).stderr(log);
         }
+        self.shield.iter().try_for_each(|shield| shield.apply(&mut command))?;
         Ok(command.spawn()?.id())
     }
 

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use super::queue::Id;
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
-use crate::local::{Program, Supervisor, allow_many_files, cores};
+use crate::local::{Program, Shield, Supervisor, allow_many_files, cores};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Imports from a shared file system can take this long to fail.
@@ -23,6 +24,9 @@ pub struct Args {
     cluster: ClientOptions,
     #[command(flatten)]
     slurm: super::Options,
+    /// A folder that the workers must not see.
+    #[arg(long)]
+    hide: Vec<PathBuf>,
     #[arg(last = true, required = true)]
     program: Vec<OsString>,
 }
@@ -60,7 +64,7 @@ pub fn of_host(host: &str) -> Option<Id> {
 }
 
 /// They get no data folder: an allocation can end at any time, and must take no table with it.
-fn workers(Args { cluster, slurm, program }: &Args, own: IpAddr) -> Result<Vec<Program>> {
+fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result<Vec<Program>> {
     let variable = |name| std::env::var(name).ok();
     let number = |name| variable(name)?.parse::<u64>().ok().filter(|&number| number > 0);
     let id = number("SLURM_JOB_ID").context("this is not a Slurm allocation")?;
@@ -86,12 +90,14 @@ fn workers(Args { cluster, slurm, program }: &Args, own: IpAddr) -> Result<Vec<P
         ("ALLBACK_CACHE_DIR", std::env::var_os("TMPDIR")),
     ];
     env.extend(defaults.into_iter().filter(|(name, _)| variable(name).is_none()));
+    let shield = Shield::new(hide.clone());
     let worker = |n| Program {
         name: format!("worker-{n}"),
         command: program.clone(),
         env: env.clone(),
         log: None,
         can_be_removed: false,
+        shield: shield.clone(),
     };
     Ok((0..cpus / cores).map(worker).collect())
 }

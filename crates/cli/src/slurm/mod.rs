@@ -10,7 +10,7 @@ mod scaler;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -57,6 +57,8 @@ pub struct Workers<'a> {
     pub program: &'a [OsString],
     /// Their settings, besides those that `sbatch` passes on from this process's environment.
     pub variables: Vec<(&'static str, String)>,
+    /// The folders that they must not see.
+    pub secrets: Vec<PathBuf>,
 }
 
 /// Owns a cluster's allocations: dropping it cancels them.
@@ -98,7 +100,7 @@ impl Drop for Allocations {
 /// The batch script. The user's flags go into it as they are, so that Slurm reads them in its own way.
 fn script(
     options: &Options,
-    Workers { cluster, program, mut variables }: Workers,
+    Workers { cluster, program, mut variables, secrets }: Workers,
 ) -> Result<String> {
     let text = |word: OsString| word.into_string().ok().context("a path or argument is not UTF-8");
     let time = |time| humantime::format_duration(time).to_string();
@@ -116,7 +118,11 @@ fn script(
         variables.push(("ALLBACK_CREDENTIALS", text(std::path::absolute(dir)?.into())?));
     }
     let allback = text(std::env::current_exe()?.into())?;
-    let mut command = vec![allback.clone(), "allocation".into(), "--".into()];
+    let mut command = vec![allback.clone(), "allocation".into()];
+    for folder in secrets {
+        command.extend(["--hide".into(), text(folder.into())?]);
+    }
+    command.push("--".into());
     match program {
         [] => command.extend([allback, "worker".into()]),
         _ => command.extend(program.iter().cloned().map(text).collect::<Result<Vec<_>>>()?),

@@ -321,7 +321,7 @@ pub fn free_address() -> String {
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
-fn describe(dir: &Path) -> Value {
+pub fn describe(dir: &Path) -> Value {
     serde_json::from_slice(&fs::read(dir.join("cluster.json")).unwrap()).unwrap()
 }
 

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -79,6 +80,52 @@ fn a_worker_is_not_pointed_at_the_authoritys_key() {
     let folder = variables.split('\0').find_map(|it| it.strip_prefix("ALLBACK_CREDENTIALS="));
     let has = |name| Path::new(folder.unwrap()).join(name).exists();
     assert!(has("node.key") && !has("ca.key"));
+}
+
+#[test]
+fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
+    // Root and an ordinary user come by their namespaces in different ways. Only root can try both.
+    for user in ["", "setpriv --reuid 54321 --regid 54321 --clear-groups"] {
+        let (turn, top) = (Turn::take(), tempfile::tempdir().unwrap());
+        let sh = |script: &str| {
+            let mut sh = Command::new("sh");
+            sh.args(["-c", script]).current_dir(&top).stdout(Stdio::null());
+            sh
+        };
+        if !run(&mut sh(&format!("{user} unshare --user --map-root-user --mount true")))
+            .stderr
+            .is_empty()
+        {
+            continue;
+        }
+        fs::set_permissions(&top, fs::Permissions::from_mode(0o777)).unwrap();
+        // The other user may be unable to reach the build.
+        fs::copy(ALLBACK, top.path().join("allback")).unwrap();
+        let flags = "--banks 1 --replicas 1 --workers 2 --tls --allow-programs";
+        let _up = Process::start(&mut sh(&format!("exec {user} ./allback up {flags} --dir d")));
+        let dir = top.path().join("d");
+        eventually("the cluster is ready", || dir.join("cluster.json").exists());
+
+        let program = turn.path("program");
+        fs::create_dir(&program).unwrap();
+        let look = r#"echo allback 1 look; read -r _
+            umount -l $1/credentials $1/bank-0-0; unshare -Urm umount -l $1/credentials
+            for d in $1 /proc/[0-9]*/root$1; do
+                cat $d/credentials/ca.key $d/credentials/operator/* $d/credentials/replica/* $d/bank-0-0/*
+            done | wc -c | sed 's/^/add secret /'
+            for worker in $(jq '.processes[] | select(.role == "worker") | .pid' $1/cluster.json); do
+                cat /proc/$worker/root$1/credentials/worker/node.key >&2 && echo add workers 1
+            done
+            echo done; read -r _"#;
+        fs::write(program.join("run.sh"), format!("exec 2>/dev/null; {look}")).unwrap();
+        let join = describe(&dir)["join"].as_str().unwrap().to_owned();
+        let mut submit = allback(&format!("submit job look --wait --json --join {join} --program"));
+        submit.arg(program).arg("--credentials").arg(dir.join("credentials/client"));
+        let said = run(submit.args(["--", "sh", "run.sh"]).arg(&dir)).json();
+        assert_eq!(said["counters"]["secret"].as_u64().unwrap_or(0), 0, "{user}");
+        // That is how they share cached tables.
+        assert_eq!(said["counters"]["workers"], 2, "{user}: {said}");
+    }
 }
 
 #[test]

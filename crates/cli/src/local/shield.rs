@@ -1,0 +1,140 @@
+//! Hides a cluster's secrets from the workers that run its callers' code.
+//!
+//! Those run as the cluster's owner, so no file's mode can do that. Each gets a mount namespace, in which
+//! the secret folders are covered. It cannot take the covers off, nor look past them through a process
+//! outside, since it has fewer privileges than any of those.
+
+use std::ffi::{CStr, CString};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::ptr::null;
+use std::sync::Arc;
+
+use allback::credential::Role;
+use rustix::fs::{Mode, OFlags};
+
+/// A worker needs the first, and whoever can send it code has the powers of the others.
+const SHOWN: [Role; 3] = [Role::Worker, Role::Client, Role::Watcher];
+/// `CAP_DAC_READ_SEARCH`, `CAP_SYS_PTRACE` and `CAP_SYS_ADMIN`. Each would let root past a cover.
+const CAPABILITIES: [libc::c_ulong; 3] = [2, 19, 21];
+
+/// Starts processes that do not see some folders.
+#[derive(Clone)]
+pub struct Shield {
+    hidden: Vec<PathBuf>,
+    /// The user namespace in which an ordinary user may mount. The workers share one, since they open
+    /// each other's cached tables through `/proc`.
+    users: Option<Arc<File>>,
+}
+
+/// What takes the place of a hidden folder. It is made ready before the fork.
+struct Cover {
+    path: CString,
+    folders: Vec<CString>,
+    files: Vec<(CString, Vec<u8>)>,
+}
+
+impl Shield {
+    /// Gives none if there is nothing to hide, or if this machine allows no namespaces.
+    pub fn new(hidden: Vec<PathBuf>) -> Option<Shield> {
+        let first = hidden.first()?;
+        let tried = |users| {
+            let (shield, mut nothing) =
+                (Shield { hidden: hidden.clone(), users }, Command::new("sh"));
+            shield.apply(nothing.args(["-c", ""]))?;
+            nothing.status().map(|_| shield)
+        };
+        let shield = tried(None).or_else(|_| tried(Some(Arc::new(user_namespace()?))));
+        let warn = |error: &io::Error| {
+            tracing::warn!(
+                "tasks can read the keys in {}, since this machine allows no namespace to hide them: {error}",
+                first.display(),
+            );
+        };
+        shield.inspect_err(warn).ok()
+    }
+
+    /// Has `command` start behind the shield, or not at all.
+    pub fn apply(&self, command: &mut Command) -> io::Result<()> {
+        let covers: Vec<_> =
+            self.hidden.iter().map(|it| Cover::of(it)).collect::<io::Result<_>>()?;
+        let users = self.users.clone();
+        let enter = move || {
+            // SAFETY: these calls read only the C string that they are given.
+            unsafe {
+                if let Some(users) = &users {
+                    check(libc::setns(users.as_raw_fd(), libc::CLONE_NEWUSER))?;
+                }
+                check(libc::unshare(libc::CLONE_NEWNS))?;
+                // What the machine mounts later still arrives here, but no cover gets out.
+                let one_way = libc::MS_REC | libc::MS_SLAVE;
+                check(libc::mount(null(), c"/".as_ptr(), null(), one_way, null()))?;
+            }
+            covers.iter().try_for_each(Cover::mount)?;
+            // SAFETY: this prctl touches no memory.
+            let give_up = |it: libc::c_ulong| check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, it, 0, 0, 0) });
+            CAPABILITIES.into_iter().try_for_each(give_up)
+        };
+        // SAFETY: `enter` only makes system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(enter) };
+        Ok(())
+    }
+}
+
+impl Cover {
+    fn of(dir: &Path) -> io::Result<Cover> {
+        let name = |path: &Path| CString::new(path.as_os_str().as_bytes());
+        let mut cover = Cover { path: name(dir)?, folders: Vec::new(), files: Vec::new() };
+        for folder in SHOWN.map(|role| dir.join(role.name())) {
+            let Ok(entries) = fs::read_dir(&folder) else { continue };
+            cover.folders.push(name(&folder)?);
+            for path in entries.flatten().map(|entry| entry.path()).filter(|it| it.is_file()) {
+                cover.files.push((name(&path)?, fs::read(&path)?));
+            }
+        }
+        Ok(cover)
+    }
+
+    fn mount(&self) -> io::Result<()> {
+        let (tmpfs, mode) = (c"tmpfs".as_ptr(), c"mode=700".as_ptr());
+        // SAFETY: mount reads only the C strings that it is given.
+        match check(unsafe { libc::mount(tmpfs, self.path.as_ptr(), tmpfs, 0, mode.cast()) }) {
+            // Slurm's nodes need not see the banks' disks.
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            other => other?,
+        }
+        self.folders.iter().try_for_each(|it| rustix::fs::mkdir(it.as_c_str(), Mode::RWXU))?;
+        self.files.iter().try_for_each(|(path, bytes)| create(path)?.write_all(bytes))
+    }
+}
+
+fn create(path: &CStr) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR)?
+        .into())
+}
+
+/// One in which this user and its group keep their ids. Only a process without threads can make it.
+fn user_namespace() -> io::Result<File> {
+    let mut maker = Command::new("sh");
+    maker.args(["-c", "read -r _"]).stdin(Stdio::piped());
+    // SAFETY: unshare touches no memory.
+    let mut maker =
+        unsafe { maker.pre_exec(|| check(libc::unshare(libc::CLONE_NEWUSER))) }.spawn()?;
+    let its = PathBuf::from(format!("/proc/{}", maker.id()));
+    // SAFETY: these calls touch no memory.
+    let (user, group) = unsafe { (libc::geteuid(), libc::getegid()) };
+    let made = fs::write(its.join("setgroups"), "deny")
+        .and_then(|()| fs::write(its.join("uid_map"), format!("{user} {user} 1")))
+        .and_then(|()| fs::write(its.join("gid_map"), format!("{group} {group} 1")))
+        .and_then(|()| File::open(its.join("ns/user")));
+    maker.wait().and(made)
+}
+
+fn check(outcome: libc::c_int) -> io::Result<()> {
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

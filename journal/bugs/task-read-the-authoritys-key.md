@@ -1,0 +1,21 @@
+# A client's task could read the key that signs all credentials
+
+**Found by** the review of f82361c. [The first fix](local-cluster-without-credentials.md) only stopped pointing tasks at it.
+
+**How it showed.** Under `allback up --tls --allow-programs`, a program that a mere `client` had sent found `ca.key`, and could then have made itself any role. It could also read the operator's and the replicas' keys, and change the banks' folders.
+
+**Cause.** Tasks run as the owner of `up`, so no file's mode keeps them out.
+
+**Fix.** If a cluster runs its callers' code, and has ever had `--tls` or `--slurm`, each worker starts in a mount namespace in which the banks' folders are empty, and the credentials are only those of `worker`, `client` and `watcher`. Slurm's
+allocations do the same. An ordinary user needs a user namespace for that, which the workers share, since they open each other's tables through `/proc`. Root's workers lose the three capabilities that would lift a cover.
+
+**Not chosen.** Landlock can only list what is allowed, so tasks could have read no new file in any folder above the cluster's, which is often the user's own. And we could have covered every local cluster, but a `LocalCluster` would then pay the
+cost below, though nobody else has its credentials.
+
+**Test.** `other_users::a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder`, as root and as another user.
+
+**Cost.** Under an ordinary user such tasks cannot run `sudo` or any other setuid program, and see other users' files as `nobody`'s, which `ssh` refuses for its settings in `/etc`. Root's cannot mount. A task cannot use a credential that was added to the cluster's folder,
+and a worker cannot map a client's cached copy of a table. Workers that are started by hand are as before. `layout.json` has a new field, which may be missing.
+
+**What is left.** This is no sandbox. A task can still leave code for you to run, as in `~/.profile`, or ask a service to run it, as with `sbatch`, and root's can read the disk itself. A machine that allows no namespaces gets only a warning.
+[Without `--tls`](../../known/security/task_reads_the_authoritys_key.sh) nothing is hidden.
