@@ -195,6 +195,7 @@ Each says what happened, what found it, and what fixed it.
 - [Two sound replicas of three never elected a leader](bugs/majority-without-a-leader.md).
 - [A replica that was stuck, replaying or without a disk looked well](bugs/useless-replica-looked-well.md).
 - [A replaced replica never caught up under load](bugs/never-caught-up.md).
+- [A bank whose disks were all slow elected no leader](bugs/no-leader-on-slow-disks.md).
 - [Slow disks kept a bank without a leader, or a replica without its vote](bugs/slow-disks-after-two-syncs.md).
 - [An entry never got through a slow link between replicas](bugs/slow-link-between-replicas.md).
 - [A replica that was catching up could lose its vote, its progress or the bank's time](bugs/catching-up-was-fragile.md).

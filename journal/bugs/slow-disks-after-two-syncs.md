@@ -13,4 +13,4 @@ A third found that the next rule counted a dead replica as sound, so that a lead
 
 - **Tests:** `a_slow_leader_stays_if_only_a_dead_replica_…`, `one_slow_follower_of_five_…`, `a_bank_whose_syncs_all_take_two_seconds_…` and `a_replica_with_a_slow_disk_gets_its_vote_back_…` in `crates/consensus/tests/stories.rs`.
 - **Cost:** a leader whose disk hangs just when the rest cannot do without it leads for 2.5 s longer. A new voter may lack the last 5 s of the log, as a healthy one always could.
-- **What is left:** by the same sum, no election ends if every sync takes over 2.4 s, as before. With five seats, syncs of 2 s were enough for that in the crate's own simulation. A replica that cannot keep up gets no vote: one with syncs of 1.5 s had none after 160 s under a load of 2 MB/s.
+- Still slower disks had the same trouble, until [the waits followed the disks](no-leader-on-slow-disks.md).

@@ -362,6 +362,34 @@ fn a_replica_with_a_slow_disk_gets_its_vote_back_while_the_bank_is_busy() {
 }
 
 #[test]
+fn a_bank_elects_its_leaders_however_long_all_its_writes_take() {
+    for (seed, seats, write) in [(0, 3, 5000), (1, 5, 4000), (2, 5, 8000), (3, 3, 12_000)] {
+        let mut cluster = healthy(seed, seats, 0);
+        for machine in &mut cluster.machines {
+            (machine.sync_time, machine.defers_writes) = (ms(write), seed % 2 == 1);
+        }
+        (0..2).for_each(|_| _ = cluster.expect_progress(ms(12 * write)));
+        cluster.kill(cluster.leader().unwrap());
+        cluster.expect_progress(ms(12 * write));
+        (0..seats).for_each(|n| cluster.power_off(n));
+        cluster.start_all();
+        cluster.expect_progress(ms(16 * write));
+    }
+}
+
+#[test]
+fn a_replica_that_is_always_seconds_behind_gets_its_vote_and_the_bank_outlives_another() {
+    let mut cluster = healthy(1, 3, 0);
+    let leader = cluster.leader().unwrap();
+    let slow = (leader + 1) % 3;
+    (cluster.machines[slow].sync_time, cluster.machines[slow].defers_writes) = (ms(6000), true);
+    cluster.restart_on(slow, Saved::default());
+    assert!(cluster.run_until(ms(60_000), |it| it.process(slow).consensus.is_voter()).is_some());
+    cluster.power_off((leader + 2) % 3);
+    cluster.expect_progress(ms(90_000));
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     let mut cluster = healthy(1, 3, 0);
     let leader = cluster.leader().unwrap();

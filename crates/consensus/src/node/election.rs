@@ -20,9 +20,10 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// moment, so they take turns by seat: random delays alone split the vote too often.
 const FIRST_TRY_MS: Range<u64> = 15..25;
 const TURN_MS: u64 = 50;
-/// How long an election may take. It doubles with each that fails, in case the disks are slow.
+/// How long an election may take. It doubles with each that fails, in case the disks are slow, until
+/// it is hours.
 const NEXT_TRY_MS: Range<u64> = 150..300;
-const MAX_DOUBLINGS: u32 = 5;
+const MAX_DOUBLINGS: u32 = 16;
 /// It doubles only so often unless some disk is writing. Otherwise a bank that had a bad spell would
 /// sit out seconds after the spell was over.
 const IDLE_DOUBLINGS: u32 = 2;
@@ -169,7 +170,8 @@ impl Consensus {
             seat.id != own && is_there && !behind_at.contains_key(&seat.id)
         };
         let are_others_slow = !self.configuration.has_quorum(is_sound);
-        let patience = if are_others_slow { 2 * DISK_PATIENCE } else { DISK_PATIENCE };
+        let patience =
+            if are_others_slow { self.disk.patience(2 * DISK_PATIENCE) } else { DISK_PATIENCE };
         let log = &self.node.raft.raft_log;
         log.committed > log.persisted && now >= moved_at + patience
     }
@@ -203,6 +205,8 @@ impl Consensus {
         let wait = |doublings: u32| Duration::from_millis(first_wait << doublings);
         self.election.idle_wait = wait(doublings.min(IDLE_DOUBLINGS));
         self.election.retry_at = now + self.election.idle_wait;
-        self.election.latest_retry_at = now + wait(doublings);
+        // The candidate writes, and then its voters do.
+        self.election.latest_retry_at =
+            now + wait(doublings) + 2 * self.disk.patience(Duration::ZERO);
     }
 }

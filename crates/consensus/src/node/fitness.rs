@@ -26,7 +26,8 @@ impl Consensus {
     pub(super) fn fitness(&self) -> Fitness {
         // A learner may take long to save its first snapshot. If that cost it its turn, it would need another.
         let saving = if self.is_voter() { 0 } else { self.snapshots.bytes() / SLOWEST_DISK };
-        if self.disk_stands_still_for(HUNG_AFTER + Duration::from_secs(saving as u64)) {
+        let patience = self.disk.patience(HUNG_AFTER) + Duration::from_secs(saving as u64);
+        if self.disk_stands_still_for(patience) {
             Fitness::Hung
         } else if self.is_behind || self.disk_stands_still_for(DISK_PATIENCE) {
             Fitness::Behind

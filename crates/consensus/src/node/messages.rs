@@ -40,7 +40,10 @@ impl Consensus {
             }
             Kind::Append | Kind::Heartbeat if message.term == self.election.resigned => return,
             // Entries would pile up in memory.
-            Kind::Append if self.is_congested || self.disk_stands_still_for(DISK_PATIENCE) => {
+            Kind::Append
+                if self.is_congested
+                    || self.disk_stands_still_for(self.disk.patience(DISK_PATIENCE)) =>
+            {
                 return;
             }
             // The leader must not count this replica toward its majority.

@@ -204,11 +204,7 @@ impl Consensus {
     /// Notes that the oldest `count` unreported writes are durable.
     pub fn handle_written(&mut self, count: usize, now: Time) {
         self.clock.advance(now);
-        self.disk.written += count as u64;
-        if count > 0 {
-            self.disk.moved_at = self.clock.now;
-        }
-        assert!(self.disk.written <= self.disk.issued, "more writes reported than were asked for");
+        self.disk.finish(count, self.clock.now);
         self.is_dirty = true;
     }
 

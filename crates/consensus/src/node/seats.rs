@@ -25,8 +25,9 @@ const MAX_LAG: Duration = Duration::from_millis(2500);
 #[derive(Default)]
 pub struct Seats {
     leading_since: Time,
-    /// The entry of the last change of configuration. A learner needs that, and what a healthy voter has.
-    /// To ask for the newest entry would keep a slow one out for as long as the bank is busy.
+    /// The entry of the last change of configuration. A learner needs that, and so all that was committed
+    /// before it came. To ask for more would keep a slow one out for as long as the bank is busy, though
+    /// a slow vote is better than the dead one that it replaces.
     changed_at: u64,
     /// A healthy voter has this entry. A seat alone proves nothing: a roll call gives one to an empty disk.
     keep_up_to: u64,
@@ -200,7 +201,7 @@ impl Consensus {
         for seat in 0..planned.len() {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
-            if self.has_log(&successor, self.seats.changed_at.max(self.seats.keep_up_to)) {
+            if self.has_log(&successor, self.seats.changed_at) {
                 next.outgoing.clone_from(&self.configuration.voters);
                 next.voters[seat] = successor;
             } else {

@@ -1,6 +1,7 @@
 //! Keeps a message from leaving before the writes that it vouches for are durable.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use allback_protocol::link::Time;
 
@@ -16,6 +17,8 @@ pub struct Disk {
     pub written: u64,
     /// When it last finished a write, or had none to do.
     pub moved_at: Time,
+    /// How long it took, the last two times.
+    pub took: [Duration; 2],
     /// The term of the last write.
     pub term: Term,
     /// Each is released once `written` reaches its number.
@@ -71,6 +74,21 @@ impl Disk {
     /// Holds something back until every write so far is durable.
     pub fn hold(&mut self, held: Held) {
         self.held.push_back((self.issued, held));
+    }
+
+    /// Notes that so many more writes are durable.
+    pub fn finish(&mut self, count: usize, now: Time) {
+        self.written += count as u64;
+        assert!(self.written <= self.issued, "more writes reported than were asked for");
+        if count > 0 {
+            (self.took, self.moved_at) = ([self.took[1], now - self.moved_at], now);
+        }
+    }
+
+    /// How long to wait for a write: `least`, or more if this disk has shown that it needs more. One
+    /// slow write shows nothing, since it may have been a hang that is over.
+    pub fn patience(&self, least: Duration) -> Duration {
+        least.max(2 * self.took[0].min(self.took[1]))
     }
 
     pub fn is_idle(&self) -> bool {
