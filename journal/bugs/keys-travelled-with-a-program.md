@@ -16,3 +16,7 @@
 
 **One inside an archive** travelled too, as the author of that fix noted. A zip or tar file that lists a `node.key` or `ca.key` is now refused, which costs a run of `tar` for each of the latter. Other private keys
 are not looked for there, since libraries come with some for their tests. The test is `an_archive_with_a_key_is_refused`.
+
+**One under another name, in an archive of another kind or within another,** still travelled. Every file is now searched for the text of a key as `allback credentials` writes them, which hardly any library's has, and so is whatever in it is
+compressed by zip, gzip, bzip2, xz or zstd, eight deep. That costs the unpacking of up to 64 MiB for each file, and a new dependency for zip. The test is `a_key_is_found_under_any_name_and_in_an_archive_within_another`.
+No search can find every key, since an archive may be encrypted. [The docs](../../docs/programs.md) say how far this one goes.

@@ -19,6 +19,7 @@
 //!  family     the processes that it has started
 //! ```
 
+mod archive;
 mod family;
 mod host;
 mod leash;

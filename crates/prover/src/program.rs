@@ -1,26 +1,21 @@
 //! A program that travels with its job, as its submitter sees it.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Read, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
-use std::process::Command;
 
 use allback::{Client, DynamicTask, TableRef};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::archive::{self, KEYS};
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 /// A folder that has one of these is a virtual environment or a build's output.
 const CACHE_SIGNS: [&str; 2] = ["pyvenv.cfg", "CACHEDIR.TAG"];
-/// The secret files among credentials.
-const KEYS: [&str; 2] = ["node.key", "ca.key"];
-const TAR_ENDINGS: [&str; 5] = ["tar", "tgz", "tbz2", "txz", "tzst"];
 /// So much of a file is searched for a key, which may follow a chain of certificates.
 const PEM_BYTES: u64 = 1 << 16;
 
@@ -170,8 +165,7 @@ impl Program {
         let is_executable = metadata.permissions().mode() & 0o100 != 0;
         let bytes = fs::read(path).map_err(unreadable(path))?;
         // To leave out an archive would take the user's other files along.
-        if names_in_archive(path, &bytes).iter().any(|it| KEYS.iter().any(|key| it.ends_with(key)))
-        {
+        if archive::has_key(path, &bytes) {
             return Err(Error::Secret(path.into()));
         }
         self.files.insert(name.into(), File { is_executable, bytes });
@@ -228,28 +222,6 @@ fn has_private_key(path: &Path) -> io::Result<bool> {
         && start.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).any(begins_key))
 }
 
-/// What a zip or a tar file has in it. The machine's `tar` knows every way to compress one.
-fn names_in_archive(path: &Path, bytes: &[u8]) -> Vec<PathBuf> {
-    let to_path = |name: &[u8]| PathBuf::from(OsStr::from_bytes(name));
-    if bytes.starts_with(b"PK\x03\x04") {
-        // Each entry of its directory has the length of a name at 28, and that name at 46.
-        let name_at = |at: usize| {
-            let entry = bytes[at..].strip_prefix(b"PK\x01\x02").map(|_| &bytes[at..])?;
-            let len = u16::from_le_bytes(*entry.get(28..)?.first_chunk()?);
-            entry.get(46..46 + usize::from(len))
-        };
-        return (0..bytes.len()).filter_map(name_at).map(to_path).collect();
-    }
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    if !name.split('.').skip(1).any(|ending| TAR_ENDINGS.contains(&ending)) {
-        return Vec::new();
-    }
-    // A relative name with a colon would be one on another machine.
-    let mut tar = Command::new("tar");
-    let listed = path.canonicalize().and_then(|path| tar.arg("-tf").arg(path).output());
-    listed.map_or(Vec::new(), |it| it.stdout.split(|&byte| byte == b'\n').map(to_path).collect())
-}
-
 fn is_python(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "py")
 }
@@ -260,6 +232,8 @@ fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+
     use super::*;
 
     fn folder_with(files: &[(&str, &str)]) -> tempfile::TempDir {
@@ -315,6 +289,30 @@ mod tests {
                 assert!(sh.args(["-c", &script]).current_dir(&folder).status().unwrap().success());
                 let outcome = Program::at(folder.path());
                 assert_eq!(matches!(outcome, Err(Error::Secret(_))), is_refused, "{name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_is_found_under_any_name_and_in_an_archive_within_another() {
+        let made = tempfile::tempdir().unwrap();
+        allback_net::make_credentials(made.path()).unwrap();
+        let key = fs::read_to_string(made.path().join("ca.key")).unwrap();
+        let of_a_library = key.replace("MFECAQEw", "MC4CAQAw");
+        for (text, is_refused) in [(key, true), (of_a_library, false)] {
+            for pack in [
+                "tar -cf a x",
+                "gzip <x >a",
+                "ar rc a x",
+                "python3 -m zipfile -c b x && tar -czf a b",
+                "tar -czf b x && python3 -m zipfile -c a b",
+                "tar -czf b x && tar -cf a b",
+            ] {
+                let folder = folder_with(&[("x", &format!("{text}{}", "\n".repeat(1000)))]);
+                let (mut sh, script) = (Command::new("sh"), format!("{pack} && rm -f x b"));
+                assert!(sh.args(["-c", &script]).current_dir(&folder).status().unwrap().success());
+                let outcome = Program::at(folder.path());
+                assert_eq!(matches!(outcome, Err(Error::Secret(_))), is_refused, "{pack}");
             }
         }
     }
