@@ -16,5 +16,9 @@ Feeds have a new fact, and snapshots a count for each identity.
 **A process that only asked questions** was never told, so a monitor would take the thief of a replica's credential for its bank. This was found by reading. Such a process is now sent the list after its welcome, and whenever that grows
 (`a_process_that_only_asks_questions_does_not_take_a_revoked_replica_for_its_bank`).
 
-**What is left.** A replica that was down during a revocation learns of it only from its leader. To have its peers tell it too would only shorten a race that a thief can always win. It would have to hear
-from a majority of the seats before it took any entry, and one with an empty or old disk does not know which those are.
+**A replica that was down during a revocation** learned of it only from its leader, so the thief of a replica's credential could reach it first, and give it another log. The author of the first fix found this by reading. Before it listens,
+a replica now asks the other seats who is revoked, and waits until half have answered. They tell it even if its own credential is among those. The test is `a_replica_that_was_down_during_a_revocation_lets_no_thief_in_…` in `roles.rs`.
+That costs a new kind of connection, and with credentials up to 1 s at a start while most of the other seats are silent.
+
+**What is left.** One that [reaches none of them](../../known/security/thief_reaches_a_lone_replica.sh), or knows of none, or was cut off without a restart, still cannot know. To wait for them would not cure that: a certificate names no seat, so a thief who can keep a replica from its
+peers can also answer in their place.

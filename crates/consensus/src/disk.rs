@@ -118,6 +118,13 @@ impl Saved {
         self
     }
 
+    /// The addresses of the bank's seats, as far as it knows them.
+    pub fn seats(&self) -> Vec<Address> {
+        let last = self.entries.iter().rev().find_map(Entry::configuration);
+        let last = last.as_ref().or(self.snapshot.as_ref().map(|it| &it.configuration));
+        last.iter().flat_map(|it| it.all_voters()).map(|seat| seat.address.clone()).collect()
+    }
+
     /// Whether it holds no part of any bank's log.
     pub fn is_blank(&self) -> bool {
         self.snapshot.is_none() && self.entries.is_empty()

@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 
 use crate::credentials::{NODE_NAME, identify};
 use crate::frame::REVOKED;
-use crate::revocation::Revocable;
+use crate::revocation::{Revocable, revoked_replicas};
 use crate::{Connection, NetError, Security};
 
 /// What a connection is for.
@@ -30,6 +30,8 @@ pub enum Service {
     Bank,
     /// Table bytes, between workers.
     Tables,
+    /// Which replicas are revoked, for one that starts. The answer is one frame.
+    Revocations,
 }
 
 impl Service {
@@ -41,7 +43,7 @@ impl Service {
     /// Whether `role` may dial. A bank looks at the role again for each message.
     fn admits(self, role: Role) -> bool {
         match self {
-            Service::Consensus => role == Role::Replica,
+            Service::Consensus | Service::Revocations => role == Role::Replica,
             Service::Bank => true,
             Service::Tables => role != Role::Watcher,
         }
@@ -144,7 +146,7 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     let ours = Hello { version: VERSION, tls: security.has_credentials(), ..theirs };
     stream.write_all(&ours.encode()).await?;
     ours.check(theirs, peer)?;
-    let service = [Service::Consensus, Service::Bank, Service::Tables]
+    let service = [Service::Consensus, Service::Bank, Service::Tables, Service::Revocations]
         .into_iter()
         .find(|&service| service as u8 == theirs.service)
         .ok_or_else(|| NetError::NotAllback(peer.into()))?;
@@ -158,6 +160,12 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     }
     let credential = shown_by(stream.get_ref().1, peer, |role| service.admits(role))?;
     if tls.awaits_revocations.load(SeqCst) {
+        return Err(NetError::Closed);
+    }
+    // A caller that is revoked itself is told too, or it would trust the thief of its own credential.
+    if service == Service::Revocations {
+        let list = revoked_replicas(&tls.revoked);
+        Connection::new(stream, peer, credential).send(&list).await?;
         return Err(NetError::Closed);
     }
     if tls.revoked.borrow().contains(&credential) {

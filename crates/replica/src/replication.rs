@@ -1,5 +1,6 @@
 //! The consensus thread and the disk thread, and the server's handle to them.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -19,7 +20,7 @@ use crate::folder::reading_blobs;
 use crate::pace::{Mark, Pace};
 use crate::restart_token::TokenFile;
 use crate::turns::{self, Alarm};
-use crate::{Error, Folder, Options, Request, random};
+use crate::{Error, Folder, Options, Request, random, revocations};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
 pub struct Replication {
@@ -94,6 +95,12 @@ impl Replication {
         };
         tracing::info!(dir = %options.dir.display(), "reading the data folder");
         let (folder, saved) = Folder::open(&options.dir, config.bank)?;
+        let mut peers = BTreeSet::from_iter(saved.seats().into_iter().chain(options.peers.clone()));
+        if peers.is_empty() {
+            peers.extend(options.join.clone());
+        }
+        peers.remove(&config.address);
+        revocations::ask(peers, &security).await;
         let token_file = TokenFile::open(&options.dir, &config.address)
             .inspect_err(|error| {
                 tracing::warn!(
@@ -237,7 +244,7 @@ impl Driver {
                 accepted = self.listener.accept() => match accepted {
                     (Service::Consensus, connection) => self.hub.adopt(connection),
                     (Service::Bank, connection) => _ = self.callers.send(connection),
-                    (Service::Tables, _) => {}
+                    (Service::Tables | Service::Revocations, _) => {}
                 },
                 () = alarm.at(self.consensus.poll_timeout()) => {
                     // What has already arrived may be what the timeout was waiting for.

@@ -77,7 +77,9 @@ impl Shield {
             }
             covers.iter().try_for_each(Cover::mount)?;
             // SAFETY: this prctl touches no memory.
-            let give_up = |it: libc::c_ulong| check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, it, 0, 0, 0) });
+            let give_up = |it: libc::c_ulong| {
+                check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, it, 0, 0, 0) })
+            };
             CAPABILITIES.into_iter().try_for_each(give_up)
         };
         // SAFETY: `enter` only makes system calls, and neither allocates nor locks.

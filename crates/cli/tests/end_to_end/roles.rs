@@ -228,6 +228,55 @@ fn a_process_that_only_asks_questions_does_not_take_a_revoked_replica_for_its_ba
 }
 
 #[test]
+fn a_replica_that_was_down_during_a_revocation_lets_no_thief_in_before_it_has_a_leader() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let stolen = add(&up, "stolen", "replica");
+    let addresses = Vec::from_iter(up.join.split(','));
+    let replicas = up.pids("bank");
+    // Or else it would start the replica again.
+    signal(up.process.pid(), libc::SIGSTOP);
+    signal(replicas[0], libc::SIGKILL);
+    revoke(&up, "stolen").json();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let thief = Security::load(Some(&stolen), &[Role::Replica]).unwrap();
+    let try_at = |address| {
+        runtime.block_on(async {
+            let mut link = allback_net::connect(address, Service::Consensus, &thief).await?;
+            // Whoever has let it in hangs up at this.
+            link.send(b"").await?;
+            link.recv().await
+        })
+    };
+    let is_refused_at = |address| matches!(try_at(address), Err(NetError::Revoked));
+    eventually("the others know", || addresses[1..].iter().all(|it| is_refused_at(it)));
+    // The one that is left can lead nobody.
+    signal(replicas[1], libc::SIGKILL);
+
+    let mut bank = allback(&format!("bank --listen {} --credentials", addresses[0]));
+    // On a copy, so that it has no vote.
+    let copy = turn.path("copy");
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-r")
+            .arg(up.dir.join("bank-0-0"))
+            .arg(&copy)
+            .status()
+            .unwrap()
+            .success()
+    );
+    bank.arg(folder(&up, "replica")).arg("--dir").arg(copy);
+    // It asks for only so long, which a starved machine may miss.
+    let has_refused = (0..3).any(|_| {
+        let _returned = Process::start(&mut bank);
+        eventually("it listens", || std::net::TcpStream::connect(addresses[0]).is_ok());
+        is_refused_at(addresses[0])
+    });
+    signal(up.process.pid(), libc::SIGCONT);
+    assert!(has_refused);
+}
+
+#[test]
 fn a_client_cannot_take_all_of_a_workers_connections_for_tables() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
