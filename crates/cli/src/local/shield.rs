@@ -76,11 +76,10 @@ impl Shield {
                 check(libc::mount(null(), c"/".as_ptr(), null(), one_way, null()))?;
             }
             covers.iter().try_for_each(Cover::mount)?;
-            // SAFETY: this prctl touches no memory.
-            let give_up = |it: libc::c_ulong| {
-                check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, it, 0, 0, 0) })
-            };
-            CAPABILITIES.into_iter().try_for_each(give_up)
+            CAPABILITIES.into_iter().try_for_each(|capability| {
+                // SAFETY: this prctl touches no memory.
+                check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, capability, 0, 0, 0) })
+            })
         };
         // SAFETY: `enter` only makes system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(enter) };
