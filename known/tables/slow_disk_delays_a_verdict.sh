@@ -1,0 +1,21 @@
+# A put of up to 2.25 MiB returns before it is saved, and the verdict then waits for the disks.
+. "$(dirname "$0")/../rig.sh"
+cat >"$top/prover" <<END
+echo allback 1 root
+while read -r _; do
+    printf 'put 2000000\n%02000000d' 0
+    read -r _ table
+    echo "emit tables=\$table : 1"
+    echo done
+done
+END
+cc -shared -fPIC -o "$top/slow.so" -xc - <<END || exit 2
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *from, size_t len, off_t at) {
+    usleep(4 * len);
+    return syscall(SYS_pwrite64, fd, from, len, at);
+}
+END
+up --banks 1 --replicas 1 --workers 1 --slots 1 -- env LD_PRELOAD="$top/slow.so" "$ALLBACK" worker -- sh "$top/prover"
+ends 6 root null
