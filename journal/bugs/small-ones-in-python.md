@@ -7,6 +7,7 @@
 | A put of `/proc/cpuinfo` made an empty table. | Such a file says that its size is 0. | An error at the call. |
 | A result of 24 lists that share their parts took its worker to 2.3 GiB. | Plain data was written out in full before it was measured. | Beyond the size of a result it is pickled, which keeps what is shared. |
 | A shipped prover that greeted with `go@2` and said `spawn go@2` waited for ever. | With its version, the name was not found among the program's own. | It is. |
+| Inside `with cx.scope`, an oversized `spawn` raised only at the block's end. | Members are collected until then. | It raises at the call, unless it is only just over. |
 | A forked child hung in a call of its parent's client, or as it asked for a table's size in a shipped task. | It lacks the threads that answer. | An error at the call. |
 | After Ctrl-C, the job of a `run` on another thread went on for ever. | Only `KeyboardInterrupt` discarded it. | So do closing its client and the program's end. |
 | A program that ended while a thread was in a call died of SIGSEGV. | Python unwinds a thread that comes back to it too late. | The end waits until those have left their calls. |

@@ -73,7 +73,10 @@ class Mender:
             arguments = cls, ({name: attributes[name]}, rest)
             return _Step(_put_off, fill, *arguments) if name in hooks else _Step(fill, *arguments)
 
-        yield from map(set_, methods)
+        # Unpickling calls these of its own accord, and they may need all else, as a singleton's do.
+        has_arguments = attributes.keys() & {"__getnewargs__", "__getnewargs_ex__"}
+        last = "__getattr__", "__getattribute__", *(() if has_arguments else ["__new__"])
+        yield from (set_(name) for name in methods if name not in last)
         yield from (step for it in unfilled if it in first for step in self._fill_function(it))
         if issubclass(cls, enum.Enum):
             members = [(name, it, _own_attributes(it)) for name, it in cls.__members__.items()]
@@ -81,6 +84,7 @@ class Mender:
             names = [name for name in names if name not in cls.__members__]
         yield from (set_(name) for name in names if name not in methods)
         yield from (step for it in unfilled if it not in first for step in self._fill_function(it))
+        yield from (set_(name) for name in methods if name in last)
 
 
 def finish() -> None:

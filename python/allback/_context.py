@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _threads
+from . import _native, _pickling, _threads
 from ._native import PendingTable, TableRef
 from ._tables import Tables
 from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
@@ -220,6 +220,12 @@ class Context(Tables):
         native = self._native
         with self._lock:
             if scope := self._scope_of_caller():
+                # Its members are spawned at its end, which is too late for the task to make a table.
+                if (size := len(child[0][1])) > _pickling.MAX_PAYLOAD_BYTES:
+                    raise ValueError(
+                        f"a payload of {size} bytes is over the limit of "
+                        f"{_pickling.MAX_PAYLOAD_BYTES}: put it in a table"
+                    )
                 scope.members.append(child)
             else:
                 native.spawn(child)

@@ -25,8 +25,8 @@ PROTOCOL = 5
 STEPS_TO_ORDER = 2_000_000, 4
 # A step is one object, or so many bytes.
 STEP_BYTES = 256
-# A task of more is refused anyway.
-MOST_BYTES_TO_ORDER = 1 << 20
+# A task or a result of more is refused.
+MAX_PAYLOAD_BYTES = 1 << 20
 
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
@@ -49,7 +49,7 @@ def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, 
 def dumps_in_order(value: object) -> tuple[bytes, Sequence[TableRef]]:
     """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
     data, tables = dumps(value)
-    if len(data) <= MOST_BYTES_TO_ORDER and _has_sets(data):
+    if len(data) <= MAX_PAYLOAD_BYTES and _has_sets(data):
         with suppress(RecursionError, _TooMuch):
             return _Order(STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)).dumps(value)
     return data, tables
@@ -102,7 +102,7 @@ def is_plain(value: Any) -> bool:
 
     It must also fit in a result: a part that is shared is written out each time.
     """
-    unread, room = [(value, 32)], 1 << 20
+    unread, room = [(value, 32)], MAX_PAYLOAD_BYTES
     while unread:
         value, depth = unread.pop()
         room -= 1 + (len(value) if type(value) is str else 0)

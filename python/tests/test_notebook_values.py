@@ -36,6 +36,18 @@ def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)
 K = 3
 def answer(): return [Clause((1, 2)).is_known(), fib(80), globals().get("K")]
 """,
+    "singletons": """
+class Top:
+    it = None
+    def __new__(cls):
+        cls.it = cls.it or super().__new__(cls)
+        return cls.it
+TOP, POOL = Top(), {}
+class Symbol:
+    def __new__(cls, name): return POOL.setdefault(name, super().__new__(cls))
+Symbol("a").arity = 2
+def answer(): return [Top() is TOP, Symbol("a").arity]
+""",
     "enums": """
 class Move(enum.Enum):
     UP = 0, 1

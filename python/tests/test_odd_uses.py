@@ -83,3 +83,18 @@ def test_a_notebook_that_runs_again_gets_its_job(bare):  # noqa: F811
     code = "class Goal: pass\n" + task("return Goal.__name__")
     code += "print(*client.submit('again', solve).results())"
     assert [client(bare, code) for _ in range(2)] == ["Goal"] * 2
+
+
+def test_an_oversized_spawn_in_a_scope_raises_at_the_call(bare):  # noqa: F811
+    work = """
+        import allback
+        @allback.task
+        def leaf(cx, data=None): pass
+        @allback.task
+        def solve(cx):
+            with cx.scope(leaf):
+                try: cx.spawn(leaf, bytes(2 << 20))
+                except ValueError: return "caught"
+    """
+    put({"work.py": work})
+    assert client(bare, "import work; print(*client.run(work.solve).results)") == "caught"
