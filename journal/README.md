@@ -257,4 +257,5 @@ Each says what happened, what found it, and what fixed it.
 - [Tables that were put long into an outage waited for the bank that was down](bugs/old-ids-in-a-circle.md).
 - [A bank that was down hid the disks of workers that had joined another](bugs/disk-hidden-by-a-down-bank.md).
 - [`write-off bank` took a bank that was at work](bugs/healthy-bank-written-off.md).
+- [Unique tasks of new jobs waited for a bank that was down and had never had a worker](bugs/keys-for-an-unused-bank.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).

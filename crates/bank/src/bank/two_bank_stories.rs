@@ -357,3 +357,14 @@ fn a_worker_gets_a_share_of_a_borrowed_table_by_way_of_a_third_bank() {
     }
     assert_eq!(right.catalog.len(), 0);
 }
+
+#[test]
+fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worker() {
+    let [mut first, _] = two_banks();
+    for (circle, owners) in [(Some(vec![BankId::FIRST]), 1), (None, 2)] {
+        apply(&mut first, Command::Circle(circle));
+        let job = submit(&mut first, &owners.to_string());
+        first.goal_owner(job, GoalKey::of(b"goal"));
+        assert_eq!(first.goals.owners()[&job].len(), owners);
+    }
+}

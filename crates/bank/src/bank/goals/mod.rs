@@ -68,7 +68,10 @@ impl Bank {
         if !self.goals.owners().contains_key(&job) && self.jobs.contains(job) {
             // In a cluster's first moments no route is open yet, and this bank would get every key.
             let routes = self.directory.routes().iter().filter(|it| it.open || !it.has_opened);
-            let is_fit = |&bank: &BankId| bank != self.id && self.removal(bank).is_none();
+            // One that has never opened may also be down, or in doubt.
+            let is_fit = |&bank: &BankId| {
+                bank != self.id && self.removal(bank).is_none() && !self.epochs.shuts_out(bank)
+            };
             let others = routes.map(|route| route.info.id).filter(is_fit);
             let owners: Vec<_> = [self.id].into_iter().chain(others).collect();
             self.broadcast(&Item::Owners(job, owners.clone()));
