@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use allback_net::{Connection, Outgoing};
 use allback_protocol::TableId;
@@ -26,6 +26,7 @@ use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::precedence::Putter;
+use crate::uplink::{Rank, Sending};
 use crate::vetting;
 use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
 
@@ -37,8 +38,14 @@ pub(crate) enum Original {
     Saved(Arc<SavedCopy>),
 }
 
-/// How many chunks of a copy have been passed on.
-pub(crate) type Progress = AtomicUsize;
+/// How a copy gets on.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// How many chunks have been passed on.
+    pub chunks: AtomicUsize,
+    /// Whether it has made way for another transfer since this was cleared, which is no fault of its disk.
+    pub has_rested: AtomicBool,
+}
 
 /// The other disk of a pair.
 pub(crate) struct Partner {
@@ -113,6 +120,7 @@ struct Transfer {
 /// Some chunks to be sent, by as many streams as they are worth.
 struct Round<'a> {
     transfer: &'a Transfer,
+    sending: &'a Sending<'a>,
     chunks: Vec<usize>,
     taken: Arc<AtomicUsize>,
     partner: Option<Disk>,
@@ -138,13 +146,17 @@ impl Transfer {
                     chunks.push((index, self.original.chunk(index).await?));
                 }
                 writer.write(chunks).await?;
-                self.progress.store(end, Relaxed);
+                self.progress.chunks.store(end, Relaxed);
             }
             return Ok(writer.save().await?);
         }
         let (partner, taken) = partner.map(|it| (it.disk, it.taken)).unzip();
         let (chunks, taken) = (Vec::from_iter(0..manifest.chunks()), taken.unwrap_or_default());
-        let first = Round { transfer: self, chunks, taken, partner };
+        let sending = &self.node.uplink.begin(match *self.original {
+            Original::Given(..) => Rank::of(manifest.len()),
+            Original::Saved(_) => Rank::Repair,
+        });
+        let first = Round { transfer: self, sending, chunks, taken, partner };
         self.node.peers.call(&self.disk, &mut LeadStream(first)).await
     }
 }
@@ -167,10 +179,13 @@ impl Round<'_> {
         while let Some(&index) = self.chunks.get(self.taken.fetch_add(1, Relaxed)) {
             frames
                 .extend([encode(&Step::Chunk(index)), self.transfer.original.chunk(index).await?]);
-            self.transfer.progress.fetch_add(1, Relaxed);
+            self.transfer.progress.chunks.fetch_add(1, Relaxed);
             if self.taken.load(Relaxed) < self.chunks.len() {
                 to.send(&frames).await?;
                 frames.clear();
+                self.sending
+                    .make_way(|| self.transfer.progress.has_rested.store(true, Relaxed))
+                    .await;
                 // The other streams of this task, and the partner's, want their turn.
                 tokio::task::yield_now().await;
             }
@@ -219,8 +234,8 @@ impl Exchange for LeadStream<'_> {
             {
                 Reply::Saved => return Ok(()),
                 Reply::Lacking(chunks) if chunks.iter().all(|&index| index < all) => {
-                    transfer.progress.store(all.saturating_sub(chunks.len()), Relaxed);
-                    *round = Round { transfer, chunks, taken: Arc::default(), partner: None };
+                    transfer.progress.chunks.store(all.saturating_sub(chunks.len()), Relaxed);
+                    *round = Round { chunks, taken: Arc::default(), partner: None, ..*round };
                 }
                 _ => return Err(Failure::WrongBytes),
             }

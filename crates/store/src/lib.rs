@@ -53,6 +53,7 @@ mod standing;
 mod store;
 mod unsaved;
 mod upkeep;
+mod uplink;
 mod vetting;
 mod wire;
 mod writer;

@@ -19,6 +19,7 @@ use crate::precedence::Precedence;
 use crate::rent::Rentals;
 use crate::serve::Turns;
 use crate::unsaved::Offers;
+use crate::uplink::Uplink;
 
 /// What all of a store's tasks share.
 pub(crate) struct StoreState {
@@ -37,6 +38,7 @@ pub(crate) struct StoreState {
     pub homes: Homes,
     pub peers: Peers,
     pub turns: Turns,
+    pub uplink: Uplink,
     pub movers: Arc<Movers>,
     pub fetched_bytes: AtomicU64,
 }

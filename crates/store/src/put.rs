@@ -1,7 +1,8 @@
 //! A put: ask home where, send the bytes to all those disks at once, and tell home once they are safe.
 //!
 //! A copy that fails is replaced. One that lags is not given up, since it may be the best to be had:
-//! a spare is started beside it, and the first to finish counts.
+//! a spare is started beside it, and the first to finish counts. But when this node's own link is at
+//! fault, the spares lag too and take their shares of it. So of those that lag, only the best go on.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -67,6 +68,7 @@ pub(crate) async fn save(
         failures: Vec::new(),
         suspects: node.peers.suspects(),
         quickest: None,
+        outrun: 0,
         stall: Stall::default(),
         node: node.clone(),
     };
@@ -111,6 +113,8 @@ struct Put {
     suspects: Vec<DiskId>,
     /// The least time that a copy to another node has taken, which is what a spare may hope for.
     quickest: Option<Duration>,
+    /// How many slow copies were given up for better ones.
+    outrun: usize,
     stall: Stall,
 }
 
@@ -126,6 +130,13 @@ struct Attempt {
     lag: Option<Trouble>,
 }
 
+/// What is to be hoped of a copy that is slow, and still has chunks to be sent.
+struct Prospect<'a> {
+    domain: &'a str,
+    done: usize,
+    left: Duration,
+}
+
 impl Put {
     /// Goes on until enough failure domains have a copy, and returns their disks.
     async fn run(mut self) -> Result<Vec<DiskId>, Unplaced> {
@@ -133,6 +144,7 @@ impl Put {
         let mut next_question = began;
         while self.saved.len() < self.copies {
             self.look_for_lag();
+            self.give_up_the_outrun();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
                 if self.hopeful_domains() < self.copies {
                     self.node.homes.obstacles.note(self.table);
@@ -200,25 +212,45 @@ impl Put {
     fn wants_a_disk(&self) -> bool {
         // When this node's own link is at fault, every copy lags, and each spare makes it worse.
         let slow = self.running.iter().filter(|it| it.lag == Some(Trouble::Slow)).count();
+        let moving = self.running.iter().filter(|it| it.lag != Some(Trouble::Hung));
+        let disks = self.saved.iter().chain(moving.map(|it| &it.disk));
+        let moving_domains = disks.map(|disk| &disk.domain).collect::<BTreeSet<_>>().len();
         self.covered().len() < self.copies
-            && (slow <= self.copies || self.hopeful_domains() < self.copies)
+            && (slow + self.outrun <= self.copies || moving_domains < self.copies)
     }
 
     fn look_for_lag(&mut self) {
         let (chunks, now) = (self.original.manifest().chunks(), Instant::now());
         for attempt in &mut self.running {
-            let done = attempt.progress.load(Relaxed);
-            if done != attempt.seen.0 {
+            let done = attempt.progress.chunks.load(Relaxed);
+            if attempt.progress.has_rested.swap(false, Relaxed) || done != attempt.seen.0 {
                 attempt.seen = (done, now);
             }
-            let taken = now - attempt.began;
-            let left = taken.mul_f64(chunks.saturating_sub(done) as f64 / done.max(1) as f64);
+            let (taken, left) = (now - attempt.began, attempt.time_left(chunks, now));
             let is_overtakable = |spare| taken > WORTH_A_SPARE && left > 2 * spare + WORTH_A_SPARE;
             if now - attempt.seen.1 >= HUNG_AFTER {
                 attempt.lag = Some(Trouble::Hung);
             } else if attempt.lag.is_some() || self.quickest.is_some_and(is_overtakable) {
                 attempt.lag = Some(Trouble::Slow);
             }
+        }
+    }
+
+    /// Ends a slow copy if the put can be completed by others that are further, and will be done sooner.
+    fn give_up_the_outrun(&mut self) {
+        let (chunks, now) = (self.original.manifest().chunks(), Instant::now());
+        let prospects = Vec::from_iter(self.running.iter().map(|it| it.prospect(chunks, now)));
+        let is_outrun = |it: &Prospect| {
+            let others = prospects.iter().flatten();
+            let better = others.filter(|other| other.done > it.done && other.left < it.left);
+            let saved = self.saved.iter().map(|disk| &*disk.domain);
+            saved.chain(better.map(|it| it.domain)).collect::<BTreeSet<_>>().len() >= self.copies
+        };
+        if let Some(at) = prospects.iter().position(|it| it.as_ref().is_some_and(is_outrun)) {
+            let attempt = self.running.swap_remove(at);
+            attempt.task.abort();
+            self.suspects.push(attempt.disk.id);
+            self.outrun += 1;
         }
     }
 
@@ -302,6 +334,23 @@ impl Put {
             "table {table} has {} of its {copies} copies, and waits: {why}",
             saved.len()
         );
+    }
+}
+
+impl Attempt {
+    /// How long the rest of all the `chunks` takes, at its pace so far.
+    fn time_left(&self, chunks: usize, now: Instant) -> Duration {
+        let done = self.seen.0;
+        (now - self.began).mul_f64(chunks.saturating_sub(done) as f64 / done.max(1) as f64)
+    }
+
+    fn prospect(&self, chunks: usize, now: Instant) -> Option<Prospect<'_>> {
+        let (domain, done) = (&self.disk.domain, self.seen.0);
+        (self.lag == Some(Trouble::Slow) && done < chunks).then(|| Prospect {
+            domain,
+            done,
+            left: self.time_left(chunks, now),
+        })
     }
 }
 

@@ -9,12 +9,14 @@ use allback_net::{Connection, Listener, Outgoing, Service};
 use allback_protocol::TableId;
 use allback_protocol::codec::{decode, encode};
 use allback_protocol::tables::Digest;
+use futures_util::FutureExt;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::node::StoreState;
 use crate::rent::BATCH_PARTS;
 use crate::source::Source;
+use crate::uplink::{Rank, Sending};
 use crate::wire::{Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, send};
 use crate::{arrival, upkeep};
 
@@ -99,7 +101,8 @@ async fn answer(
             Ok(Some(source)) => {
                 announce(outgoing, &source, false).await?;
                 let chunks = if is_whole { source.manifest.chunks() } else { 0 };
-                return send_range(outgoing, &source, 0..chunks).await;
+                let sending = node.uplink.begin(Rank::of(source.manifest.len()));
+                return send_range(outgoing, &source, &sending, 0..chunks).await;
             }
             refused => refused.map(|_| Reply::Sending(None)),
         },
@@ -146,6 +149,7 @@ async fn send_chunks(
     mut ask: Ask,
 ) -> Result<(), Failure> {
     let ((from, to), chunks) = (connection.split(), source.manifest.chunks());
+    let transfer = node.uplink.begin(Rank::of(source.manifest.len()));
     loop {
         let end = ask.chunks.end.min(chunks);
         for first in (ask.chunks.start..end).step_by(CHUNKS_PER_TURN) {
@@ -153,7 +157,8 @@ async fn send_chunks(
             let turn =
                 async { Ok(if chunks > 1 { node.turns.0.acquire().await.ok() } else { None }) };
             let turn = busy(to, turn).await?;
-            let mut sending = pin!(send_range(to, source, first..end.min(first + CHUNKS_PER_TURN)));
+            let some = first..end.min(first + CHUNKS_PER_TURN);
+            let mut sending = pin!(send_range(to, source, &transfer, some));
             // A reader that is slow or paused must not keep the others waiting.
             let in_turn = timeout(LONGEST_TURN, &mut sending).await;
             drop(turn);
@@ -172,10 +177,12 @@ async fn send_chunks(
 async fn send_range(
     to: &mut Outgoing,
     source: &Source,
+    sending: &Sending<'_>,
     mut left: Range<usize>,
 ) -> Result<(), Failure> {
     while !left.is_empty() {
         for chunk in busy(to, source.first_of(left.clone())).await? {
+            busy(to, sending.make_way(|| ()).map(Ok)).await?;
             send(to, &chunk).await?;
             left.start += 1;
         }

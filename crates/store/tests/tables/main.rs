@@ -12,6 +12,7 @@ mod keeping;
 mod partners;
 mod relay;
 mod saving;
+mod sharing;
 mod small_disks;
 mod speed;
 mod transfers;
