@@ -77,6 +77,7 @@ impl Leader {
             leads: n == 0,
             healthy: true,
             is_short_of_room: false,
+            is_out_of_room: false,
         };
         server.handle_replicas((0..3).map(replica).collect());
         server.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);

@@ -418,6 +418,7 @@ mod tests {
             founding: None,
             gone: BTreeSet::new(),
             is_short_of_room: false,
+            is_out_of_room: false,
             is_swamped: false,
             is_writing: false,
             awaits_roll_call: false,

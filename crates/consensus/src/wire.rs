@@ -92,6 +92,7 @@ pub struct Presence {
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,
+    pub is_out_of_room: bool,
     /// Whether a snapshot arrives faster than its disk takes it, so that the sender is to pause.
     pub is_swamped: bool,
     /// Whether it has no leader and waits for its disk, perhaps in order to vote.

@@ -200,6 +200,8 @@ pub struct ReplicaStatus {
     pub healthy: bool,
     /// Whether its disk has little more room than its log and snapshots need.
     pub is_short_of_room: bool,
+    /// Whether so little is left that the state must not grow any more.
+    pub is_out_of_room: bool,
 }
 
 /// One live worker.

@@ -121,8 +121,13 @@ pub enum Request {
     NoSnapshot(Ticket),
     /// Ask for one soon.
     HastenSnapshot,
-    /// Tell the leader whether this replica's disk is nearly full.
-    ShortOfRoom(bool),
+    /// Tell the leader how this replica's disk stands.
+    Room {
+        /// It is nearly full.
+        is_short: bool,
+        /// It cannot take any more growth of the state.
+        is_out: bool,
+    },
 }
 
 impl Request {
@@ -135,7 +140,7 @@ impl Request {
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
             Request::HastenSnapshot => consensus.hasten_snapshot(),
-            Request::ShortOfRoom(is_short) => consensus.set_short_of_room(is_short),
+            Request::Room { is_short, is_out } => consensus.set_room(is_short, is_out),
         }
     }
 }

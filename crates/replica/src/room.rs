@@ -1,6 +1,6 @@
 //! Notices that the disk is about to fill, while there is still room for the entries that end a job.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,11 +17,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RESERVE_BYTES: u64 = 512 << 20;
 /// The next snapshot, and the log until that is saved, take this many times the state.
 const RESERVE_STATES: u64 = 4;
+/// When the state has lost so much, and half of itself, a snapshot is worth the files that it frees.
+const SHED_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Room {
     free_bytes: Arc<AtomicU64>,
     look_at: Time,
     is_short: bool,
+    is_out: bool,
+    /// The most that the state has taken since a snapshot was last hastened for that.
+    most_state: u64,
 }
 
 impl Room {
@@ -31,30 +36,43 @@ impl Room {
         let shared = Arc::downgrade(&free_bytes);
         let watch = move || {
             while let Some(free_bytes) = shared.upgrade() {
-                if let Ok(disk) = rustix::fs::statvfs(&dir) {
-                    free_bytes.store(disk.f_bavail.saturating_mul(disk.f_frsize), Relaxed);
+                if let Some(free) = free_bytes_at(&dir) {
+                    free_bytes.store(free, Relaxed);
                 }
                 thread::sleep(LOOK_EVERY);
             }
         };
         thread::Builder::new().name("room".into()).spawn(watch).map_err(Error::System)?;
-        Ok(Room { free_bytes, look_at: Time::ZERO, is_short: false })
+        Ok(Room { free_bytes, look_at: Time::ZERO, is_short: false, is_out: false, most_state: 0 })
     }
 
-    /// What to tell consensus, if the disk has become short of room or has ceased to be.
+    /// What to tell consensus, if the disk stands otherwise than it did, or much of it could be freed.
     pub fn poll(&mut self, server: &Server, now: Time) -> Option<Request> {
         if now < self.look_at {
             return None;
         }
         self.look_at = now + LOOK_EVERY;
         let (free, bank) = (self.free_bytes.load(Relaxed), server.bank());
-        let reserve = RESERVE_BYTES + RESERVE_STATES * bank.bytes() as u64;
+        let state = bank.bytes() as u64;
+        self.most_state = self.most_state.max(state);
+        if state < self.most_state / 2 && self.most_state - state > SHED_BYTES {
+            self.most_state = state;
+            return Some(Request::HastenSnapshot);
+        }
+        let reserve = RESERVE_BYTES + RESERVE_STATES * state;
         let unsaved = || server.blobs().iter().map(|it| it.bytes_in_memory() as u64).sum::<u64>();
         let is_short = free < reserve + bank.blob_bytes() && free < reserve + unsaved();
-        let is_news = std::mem::replace(&mut self.is_short, is_short) != is_short;
-        if is_news && is_short {
+        let is_out = free < RESERVE_BYTES.min(state);
+        let is_news = (is_short, is_out) != (self.is_short, self.is_out);
+        if (is_short && !self.is_short) || (is_out && !self.is_out) {
             tracing::warn!("this replica's disk is nearly full: {} MiB are free", free >> 20);
         }
-        is_news.then_some(Request::ShortOfRoom(is_short))
+        (self.is_short, self.is_out) = (is_short, is_out);
+        is_news.then_some(Request::Room { is_short, is_out })
     }
+}
+
+/// What is free on the disk of `dir`, if that says.
+pub(crate) fn free_bytes_at(dir: &Path) -> Option<u64> {
+    rustix::fs::statvfs(dir).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }

@@ -4,11 +4,20 @@ use super::proposals::Proposals;
 use super::{ServerState, Settings};
 use crate::command::{Command, Shortage};
 
+/// A smaller frontier is not what has filled a disk.
+const LARGE_BYTES: usize = 64 << 20;
+
 #[derive(Default)]
 pub(super) struct FrontierWatch {
-    /// The least that the state has had on disk since some replica was found short of room.
-    least_blob_bytes: Option<u64>,
+    /// Of what the state has on disk, since some replica was found short of room.
+    on_disk: Growth,
+    /// Of the tasks in memory, which are in the log and the snapshots, since one was found out of room.
+    in_memory: Growth,
 }
+
+/// The least that a size has been while it was watched.
+#[derive(Default)]
+struct Growth(Option<u64>);
 
 impl FrontierWatch {
     /// The work of each tick.
@@ -28,17 +37,26 @@ impl FrontierWatch {
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
         // Tasks that move to another queue leave the disk and come back, which is no growth.
         let is_steady = !bank.queues.has_displaced();
-        if self.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()))
+        if self.on_disk.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()))
             && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
         {
             fail(job, Shortage::Room { replica: &replica.address });
         }
+        let out = state.replicas.iter().find(|it| it.voter && it.is_out_of_room);
+        if self.in_memory.has_grown(out.map(|_| bank.frontier().bytes() as u64))
+            && let Some((replica, job)) =
+                out.zip(bank.frontier().job_over_memory_limit(LARGE_BYTES))
+        {
+            fail(job, Shortage::Room { replica: &replica.address });
+        }
     }
+}
 
+impl Growth {
     /// A frontier that only shrinks does no harm, whatever else has filled the disk.
     fn has_grown(&mut self, bytes: Option<u64>) -> bool {
-        let least = self.least_blob_bytes.or(bytes);
-        self.least_blob_bytes = bytes.min(least);
+        let least = self.0.or(bytes);
+        self.0 = bytes.min(least);
         bytes > least
     }
 }

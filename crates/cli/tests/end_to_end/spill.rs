@@ -165,17 +165,28 @@ pub fn mount_small_disk(dir: &Path) -> bool {
 fn a_job_that_fills_the_disk_of_one_replica_fails_and_kills_none() {
     let turn = Turn::take();
     // The disk goes with its thread, so that the folder can be deleted afterwards.
-    std::thread::scope(|threads| _ = threads.spawn(|| fill_a_disk(&turn)));
+    std::thread::scope(|threads| {
+        _ = threads.spawn(|| fill_a_disk(&turn, "ALLBACK_FRONTIER_MB=128", 1000))
+    });
 }
 
-fn fill_a_disk(turn: &Turn) {
+#[test]
+fn a_job_that_fills_it_with_the_log_and_snapshots_of_tasks_in_memory_kills_none_either() {
+    let turn = Turn::take();
+    std::thread::scope(|threads| {
+        _ = threads.spawn(|| fill_a_disk(&turn, "ALLBACK_FRONTIER_DISK_MB=0", 100_000))
+    });
+}
+
+fn fill_a_disk(turn: &Turn, setting: &str, task_bytes: usize) {
     if !mount_small_disk(&turn.path("cluster/bank-0-2")) {
         return eprintln!("skipped: this user may not mount a file system");
     }
-    let up = Up::with_test_tasks(turn, "--banks 1 --workers 2 --slots 2 ALLBACK_FRONTIER_MB=128");
+    let up = Up::with_test_tasks(turn, &format!("--banks 1 --workers 2 --slots 2 {setting}"));
     let (client, replicas) = (up.client(), up.pids("bank"));
     let honest = client.submit("honest", &Do::tree(9, 5)).unwrap();
-    let reason = failure(&client.submit("endless", &Growth::Endless("x".repeat(1000))).unwrap());
+    let reason =
+        failure(&client.submit("endless", &Growth::Endless("x".repeat(task_bytes))).unwrap());
     let small = up.processes().into_iter().find(|process| process["name"] == "bank-0-2").unwrap();
     let address = small["address"].as_str().unwrap();
     assert!(reason.contains(&format!("its disk, which is nearly full at {address}")), "{reason}");

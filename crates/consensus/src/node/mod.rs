@@ -58,6 +58,7 @@ pub struct Consensus {
     /// Whether the state machine is seconds behind, or stuck.
     is_behind: bool,
     is_short_of_room: bool,
+    is_out_of_room: bool,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
     /// Whether anything has happened that may bear on leaders, seats or links.
@@ -128,6 +129,7 @@ impl Consensus {
                 founding: None,
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
+                is_out_of_room: false,
                 is_swamped: false,
                 is_writing: false,
                 awaits_roll_call: false,
@@ -150,6 +152,7 @@ impl Consensus {
             is_congested: false,
             is_behind: false,
             is_short_of_room: false,
+            is_out_of_room: false,
             is_dirty: true,
             is_stirred: true,
             diverged: None,
@@ -214,9 +217,10 @@ impl Consensus {
         self.is_congested = is_congested;
     }
 
-    /// Says whether this replica's disk is nearly full, which the leader sees in [`Output::Replicas`].
-    pub fn set_short_of_room(&mut self, is_short: bool) {
-        (self.is_short_of_room, self.is_dirty) = (is_short, true);
+    /// Says whether this replica's disk is short of room, and whether it is all but out of it. The leader
+    /// sees both in [`Output::Replicas`]. While it is short, snapshots come sooner.
+    pub fn set_room(&mut self, is_short: bool, is_out: bool) {
+        (self.is_short_of_room, self.is_out_of_room, self.is_dirty) = (is_short, is_out, true);
     }
 
     /// Proposes an entry, which must not be empty. It is dropped unless this replica still leads
@@ -350,6 +354,7 @@ impl Consensus {
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.configuration.clone()),
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
+            is_out_of_room: self.is_out_of_room,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
             awaits_roll_call: !self.has_taken_seats(),

@@ -268,6 +268,7 @@ impl Consensus {
                 && self.has_log(voter, self.seats.keep_up_to)
                 && (!self.configuration.is_joint() || self.configuration.outgoing.contains(voter)),
             is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
+            is_out_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_out_of_room),
         });
         let spares = self.spares().map(|spare| ReplicaStatus {
             address: spare.name.address.clone(),
@@ -276,6 +277,7 @@ impl Consensus {
             leads: false,
             healthy: self.is_healthy(spare),
             is_short_of_room: spare.is_short_of_room,
+            is_out_of_room: spare.is_out_of_room,
         });
         let replicas: Vec<_> = voters.chain(spares).collect();
         if replicas != self.seats.reported {

@@ -159,7 +159,10 @@ impl Consensus {
 
         let base_bytes = self.config.settings.snapshot_after_bytes;
         let snapshots = &mut self.snapshots;
-        let due_bytes = base_bytes.max(2 * snapshots.last_bytes) as f64 * snapshots.stretch;
+        // A long log saves work, but it must leave room for the snapshot that ends it.
+        let last_bytes = snapshots.last_bytes;
+        let longest = if self.is_short_of_room { last_bytes / 2 } else { 2 * last_bytes };
+        let due_bytes = base_bytes.max(longest) as f64 * snapshots.stretch;
         let is_due = snapshots.log_bytes as f64 > due_bytes;
         if (is_due || self.node.store().snapshot_wanted.get()) && snapshots.taking.is_none() {
             (snapshots.taking, snapshots.log_bytes) = (Some(self.applied.index), 0);

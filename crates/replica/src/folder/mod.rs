@@ -29,6 +29,7 @@ pub use self::restore::restore_folder;
 use self::segment::Segment;
 use self::snapshot::Stored;
 use crate::error::{At, Error};
+use crate::room::free_bytes_at;
 
 /// A data folder, locked against other processes until this is dropped.
 pub struct Folder {
@@ -232,6 +233,15 @@ impl Folder {
         let chore = move || {
             litter.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
             let Some(snapshot) = snapshot else { return Ok(None) };
+            // The log needs room meanwhile, and can do without this snapshot. A later one may be smaller.
+            let size = snapshot.data.len() as u64;
+            if free_bytes_at(&dir).is_some_and(|free| free < size + size / 2) {
+                tracing::warn!(
+                    "this replica's disk has no room for a snapshot of {} MiB",
+                    size >> 20
+                );
+                return Ok(None);
+            }
             snapshot::save(&dir, &snapshot, &last).map(Some)
         };
         let thread = std::thread::Builder::new().name("snapshot".into());

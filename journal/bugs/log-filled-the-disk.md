@@ -1,0 +1,15 @@
+# Tasks in memory filled a replica's disk
+
+**Found by** the black-box check, in `hostile-faults` with seed 775410.
+
+**How it showed.** Two runs each sent 1 GiB of children ahead. A follower with a disk of 4 GiB ended twice for lack of space, while its peers had over 2 GiB free.
+
+**Cause.** The record has no sizes of files, but the rule for snapshots explains it. After a snapshot of 1 GiB the log may grow to 2.5 GiB before the next, however small the state has become, and each replica takes
+its own at another moment. That is within the six times that we tell operators to allow. But we also promise that a frontier's growth never ends a replica, and only what was *spilled* could fail a job for room.
+
+**Fix.** A replica takes a snapshot when its state has halved. While it is short of room its log is at most half the last snapshot, and it leaves out a snapshot that would not fit. If it still runs out, it tells
+its leader, which fails the job with the most in memory if that grows.
+
+**Test.** `a_job_that_fills_it_with_the_log_and_snapshots_of_tasks_in_memory_kills_none_either` in the end-to-end tests' `spill.rs`.
+
+**Cost.** A replica that is short of room writes up to four times as many snapshots. A replica's presence and status have one more flag. Results and goals in memory can still fill a disk that is smaller than we ask for.
