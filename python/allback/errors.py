@@ -24,7 +24,7 @@ class Fenced(AllbackError):
 
 
 class Cancelled(AllbackError):
-    """The task's job or scope is ending early. The task should stop."""
+    """This run should stop: its job or scope is ending early, or its task is to run again."""
 
 
 class TablesFull(AllbackError):

@@ -16,8 +16,8 @@ pub enum Error {
     /// can carry on, but must put or look up its tables again.
     #[error("this node was fenced, and its table references from before then are void")]
     Fenced,
-    /// The task's job or scope is ending early. The task should stop.
-    #[error("the job or scope is ending early")]
+    /// This run will not count, and should stop. Its job or scope is ending early, or its task is to run again.
+    #[error("this run has been cancelled")]
     Cancelled,
     /// A table that the task had mapped was changed on this machine's disk. The task runs again.
     #[error("a table was changed in this machine's cache while the task had it mapped")]

@@ -14,7 +14,7 @@ mod waiting;
 
 pub use waiting::WaitsFor;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use allback_protocol::commit::{Refusal, Request, WorkerDemand};
@@ -56,8 +56,7 @@ pub struct Worker {
     saves: Saves,
     lifecycle: Lifecycle,
     slots: Slots,
-    /// The runs that wait in their slots: for what, and since when in vain.
-    seats: BTreeMap<usize, (WaitsFor, Time)>,
+    waits: waiting::Waits,
     cancellations: Cancellations,
     policy: Box<dyn Policy>,
     timing: TaskStats,
@@ -182,7 +181,7 @@ impl Worker {
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
             slots: Slots::default(),
-            seats: BTreeMap::new(),
+            waits: Default::default(),
             cancellations: Cancellations::default(),
             policy,
             timing: TaskStats::new(slots, cores),

@@ -48,7 +48,7 @@ impl Worker {
     }
 
     /// Abandons `run` if that can be done now, and says where its task is held then.
-    pub(super) fn take_from_run(&mut self, run: &Run) -> Option<usize> {
+    fn take_from_run(&mut self, run: &Run) -> Option<usize> {
         let can = !self.is_abandoned(run)
             && !self.is_suspect(run)
             && self.lifecycle.is_working()

@@ -1,12 +1,17 @@
 //! Runs that wait for table bytes. They leave their slots meanwhile, so that no core idles for them.
 //!
 //! Each keeps a thread, so only so many can. The others are **seated**: they wait in their slots. What they wait for
-//! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back.
+//! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back. While a
+//! suspect needs the worker to itself, every run that waits counts as seated.
+//!
+//! What seems to be down may only be very slow. So one run at a time whose task was handed back before is **favoured**: it leaves its
+//! slot in all its waits, however many are out. That way some task always gets to its end.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::{TableId, TaskId};
 
 use super::Worker;
 
@@ -23,6 +28,29 @@ pub enum WaitsFor {
     Home,
     /// A read or a save, which may take any time while its bytes move.
     Table(TableId),
+    /// Its own bank, to take a flush or what it sends ahead. That may have to go on to one that is down.
+    Bank,
+}
+
+/// The runs that wait.
+#[derive(Default)]
+pub(super) struct Waits {
+    by_run: BTreeMap<usize, Wait>,
+    /// Where the favoured run's task is held, unless that run has ended.
+    favoured: Option<(usize, TaskId)>,
+}
+
+struct Wait {
+    what: WaitsFor,
+    keeps_slot: bool,
+    /// Since when it has been seated and got nowhere.
+    since: Time,
+}
+
+impl Waits {
+    pub fn is_empty(&self) -> bool {
+        self.by_run.is_empty()
+    }
 }
 
 impl Worker {
@@ -31,44 +59,80 @@ impl Worker {
         self.slots.leave(limit, now)
     }
 
-    /// Says what `run` waits for, so that it can be [unseated](Worker::unseat_runs) if it has kept its slot.
-    pub fn note_wait(&mut self, run: &Run, leave: &Leave, what: WaitsFor, now: Time) {
-        if leave.keeps_slot() {
-            self.seats.insert(run.0, (what, now));
-        }
+    /// The same for a `run` that says `what` it waits for, and so can be [unseated](Worker::unseat_runs).
+    pub fn leave_slot_for(&mut self, run: &Run, what: WaitsFor, limit: u32, now: Time) -> Leave {
+        let limit = if self.slots.out() >= limit && self.favour(run) { u32::MAX } else { limit };
+        let leave = self.leave_slot(limit, now);
+        self.waits.by_run.insert(run.0, Wait { what, keeps_slot: leave.keeps_slot(), since: now });
+        leave
+    }
+
+    /// Says whether `run` is the favoured one, or can be from now on.
+    fn favour(&mut self, run: &Run) -> bool {
+        let (tasks, task) = (&self.tasks, &self.tasks[run.0]);
+        let Some(id) = task.id.filter(|_| task.hindered > 0) else { return false };
+        let is_running = |&(at, id): &(usize, TaskId)| {
+            tasks
+                .get(at)
+                .is_some_and(|it| it.id == Some(id) && matches!(it.state, State::Running { .. }))
+        };
+        self.waits.favoured = self.waits.favoured.filter(is_running).or(Some((run.0, id)));
+        self.waits.favoured == Some((run.0, id))
     }
 
     /// A put has given up the table `old`, and goes on with `new`.
     pub fn note_put_anew(&mut self, old: TableId, new: TableId) {
-        let of_old = self.seats.values_mut().filter(|(what, _)| *what == WaitsFor::Table(old));
-        of_old.for_each(|(what, _)| *what = WaitsFor::Table(new));
+        let of_old = self.waits.by_run.values_mut().filter(|it| it.what == WaitsFor::Table(old));
+        of_old.for_each(|it| it.what = WaitsFor::Table(new));
     }
 
     /// Abandons the seated runs that have long got nowhere, and hands their tasks back without blame.
     /// Call it with every timeout. A table `is_obstructed` while none of its bytes can move.
     pub fn unseat_runs(&mut self, is_obstructed: impl Fn(TableId) -> bool, now: Time) {
-        if self.seats.is_empty() {
+        if self.waits.is_empty() {
             return;
         }
         // Without a lease no other task could start. And a run may only wait for this worker's own bank.
         let (has_lease, mut overdue) = (self.has_lease(now), Vec::new());
-        for (&at, (what, since)) in &mut self.seats {
-            if !has_lease || matches!(*what, WaitsFor::Table(table) if !is_obstructed(table)) {
+        let quarantine = self.tasks.quarantine();
+        for (&at, Wait { what, keeps_slot, since }) in &mut self.waits.by_run {
+            let is_stuck = || match *what {
+                WaitsFor::Home => true,
+                WaitsFor::Table(table) => is_obstructed(table),
+                WaitsFor::Bank => self.tasks.is_held_up(at),
+            };
+            if !(has_lease && (*keeps_slot || quarantine.is_on()) && is_stuck()) {
                 *since = now;
                 continue;
             }
             let (job, waited) = (self.tasks[at].call.label.job, now.saturating_sub(*since));
             let is_jammed = waited >= IN_SLOT_PATIENCE && self.backoff.prolong_rest(job, now);
             // Thousands of the job's tasks may be next. A home's answer may only be slow, though.
-            if waited >= SEATED_PATIENCE || is_jammed && *what != WaitsFor::Home {
+            let is_overdue = match quarantine.is_running(at) {
+                // No favour can help a suspect, so it is given longer each time.
+                true => waited >= SEATED_PATIENCE * (1 + u32::from(self.tasks[at].hindered)),
+                false => {
+                    waited >= SEATED_PATIENCE || is_jammed && matches!(what, WaitsFor::Table(_))
+                }
+            };
+            if is_overdue {
                 overdue.push((Run(at), *what));
             }
         }
         for (run, what) in overdue {
-            let Some(task) = self.take_from_run(&run) else { continue };
+            if !self.lifecycle.is_working() || self.is_abandoned(&run) {
+                continue;
+            }
+            let flush = self.tasks.withdraw_held_up(run.0);
+            self.refuse_flushes(flush.into_iter().collect());
+            if !self.tasks.can_part(run.0) {
+                continue;
+            }
+            let task = self.tasks.part_from_run(run.0);
             let what = match what {
                 WaitsFor::Home => "a table's home".into(),
                 WaitsFor::Table(table) => format!("the home of table {table}, a copy or a disk"),
+                WaitsFor::Bank => "a bank to take its children or results".into(),
             };
             let reason = format!("it waited in its slot for {what}");
             self.backoff.rest(&mut self.tasks, task, reason, now);
@@ -79,7 +143,7 @@ impl Worker {
     /// Puts `run` back in a slot. If none is free, the next is kept for it: ask again when
     /// [`Worker::has_slot_to_return_to`], and now and then anyway.
     pub fn return_to_slot(&mut self, leave: Leave, run: &Run, now: Time) -> Result<(), Leave> {
-        self.seats.remove(&run.0);
+        self.waits.by_run.remove(&run.0);
         let (counts, is_abandoned) =
             ((self.tasks.running(), self.timing.slots()), self.is_abandoned(run));
         let (left_at, has_bytes_since) = self.slots.come_back(leave, counts, is_abandoned, now)?;

@@ -1,0 +1,133 @@
+//! Runs that wait keep no other task from their worker for long, and still come to an end.
+
+use std::time::Duration;
+
+use allback_protocol::kind::Kind;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{FromBank, Profile};
+use allback_protocol::task::{Delivery, Label};
+use allback_protocol::{BankId, ClusterId, JobId, WorkerId, codec};
+use allback_worker::{Emitted, Event, Outcome, Run, WaitsFor, Worker, WorkerConfig};
+
+/// A worker with one slot, whose bank does no more than to renew its lease.
+struct Story {
+    worker: Worker,
+    link: LinkId,
+    now: Time,
+    delivered: u64,
+}
+
+fn job() -> JobId {
+    JobId::new(BankId::FIRST, 0)
+}
+
+impl Story {
+    fn new() -> Story {
+        let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
+        let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+        let (replicas, cluster) = (vec!["leader:7400".into()], None);
+        let config = WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
+        let mut worker = Worker::new(config);
+        worker.handle_timeout(Time::ZERO);
+        let Some(LinkCommand::Dial(link, _)) = worker.poll_link() else {
+            panic!("it did not dial")
+        };
+        let mut story = Story { worker, link, now: Time::ZERO, delivered: 0 };
+        let worker = Some(WorkerId { bank, serial: 0 });
+        story.tell(&FromBank::Welcome { cluster: ClusterId(1), position: 1, worker });
+        story
+    }
+
+    fn tell(&mut self, message: &FromBank) {
+        self.worker.handle_link(&LinkEvent::Frame(self.link, codec::encode(message)), self.now);
+    }
+
+    fn deliver(&mut self, is_suspect: bool, hindered: u8) {
+        let (scope, depth, priority, family) = Default::default();
+        let label = Label { job: job(), scope, kind: Kind(0), depth, priority, family };
+        let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
+        let task = Delivery {
+            label,
+            keyed,
+            is_reader,
+            moved,
+            is_suspect,
+            hindered,
+            claim,
+            tables,
+            payload,
+        };
+        self.tell(&FromBank::Deliveries { first: self.delivered, tasks: vec![task] });
+        self.delivered += 1;
+    }
+
+    fn start(&mut self, is_suspect: bool, hindered: u8) -> Run {
+        self.deliver(is_suspect, hindered);
+        self.worker.start(self.now).expect("the slot is free")
+    }
+
+    /// Says whether `run` is given up in the next seconds.
+    fn is_unseated_within(&mut self, seconds: u32, run: &Run) -> bool {
+        for _ in 0..10 * seconds {
+            self.now += Duration::from_millis(100);
+            self.worker.unseat_runs(|_| true, self.now);
+            self.worker.handle_timeout(self.now);
+            self.tell(&FromBank::Pong);
+        }
+        assert!(self.worker.has_lease(self.now));
+        self.worker.is_abandoned(run)
+    }
+}
+
+#[test]
+fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_job_is_throttled() {
+    let mut story = Story::new();
+    let run = story.start(false, 0);
+    let result = Emitted { tables: Default::default(), payload: vec![0; 100], bound: None };
+    // No receipt comes for the first commit, so the result stays here.
+    assert!(!story.is_unseated_within(1, &run));
+    let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result], story.now);
+    let _seat = story.worker.leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
+    assert!(!story.is_unseated_within(10, &run));
+    story.tell(&FromBank::Throttled(vec![job()]));
+    assert!(story.is_unseated_within(4, &run));
+    let mut events = std::iter::from_fn(|| story.worker.poll_event());
+    assert!(events.any(|it| matches!(it, Event::Answered(of, Outcome::Cancelled) if of == ticket)));
+}
+
+#[test]
+fn a_suspect_that_waits_is_unseated_but_later_each_time() {
+    for (hindered, seconds) in [(0, 3), (2, 9)] {
+        let mut story = Story::new();
+        let run = story.start(true, hindered);
+        let _leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+        assert!(!story.is_unseated_within(seconds - 1, &run));
+        assert!(story.is_unseated_within(2, &run));
+    }
+}
+
+#[test]
+fn a_run_that_waits_out_of_its_slot_is_unseated_for_a_suspect() {
+    let mut story = Story::new();
+    let run = story.start(false, 0);
+    let _leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    assert!(!story.is_unseated_within(10, &run));
+    story.deliver(true, 0);
+    assert!(story.is_unseated_within(4, &run));
+}
+
+#[test]
+fn one_task_that_was_handed_back_outlasts_all_its_waits_for_a_slow_home() {
+    let mut story = Story::new();
+    let first = story.start(false, 1);
+    for _ in 0..3 {
+        let leave = story.worker.leave_slot_for(&first, WaitsFor::Home, 0, story.now);
+        assert!(!story.is_unseated_within(10, &first));
+        assert!(story.worker.return_to_slot(leave, &first, story.now).is_ok());
+    }
+    let _leave = story.worker.leave_slot_for(&first, WaitsFor::Home, 0, story.now);
+    story.worker.step_aside();
+    let second = story.start(false, 1);
+    let _seat = story.worker.leave_slot_for(&second, WaitsFor::Home, 0, story.now);
+    assert!(story.is_unseated_within(4, &second));
+}

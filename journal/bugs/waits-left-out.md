@@ -1,0 +1,15 @@
+# Three waits that the rule for seated runs left out
+
+**Found by** the author and a tester of [that rule](waits-in-slots.md), by reading.
+
+- A flush or a large `emit` of a throttled job kept its slot for as long as another bank was down, if `--waiting-tasks` others were out. It is now unseated after 3 s of that, like any other.
+- A suspect that waited for a stopped bank kept every other task off its worker. So did any run that waited out of its slot, once a suspect was to start after it. While a suspect runs or waits
+  to, every run that waits now counts as seated. The suspect itself gets 3 s more each time.
+- A home that takes seconds for each answer looks as if it were down. Only runs that were out of their slots got their answers, and one with many waits had to be lucky in each. Now one run at a time whose task was
+  handed back before may leave its slot in all its waits, so some task always ends.
+
+A run that was handed back also logged "the job or scope is ending early". The error now says only that the run was cancelled.
+
+**Tests.** `crates/worker/tests/waits.rs`, in simulated time.
+
+**Cost.** One more thread or prover than `--waiting-tasks`. A seated run whose job is throttled for 3 s on end loses its work, even if no bank is down. A suspect that keeps waiting has its worker for ever longer between its rests.
