@@ -158,6 +158,7 @@ Each says what happened, what found it, and what fixed it.
 - [A save waited behind a repair, and its spares made it worse](bugs/starved-by-a-repair.md).
 - [Tasks in memory filled a replica's disk](bugs/log-filled-the-disk.md).
 - [Three waits that the rule for seated runs left out](bugs/waits-left-out.md).
+- [A worker kept the memory of a million freed tables](bugs/memory-of-freed-tables.md).
 - [A slow repair began again for ever, and slow disks served nobody](bugs/slow-repair.md).
 - [A job was taken for a repeat of one that had other tables](bugs/same-name-other-table.md).
 - [Many small jobs that kept their lemmas crashed the first bank for good](bugs/a-mapping-for-each-small-job.md).

@@ -25,6 +25,7 @@ mod copy;
 mod copy_writer;
 mod direct;
 mod drive;
+mod ebb;
 mod error;
 mod excerpt;
 mod fetch;

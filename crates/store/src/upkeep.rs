@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::blocking::start_blocking;
 use crate::copy::Original;
 use crate::drive::hung;
+use crate::ebb::{Ebb, release_memory};
 use crate::folder::Folder;
 use crate::node::StoreState;
 use crate::patience::Patience;
@@ -115,20 +116,23 @@ fn report_lost(node: &StoreState, folder: &Folder, mut tables: Vec<TableId>) {
 pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
     // Workers that started together drift apart.
     let period = || sleep(AUDIT_PERIOD.mul_f32(0.8 + 0.2 * fastrand::f32()));
-    let mut due = period();
+    let (mut due, mut ebb) = (period(), Ebb::default());
     loop {
         due.await;
         due = period();
-        audit(&node).await;
+        let tables = audit(&node).await;
         node.peers.tidy();
         node.outlines.tidy();
         node.homes.obstacles.tidy();
+        if ebb.is_due(tables) {
+            start_blocking(release_memory);
+        }
     }
 }
 
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
-/// of half-finished puts.
-pub(crate) async fn audit(node: &StoreState) {
+/// of half-finished puts. Says how many tables that are.
+pub(crate) async fn audit(node: &StoreState) -> usize {
     let folder = node.folder.as_ref().filter(|folder| !folder.drive.is_given_up());
     folder.inspect(|folder| report_lost(node, folder, folder.aside()));
     let mut saved = folder.map(|folder| folder.tables()).unwrap_or_default();
@@ -138,6 +142,7 @@ pub(crate) async fn audit(node: &StoreState) {
     let remembered = node.folder.iter().flat_map(|folder| folder.remembered());
     let others = node.cache.tables().into_iter().chain(remembered);
     let others: FxHashSet<_> = others.filter(|table| !is_saved.contains(table)).collect();
+    let count = others.len() + saved.len();
     for table in others.into_iter().chain(saved) {
         homes.entry(table.home()).or_default().push(table);
     }
@@ -152,6 +157,7 @@ pub(crate) async fn audit(node: &StoreState) {
             (node.homes.send)(home, ToCatalog::Audit { saved, cached });
         }
     }
+    count
 }
 
 /// Warns for as long as the disk hangs or fails, whether or not anything waits for it.

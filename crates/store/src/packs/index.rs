@@ -105,10 +105,11 @@ impl PackIndex {
         }
     }
 
-    /// Gives up its own room if very many copies have gone, and says whether it did.
-    pub fn shrink(&mut self) -> bool {
-        let is_sparse = self.tables.capacity() > 4 * self.tables.len().max(16 << 10);
-        is_sparse.then(|| self.tables.shrink_to_fit()).is_some()
+    /// Gives up its own room if very many copies have gone.
+    pub fn shrink(&mut self) {
+        if self.tables.capacity() > 4 * self.tables.len().max(16 << 10) {
+            self.tables.shrink_to_fit();
+        }
     }
 
     /// The tables whose copies do not end within the first `len` bytes of a pack.

@@ -169,9 +169,7 @@ impl Packs {
                 tracing::warn!("cannot delete freed tables, and will try again: {error}");
                 sleep(RETRY).await;
             }
-            if self.index.lock().shrink() {
-                self.drive.delete(release_memory).await;
-            }
+            self.index.lock().shrink();
             sleep(RECLAIM_PAUSE).await;
         }
     }
@@ -361,15 +359,6 @@ impl Packs {
 }
 
 type AppendOutcome = oneshot::Receiver<io::Result<()>>;
-
-/// The C library's allocator keeps what many small things have freed, unless it is asked.
-fn release_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: this only returns free pages to the kernel.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
 
 fn answer(appends: Vec<PendingCopy>, outcome: &io::Result<()>) {
     for append in appends {
