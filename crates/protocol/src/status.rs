@@ -251,7 +251,7 @@ pub struct Totals {
 /// How many loans were taken back, by cause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TakeBacks {
-    /// The return was late, and the borrower was fenced, was draining, or was not heard by its bank.
+    /// The borrower was fenced, was draining, or was not heard by its bank, when its return was late or its claim came.
     pub gone: u64,
     /// Nothing came from the borrower for a second. Datagrams are lost, or one of the two reads none.
     pub silent: u64,

@@ -26,6 +26,10 @@ pub(super) struct Job {
     was_deleted: bool,
     verdict: Option<Verdict>,
     announced_at: Time,
+    /// The cluster's [`Checker::orphanings`] when the first of its tasks started.
+    orphanings_before: Option<u64>,
+    /// Whether its own tally had a task that was run again, by its verdict.
+    has_requeued: bool,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
     optional: FxHashSet<TaskNo>,
 }
@@ -46,6 +50,9 @@ impl Checker {
         self.clock.trace(format_args!("{worker:?} starts task {task} of job {job}"));
         self.report.runs += 1;
         self.report.speculative_runs += u64::from(is_speculative);
+        if self.job(job).orphanings_before.is_none() {
+            self.job(job).orphanings_before = Some(self.orphanings());
+        }
         // An orphan may end at any time, but its line must not go on for ever.
         let announced_at = self.job(job).announced_at;
         let is_recent = self.since(announced_at) <= 2 * VERDICT_LIMIT;
@@ -106,17 +113,34 @@ impl Checker {
         task: TaskNo,
     ) {
         self.busy_for(job, Duration::ZERO);
-        let Job { verdict, optional, .. } = self.job(job);
+        let Job { verdict, optional, orphanings_before, has_requeued, .. } = &self.jobs[&job];
         let is_late =
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
         // Like a fenced worker's run, one on a loan that was lost may go on. Exact counts show that
-        // it did not count.
-        let is_orphan = is_speculative && self.may_have_lost_a_loan();
-        self.report.orphan_runs += u64::from(is_late && is_orphan);
+        // it did not count. A fault alone is no excuse: something must have been lost during this job.
+        let is_orphan = is_late
+            && is_speculative
+            && self.may_have_lost_a_loan()
+            && (*has_requeued || Some(self.orphanings()) > *orphanings_before);
+        self.report.orphan_runs += u64::from(is_orphan);
         self.demand(
             !is_late || is_orphan,
             format_args!("P1: task {task} ran after job {job} was done"),
         );
+    }
+
+    /// Counts all that can make an orphan: identities that have ended, banks that were written off, and
+    /// loans that were taken back.
+    fn orphanings(&self) -> u64 {
+        let at_banks = self.state.ids().map(|bank| {
+            let loans = self.state.bank(bank).totals().loans_taken_back;
+            loans.gone
+                + loans.silent
+                + loans.unready
+                + loans.expired
+                + u64::from(self.is_lost(bank))
+        });
+        self.retired.len() as u64 + at_banks.sum::<u64>()
     }
 
     pub(super) fn may_have_lost_a_loan(&self) -> bool {
@@ -204,8 +228,9 @@ impl Checker {
         let root = name.parse().expect("a job is named after its first task");
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
+        let has_requeued = self.state.bank(id.home()).requeued(id) > 0;
         let job = self.job(id);
-        job.announced_at = now;
+        (job.announced_at, job.has_requeued) = (now, has_requeued);
         assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
         match verdict {
             Verdict::Done => {

@@ -63,6 +63,10 @@ impl Books {
         Books((0..banks).map(copy).collect())
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = BankId> {
+        (0..self.0.len() as u16).map(BankId)
+    }
+
     pub fn bank(&self, bank: BankId) -> &Bank {
         self.0[usize::from(bank.0)].server.bank()
     }

@@ -66,6 +66,11 @@ impl Bank {
         self.jobs.get(job).into_iter().flat_map(|job| job.offers().bounds())
     }
 
+    /// How many tasks of a job whose home this is have been put back to run again.
+    pub fn requeued(&self, job: JobId) -> u64 {
+        self.jobs.get(job).map_or(0, |it| it.status(job, 0).tally.requeued)
+    }
+
     /// How many workers and clients are live.
     pub fn identities(&self) -> usize {
         self.identities.live.len()
