@@ -263,3 +263,4 @@ Each says what happened, what found it, and what fixed it.
 - [`write-off bank` took a bank that was at work](bugs/healthy-bank-written-off.md).
 - [Unique tasks of new jobs waited for a bank that was down and had never had a worker](bugs/keys-for-an-unused-bank.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).
+- [A replica's new `--domain` was ignored](bugs/stale-seat-domain.md).

@@ -441,6 +441,27 @@ fn no_spare_gives_one_domain_a_majority() {
 }
 
 #[test]
+fn a_spare_is_held_against_the_domains_that_replicas_were_restarted_with() {
+    let mut cluster = Cluster::new(1, 3, 2);
+    cluster.keeps_tokens = true;
+    cluster.expect_health(3, ms(1000));
+    for (n, domain) in "abcac".chars().enumerate() {
+        cluster.kill(n);
+        cluster.machines[n].domain = domain.into();
+        if n < 4 {
+            cluster.start(n);
+        }
+        cluster.run(ms(3000));
+    }
+    cluster.power_off(2);
+    cluster.run(ms(10_000));
+    assert!(!cluster.process(3).consensus.is_voter());
+    cluster.start(4);
+    cluster.expect_health(3, ms(1000));
+    assert!(cluster.process(4).consensus.is_voter());
+}
+
+#[test]
 fn a_check_finds_no_replica_healthy_that_was_emptied_just_before() {
     for_many_banks(|mut cluster, seats| {
         let leader = cluster.leader().unwrap();

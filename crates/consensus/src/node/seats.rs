@@ -196,13 +196,19 @@ impl Consensus {
             return next;
         }
         next.learners.clear();
+        // A restart keeps a replica's id, but may give it another domain.
+        for voter in &mut next.voters {
+            let there = self.peers.at(&voter.address).filter(|there| there.name.id == voter.id);
+            there.into_iter().for_each(|there| voter.domain.clone_from(&there.domain));
+        }
+        let holders = next.voters.clone();
         // The voters as they will be once every successor has its seat.
         let mut planned = next.voters.clone();
         for seat in 0..planned.len() {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
             if self.has_log(&successor, self.seats.changed_at) {
-                next.outgoing.clone_from(&self.configuration.voters);
+                next.outgoing.clone_from(&holders);
                 next.voters[seat] = successor;
             } else {
                 next.learners.push(successor);
