@@ -264,3 +264,4 @@ Each says what happened, what found it, and what fixed it.
 - [Unique tasks of new jobs waited for a bank that was down and had never had a worker](bugs/keys-for-an-unused-bank.md).
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).
 - [A replica's new `--domain` was ignored](bugs/stale-seat-domain.md).
+- [A lost bank's workers never joined another, if the first bank had moved since](bugs/stranded-after-write-off.md).

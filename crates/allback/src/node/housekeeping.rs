@@ -23,6 +23,8 @@ pub(super) struct Housekeeping {
     looked_at: Instant,
     /// When to ask the first bank, unless its own is heard from before.
     ask_at: Instant,
+    /// Stays open for as long as its own bank is silent, and so follows the first bank if that moves.
+    first_bank: Option<Queries>,
 }
 
 impl Housekeeping {
@@ -31,10 +33,11 @@ impl Housekeeping {
             usage: None,
             looked_at: Instant::now(),
             ask_at: Instant::now() + LOST_INTERVAL,
+            first_bank: None,
         }
     }
 
-    pub fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &Post) {
+    pub fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &mut Post) {
         let since = self.looked_at.elapsed();
         if since < USAGE_INTERVAL {
             return;
@@ -51,16 +54,18 @@ impl Housekeeping {
             state.worker.set_neighbours(neighbours);
             state.worker.has_lease(now)
         });
+        self.first_bank.iter().for_each(|line| post.move_first_bank(line.replicas()));
         if has_lease {
-            self.ask_at = self.looked_at + FIRST_LOOK;
+            (self.ask_at, self.first_bank) = (self.looked_at + FIRST_LOOK, None);
         } else if self.looked_at >= self.ask_at {
             self.ask_at = self.looked_at + LOST_INTERVAL;
             tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
-            let first_bank =
-                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security);
+            let first_bank = self.first_bank.get_or_insert_with(|| {
+                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security)
+            });
             tokio::spawn(tokio::time::timeout(
                 LOST_INTERVAL,
-                find_bank(first_bank, post.bank, identity.clone()),
+                find_bank(first_bank.clone(), post.bank, identity.clone()),
             ));
         }
     }

@@ -183,8 +183,11 @@ fn disk_gone_waits_for_the_end_of_an_answer_that_comes_in_parts() {
     site.ask(&command).assert_error("its disk is not gone");
 }
 
-#[test]
-fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it() {
+/// Starts two banks and a worker of the second, and later moves every seat of the first to a spare.
+fn move_the_first_bank(
+    before: impl FnOnce(&mut Site),
+    after: impl FnOnce(&mut Site, &allback::Client),
+) {
     let turn = Turn::take();
     let addresses = [(); 2].map(|()| [(); 3].map(|()| free_address()).to_vec());
     let mut site = Site::with_flags(&turn, addresses.to_vec(), "--replace-after-ms 1000");
@@ -198,6 +201,7 @@ fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it()
         BTreeSet::from_iter(healthy.map(|it| it.address))
     };
 
+    before(&mut site);
     for seat in 0..3 {
         site.addresses[0].push(free_address());
         site.run(0, seat + 3);
@@ -208,10 +212,28 @@ fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it()
         eventually("it has the seat", || healthy(true) == seats);
     }
 
-    client.reconnect().unwrap().submit_json("new", "unknown", "0").unwrap();
-    client.submit_json("old", "unknown", "0").unwrap();
-    assert_eq!(site.ask("retire 1").code, Some(0));
+    after(&mut site, &client);
     within(30, "the worker has moved", || bank(0).is_some_and(|it| it.workers.len() == 1));
+}
+
+#[test]
+fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it() {
+    move_the_first_bank(
+        |_| {},
+        |site, client| {
+            client.reconnect().unwrap().submit_json("new", "unknown", "0").unwrap();
+            client.submit_json("old", "unknown", "0").unwrap();
+            assert_eq!(site.ask("retire 1").code, Some(0));
+        },
+    );
+}
+
+#[test]
+fn a_lost_banks_worker_finds_a_first_bank_that_has_moved_since_the_loss() {
+    move_the_first_bank(
+        |site| (0..3).for_each(|seat| site.stop(1, seat)),
+        |site, _| assert_eq!(site.ask("write-off bank 1").code, Some(0)),
+    );
 }
 
 #[test]
