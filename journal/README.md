@@ -265,3 +265,4 @@ Each says what happened, what found it, and what fixed it.
 - [A waiting spare lost its bank](bugs/spare-lost-its-bank.md).
 - [A replica's new `--domain` was ignored](bugs/stale-seat-domain.md).
 - [A lost bank's workers never joined another, if the first bank had moved since](bugs/stranded-after-write-off.md).
+- [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).

@@ -33,7 +33,7 @@ use std::convert::Infallible;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_net::{NetError, Security};
 use allback_protocol::message::{Answer, Query};
@@ -58,6 +58,9 @@ use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
+/// Signals within this time are one. A service manager signals a whole group of processes, of which
+/// the worker's parent may pass its own on.
+const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 /// A worker that has left its bank only to even them out goes back if it finds no other in this time.
 const RELOCATION: Duration = Duration::from_secs(2);
 /// One that is refused on its way to another bank waits this long.
@@ -133,7 +136,7 @@ impl Worker {
     }
 
     /// Works until SIGTERM or SIGINT, then drains: it hands back the tasks that wait and lets the
-    /// running ones finish. A second signal cuts that short.
+    /// running ones finish. Another signal, a second or more later, cuts that short.
     ///
     /// It waits out any outage of the cluster, and joins anew if it is fenced. It installs handlers for
     /// the signals of a crash, by which a task that keeps ending the process fails its job.
@@ -328,7 +331,14 @@ async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible
 async fn drain_on_signal(identity: &Arc<Identity>, signals: &mut Signals, timeout: Duration) {
     signals.next().await;
     identity.is_signalled.store(true, Relaxed);
-    drain(identity, tokio::time::timeout(timeout, signals.next())).await;
+    let signalled_at = Instant::now();
+    let second_signal = async {
+        signals.next().await;
+        while signalled_at.elapsed() < SIGNAL_ECHO {
+            signals.next().await;
+        }
+    };
+    drain(identity, tokio::time::timeout(timeout, second_signal)).await;
 }
 
 /// Has the identity leave once its running tasks have ended, or `patience` has. Returns only if the

@@ -35,6 +35,9 @@ fn a_worker_drains_on_sigterm() {
     let pid = gate.first_arrival();
     eventually("the job is under way", || tree.status().unwrap().tally.finished > 200);
     signal(pid, libc::SIGTERM);
+    // As from a parent that got the same signal.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    signal(pid, libc::SIGTERM);
     expect_tree(&tree, 10);
     assert!(!is_gone(pid), "it waits for its running task");
 
