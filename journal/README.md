@@ -266,3 +266,4 @@ Each says what happened, what found it, and what fixed it.
 - [A replica's new `--domain` was ignored](bugs/stale-seat-domain.md).
 - [A lost bank's workers never joined another, if the first bank had moved since](bugs/stranded-after-write-off.md).
 - [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).
+- [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).

@@ -83,6 +83,8 @@ pub enum Need {
     },
     /// The bank is being retired, and the first bank has too little room for its unfinished tasks.
     Room,
+    /// It and this other bank both have leaders, but one cannot reach the other.
+    Link(BankId),
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -119,6 +121,7 @@ impl Wait {
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
             Need::Room => "room",
+            Need::Link(_) => "link",
         }
     }
 
@@ -184,6 +187,9 @@ impl Wait {
             Need::Room => format!(
                 "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks"
             ),
+            Need::Link(other) => {
+                format!("banks {bank} and {other} both answer, but one cannot reach the other")
+            }
             Need::Witnesses(banks) => format!(
                 "bank {bank} is new or has restarted, and exchanges no tasks or credit until it has \
                  heard from bank {}",
@@ -271,6 +277,9 @@ impl Wait {
             Need::Room => "let the jobs go on, or make room on the disks of bank 0, or raise its \
                  limits with `allback bank --frontier-mb MIB --frontier-disk-mb MIB`"
                 .into(),
+            Need::Link(_) => "let the replicas of each dial the addresses that \
+                 `allback status --json` gives for the other"
+                .into(),
             Need::Witnesses(banks) => {
                 let first = banks.first().unwrap_or(&BankId::FIRST);
                 format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")
@@ -280,7 +289,16 @@ impl Wait {
 }
 
 /// Leaves one of each wait, and no word of the silence of a bank that is known to have halted.
+///
+/// A bank cannot tell a broken link from a peer that is down, so a link counts only if both ends name it.
 pub fn tidy(waits: &mut Vec<Wait>) {
+    let named = waits.clone();
+    waits.retain(|wait| match wait.need {
+        Need::Link(other) => {
+            wait.bank < other && named.contains(&Wait::of_bank(other, Need::Link(wait.bank)))
+        }
+        _ => true,
+    });
     let has_halted = |wait: &&Wait| matches!(wait.need, Need::SoundDisks(_));
     let halted: Vec<_> = waits.iter().filter(has_halted).map(|wait| wait.bank).collect();
     for wait in std::mem::take(waits) {

@@ -10,6 +10,7 @@ use allback_protocol::message::{
 };
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::summary::{JobSummary, QueueSummary};
+use allback_protocol::wait::{self, Need, Wait};
 use allback_protocol::{BankId, TableId, WorkerId, codec};
 
 use super::feed::Cursor;
@@ -214,4 +215,29 @@ fn the_first_bank_says_with_whom_it_trades() {
     assert_eq!(partners(&mut story), Some(1));
     story.run(20);
     assert_eq!(partners(&mut story), Some(0));
+}
+
+#[test]
+fn a_link_is_named_if_both_of_its_banks_have_long_missed_the_other() {
+    let (mut story, id) = (Story::new(), BankId(1));
+    let info = BankInfo { id, nonce: 1, version: 0, replicas: vec!["there".into()] };
+    story.server.apply(&codec::encode(&Command::Learn(info)), story.now);
+    let link = Wait::of_bank(BankId::FIRST, Need::Link(id));
+    let shown = |story: &mut Story, reader, of_the_other: &[Wait]| {
+        story.call(reader, Role::Operator, Caller::Reader);
+        story.send(reader, Role::Operator, &ToBank::Query { id: 0, query: Query::Status });
+        let mut waits = of_the_other.to_vec();
+        for (_, message) in story.run(1) {
+            if let FromBank::Answer { answer: Answer::Status(_, own), .. } = message {
+                waits.extend(own);
+            }
+        }
+        wait::tidy(&mut waits);
+        waits
+    };
+    let back = [Wait::of_bank(id, Need::Link(BankId::FIRST))];
+    assert_eq!(shown(&mut story, 1, &back), []);
+    story.run((3000 / TICK.as_millis()) as usize);
+    assert_eq!(shown(&mut story, 2, &back), [link]);
+    assert_eq!(shown(&mut story, 3, &[]), [], "the other is merely down");
 }

@@ -48,6 +48,8 @@ pub(super) struct Peer {
     pub estate: Option<(Estate, Time)>,
     /// When it last spoke on a link that it dialed, or else when this leader first looked.
     pub called_at: Option<Time>,
+    /// Whether calls have long failed in either direction.
+    pub is_cut_off: bool,
     /// Since when this leader has found it unreachable.
     unheard_since: Option<Time>,
 }
@@ -86,6 +88,7 @@ impl Peer {
             halt: None,
             estate: None,
             called_at: None,
+            is_cut_off: false,
             unheard_since: None,
         }
     }
@@ -123,6 +126,11 @@ impl Peer {
     /// Whether its own batches have long had no way here. It may answer this bank all the same.
     pub fn has_stopped_calling(&mut self, now: Time) -> bool {
         now >= *self.called_at.get_or_insert(now) + UNREACHABLE + AWAY
+    }
+
+    pub fn watch_link(&mut self, now: Time) {
+        self.is_cut_off =
+            self.has_stopped_calling(now) || !self.is_heard(now) && self.is_away(false, now);
     }
 
     /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.

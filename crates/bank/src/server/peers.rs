@@ -177,6 +177,7 @@ impl Leader {
                 self.proposals.push(&Command::Route { bank: id, reachable, open });
             }
             peer.tell_directory(&bank.directory, now);
+            peer.watch_link(now);
         }
     }
 
