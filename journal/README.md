@@ -267,3 +267,4 @@ Each says what happened, what found it, and what fixed it.
 - [A lost bank's workers never joined another, if the first bank had moved since](bugs/stranded-after-write-off.md).
 - [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
+- [The simulator excused any late run on a loan](bugs/orphans-excused.md).
