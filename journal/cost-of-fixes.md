@@ -41,4 +41,4 @@ Together they took 15% more processor time. On a busy machine, one run each, a h
 
 ## Formats
 
-The protocol is version 7, and a replica's folder version 4. An older folder is refused. Each bug's page has its other costs.
+The protocol is version 8, and a replica's folder version 5. An older folder is refused. Each bug's page has its other costs.
