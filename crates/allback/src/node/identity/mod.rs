@@ -1,6 +1,8 @@
 //! One identity's state, shared by the thread that drives it and the threads that use it.
 
 mod tables;
+#[cfg(test)]
+mod tests;
 
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
