@@ -10,7 +10,7 @@
 
 **Test.** `saving::a_run_that_stops_because_its_put_said_so_does_not_count`.
 
-**Cost.** None. The error's text still speaks of a job that is ending.
+**Cost.** None.
 
 ## A borrowed run that stopped with its worker
 
@@ -22,6 +22,20 @@
 
 **Fix.** An identity that has ended sends no datagram. The owner takes the loan back, as after a crash.
 
-**Test.** `test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count`.
+**Tests.** `test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count`, which needs luck to fail without the fix, and `an_identity_that_has_ended_sends_no_datagram`, which does not.
 
 **Cost.** A borrowed run that does finish just after that moment runs again.
+
+## A run that stopped at a void reference
+
+**Found by** a tester of the fix above.
+
+**How it showed.** A task kept a table in a global, and its worker was fenced. A later task used that reference, got `Fenced` and returned, as it is told to. Its job was `done` without its work.
+
+**Cause.** Only `Cancelled` was taken for an order to stop. `Fenced` was thought to come only once the identity has ended, but a reference of an earlier one gives it too, and so does a table that is freed before word of the fence has come.
+
+**Fix.** It is treated as `Cancelled` is.
+
+**Test.** `test_a_run_that_stops_because_its_reference_is_void_does_not_count`.
+
+**Cost.** A task that catches `Fenced` and carries on runs once more. If it leaves the void reference where its next run will use it, it can finish only on another worker, like one that passes the error on. `cx.kept` is emptied at a fence.

@@ -660,3 +660,24 @@ def stop_on_the_way(cx, folder, left):
     cx.add("steps")
     if left > 1:
         cx.spawn(stop_on_the_way.options(key=left), folder, left - 1)
+
+
+_outside_kept = []
+
+
+@allback.task
+def stop_at_a_void_reference(cx, note):
+    """Its first run keeps a table where no fence clears it, and has its worker fenced."""
+    if not note.exists():
+        note.touch()
+        _outside_kept.append(cx.put(b"lemmas"))
+        while not cx.is_cancelled():
+            os.system(f"kill -STOP {os.getpid()}; sleep 4; kill -CONT {os.getpid()}")
+            time.sleep(1)
+        return None
+    try:
+        while _outside_kept:
+            cx.map(_outside_kept.pop())
+    except allback.Fenced:
+        return None
+    return "finished"

@@ -4,7 +4,16 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import crash, err_just_before_a_signal, fibonacci, gate, halve, spin, stop_on_the_way
+from tasks import (
+    crash,
+    err_just_before_a_signal,
+    fibonacci,
+    gate,
+    halve,
+    spin,
+    stop_at_a_void_reference,
+    stop_on_the_way,
+)
 from test_scripts import run
 
 import allback
@@ -139,3 +148,8 @@ def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path
     monkeypatch.setenv("ALLBACK_DRAIN_TIMEOUT", "0s")
     with allback.LocalCluster(4, modules=["tasks"]) as cluster:
         assert cluster.run(stop_on_the_way, tmp_path, 600).counters["steps"] == 600
+
+
+def test_a_run_that_stops_because_its_reference_is_void_does_not_count(tmp_path):
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+        assert cluster.run(stop_at_a_void_reference, tmp_path / "note").results == ["finished"]

@@ -244,7 +244,7 @@ fn attempt(
     let failure = match catch_unwind(AssertUnwindSafe(|| code(cx))) {
         // A task that stops because a call told it to has not done its work, so that run must not count.
         Ok(Ok(())) if cx.was_told_to_stop && !cx.is_cancelled() => {
-            Failure::Error(crate::Error::Cancelled.into())
+            Failure::Error("it returned after a call had given `Cancelled` or `Fenced`".into())
         }
         Ok(Ok(())) => return Ok(()),
         Ok(Err(error)) => Failure::Error(error),
