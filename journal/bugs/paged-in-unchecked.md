@@ -12,8 +12,9 @@ Only if the last such check showed that the table does not stay in memory are th
 before 5.14 checked nothing; a chunk is now mapped by reading it through `/proc/self/mem`, which any kernel can do. If one is wrong the run does not count, and the copy is fetched anew. The same happens if the file can no longer be opened,
 which used to be charged to a prover's task.
 
-**A client's mappings stay in memory.** It has no run to void, so a copy that would go to disk is sealed in memory instead, beyond the budget, and dropped as soon as it is idle. Only one that would take over half of what
-its machine and control groups have left still goes to disk: to refuse that would fail programs that work on every sound disk, and to take it would have them killed.
+**A client's mappings stay in memory.** It has no run to void, so a copy that would go to disk is sealed in memory instead, beyond the budget, and dropped as soon as it is idle. Once all that is beyond would be over half of what
+its machine and control groups have left, a copy still goes to disk: to refuse that would fail programs that work on every sound disk, and to take it would have them killed.
+At first each table could take half by itself, so that many took nearly all, and several at once more than all. A tester of the fix found that by reading.
 
 **What is left.** A change while a client holds such a mapping ([the other mappings that outlive a run](kept-wrong-bytes.md) are covered); a disk that gives wrong bytes once, for a page that is then dropped; and a page that comes and goes
 within a short run on a table that is larger than memory. The first two leave nothing to find or to undo afterwards, so a page would have to be checked *before* its reader sees it, or never leave memory. We tried, as an ordinary user on Linux 7.3:
@@ -27,7 +28,7 @@ within a short run on a table that is larger than memory. The first two leave no
 `known/tables/disk_wrong_once.sh` shows the second. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
 Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
 
-**Tests.** `cache::witness::a_page_that_comes_back_changed…` and `a_wrong_page_that_has_left_memory_again…` and `cache::a_client_holds_no_mapping_of_a_disk…` in `crates/store`. None ran on a kernel before 5.14.
+**Tests.** `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
 
 **Cost.** A client may hold more than its memory budget. The rest is only for tables that are cached on disk: 0.7 ms for each run that maps one of 100 MB, where an empty run took 0.04 (one run each, on a busy machine), and in proportion for larger ones. Each worker that adopts such a copy hashes it once, and the witness counts in its resident size.
 The first run after the kernel has dropped a table's pages reads them all again, however few it needed. Without `/proc/self/pagemap`, every run hashes all that it has mapped.

@@ -70,6 +70,8 @@ pub(crate) struct Cache {
     spare_descriptors: u64,
     /// How many small copies it keeps, unless they are in use.
     max_small_copies: usize,
+    /// Says how much more memory this process could take.
+    spare_memory: fn() -> u64,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
     /// Set once the node knows its cluster, before which it reads nothing.
@@ -213,6 +215,7 @@ impl Cache {
             as_files: options.as_files,
             spare_descriptors: descriptors / 2,
             max_small_copies: MAX_SMALL_COPIES.min(max_files),
+            spare_memory: spare::memory,
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
             own: Mutex::new(own),
@@ -441,7 +444,8 @@ impl Cache {
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         // A disk may change a page under its reader, and a client has no run that could be voided for that.
-        let shuns_disk = self.name.is_none() && len <= spare::memory() / 2;
+        // So it goes beyond its budget, but with all its copies together by only half of what is left.
+        let stretch = self.name.is_none().then(|| (self.spare_memory)() / 2);
         let decision = self.update(|machine| {
             // The lock may have taken a while.
             let now = uptime();
@@ -462,6 +466,8 @@ impl Cache {
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
+                    let beyond = || machine.used(Tier::Memory).saturating_sub(budget.memory);
+                    let shuns_disk = stretch.is_some_and(|most| beyond() + len <= most);
                     let tier = if shuns_disk { Tier::Memory } else { tier };
                     let room = Arc::new(Room {
                         number: fastrand::u64(..),
@@ -843,4 +849,26 @@ fn small_copies_are_bounded_while_idle_and_stay_private_while_in_use() {
     drop((held, claim(10)));
     drop(claim(11));
     assert_eq!(cache.tables().len(), 4);
+}
+
+/// Each table that took half of what was left would leave the client's own program nothing.
+#[tokio::test]
+async fn all_that_a_client_holds_beyond_its_budget_takes_at_most_half_of_the_spare_memory() {
+    let (folder, len) = (tempfile::tempdir().unwrap(), 2 * SMALL_BYTES);
+    let cache_dir = Some(folder.path().into());
+    let options = Options { memory_budget: 0, cache_dir, ..Options::default() };
+    let mut cache = Cache::new(&options, Role::Client).unwrap();
+    cache.spare_memory = || 8 * SMALL_BYTES;
+    let (bank, mut held) = (allback_protocol::BankId::FIRST, Vec::new());
+    cache.join(ClusterId(0), WorkerId { bank, serial: 0 });
+    for serial in 0..4 {
+        let wanted = Wanted { table: TableId::new(bank, serial), len, job: None };
+        let digest = Digest { len, checksum: [0; 32], likeness: Default::default() };
+        match cache.claim(wanted, digest, InHand::default(), Need::Now).await {
+            Claim::Fill(filler) => held.push(filler),
+            _ => panic!("there is no room"),
+        }
+    }
+    let on_disk = Vec::from_iter(held.iter().map(|it| it.copy().is_on_disk()));
+    assert_eq!(on_disk, [false, false, true, true]);
 }
