@@ -16,6 +16,8 @@ each thread of each process that has the socket sleeps without a time limit, and
 Any other prover is replaced after each task. That also covers a timer's thread, and a child in the background that still has the output.
 
 **What it cannot see.** A signal's handler, or a daemon that has left the prover's family with its output, may speak during a later task. So may a prover after its `begin`. That is then what it says of that task.
+A tester of the fix lost a task in each of those ways, with as little as `system("solver &")`: see `known/programs/late_line_from_an_orphan.sh`. Byte for byte such a line is a sound answer, and `/proc` shows neither an `alarm` nor
+who else has a socket, short of reading every process's files for each task. So only a new process for every task of every prover would close this.
 
 **Values.** An integer beyond 64 bits, in a result or a bound, was rounded to a float: it is now refused. `{"value": 1, "tables": []}` was taken for the wrapping of a result with tables, by
 continuations and by Python: a wrapping now has at least one.
