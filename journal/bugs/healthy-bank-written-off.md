@@ -10,4 +10,4 @@
 
 **Test.** `the_first_bank_says_with_whom_it_trades`, in `caller_stories.rs`, covers the question. The command was tried by hand in both scenes.
 
-**Cost.** One more query. A bank that talks but saves nothing must be stopped before it can be written off.
+**Cost.** One more query. A bank whose disks hang can be written off only once its leader has stepped down, after 10 s.

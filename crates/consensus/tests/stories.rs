@@ -400,6 +400,28 @@ fn a_leader_whose_disk_hangs_gives_way() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_gives_up_even_if_nobody_can_follow_it() {
+    for seats in [1, 3] {
+        let mut cluster = healthy(1, seats, 0);
+        let leader = cluster.leader().unwrap();
+        if seats > 1 {
+            cluster.kill((leader + 1) % seats);
+        }
+        cluster.machines[leader].sync_time = ms(15_000);
+        cluster.run(ms(9000));
+        assert_eq!(cluster.leader(), Some(leader));
+        cluster.run(ms(2000));
+        assert_eq!(cluster.leader(), None, "the other banks would take it for sound");
+
+        // A disk that is always so slow does not hang.
+        cluster.expect_progress(ms(200_000));
+        let leads = cluster.leads;
+        cluster.run(ms(100_000));
+        assert_eq!(cluster.leads, leads);
+    }
+}
+
+#[test]
 fn a_congested_follower_takes_no_entries_and_catches_up_later() {
     let mut cluster = healthy(1, 3, 0);
     let n = (cluster.leader().unwrap() + 1) % 3;

@@ -11,7 +11,7 @@ use raft::INVALID_ID;
 use super::Consensus;
 use super::fitness::DISK_PATIENCE;
 use crate::configuration::{Id, Replica};
-use crate::wire::Name;
+use crate::wire::{Fitness, Name};
 use crate::{Output, Term};
 
 /// How long a follower stands by a silent leader, and refuses to vote for another.
@@ -117,7 +117,8 @@ impl Consensus {
         let now = self.clock.now;
         if self.is_leader() {
             (self.election.term, self.election.terms_without_leader) = (self.term(), 0);
-            let is_stuck = self.is_outrun();
+            // Even if nobody can follow it: other banks would wait for one that talks and saves nothing.
+            let is_stuck = self.is_outrun() || self.fitness() == Fitness::Hung;
             let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.configuration);
             if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
