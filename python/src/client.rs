@@ -3,8 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -19,6 +17,7 @@ use pyo3::types::{PyBytes, PyMemoryView};
 use serde::Serialize;
 
 use crate::error::{AllbackError, raise};
+use crate::exit;
 use crate::output::{Output, Score};
 use crate::table::{self, Given, TableRef, Writer};
 use crate::task::Call;
@@ -49,9 +48,6 @@ pub(crate) struct Results {
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
 static OPEN: Mutex<Vec<(u32, Weak<Slot>)>> = Mutex::new(Vec::new());
 
-/// How many threads wait in a call. Each leaves that soon after its client is closed.
-static WAITING: AtomicUsize = AtomicUsize::new(0);
-
 type Slot = Mutex<Option<allback::Client>>;
 
 /// Closes the clients that a program has left open. Python need not drop them as it exits.
@@ -62,11 +58,7 @@ pub(crate) fn close_clients(py: Python) {
     for client in own.filter_map(|(pid, slot)| Some(Client { slot: slot.upgrade()?, pid })) {
         client.close(py);
     }
-    // Python ends a thread that comes back to it any later by unwinding it, which can crash.
-    let began = Instant::now();
-    while WAITING.load(Relaxed) > 0 && began.elapsed() < 10 * POLL {
-        py.detach(|| thread::sleep(POLL / 10));
-    }
+    exit::begin(py);
 }
 
 const POLL: Duration = Duration::from_millis(50);
@@ -84,7 +76,13 @@ impl Client {
         connect_timeout: Duration,
     ) -> PyResult<Self> {
         let options = ClientOptions { credentials, connect_timeout, ..ClientOptions::new(join) };
-        let client = interruptibly(py, || Ok(()), move || allback::Client::connect(options))?;
+        // A later handler of `atexit` may still connect.
+        let is_late = exit::has_begun();
+        let check = || match exit::has_begun() && !is_late {
+            true => Err(AllbackError::new_err("the program is ending")),
+            false => Ok(()),
+        };
+        let client = interruptibly(py, check, move || allback::Client::connect(options))?;
         let client = Arc::new(Mutex::new(Some(client)));
         let mut open = OPEN.lock();
         open.retain(|(_, client)| client.strong_count() > 0);
@@ -95,7 +93,7 @@ impl Client {
     fn close(&self, py: Python) {
         let client = self.slot.lock().take();
         // A call that was interrupted still has a clone, so dropping this one is not enough.
-        py.detach(|| drop(client.inspect(allback::Client::leave)));
+        exit::detach(py, || drop(client.inspect(allback::Client::leave)));
     }
 
     fn submit(
@@ -355,10 +353,7 @@ fn receive<T: Send>(
 ) -> PyResult<Option<T>> {
     loop {
         py.check_signals()?;
-        WAITING.fetch_add(1, Relaxed);
-        let message = py.detach(|| messages.lock().recv_timeout(POLL));
-        WAITING.fetch_sub(1, Relaxed);
-        match message {
+        match exit::detach(py, || messages.lock().recv_timeout(POLL)) {
             Ok(message) => return Ok(Some(message)),
             Err(RecvTimeoutError::Disconnected) => return Ok(None),
             Err(RecvTimeoutError::Timeout) => check()?,

@@ -4,6 +4,7 @@
 mod client;
 mod context;
 mod error;
+mod exit;
 mod output;
 mod table;
 mod task;

@@ -13,6 +13,7 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyMemoryView;
 
 use crate::error::UncountedReference;
+use crate::exit;
 
 /// A reference to a table: immutable bytes, saved in the cluster.
 ///
@@ -83,7 +84,7 @@ pub(crate) struct Writer(Mutex<Option<TableWriter>>);
 #[pymethods]
 impl Writer {
     fn write(&self, py: Python, bytes: PyBackedBytes) -> PyResult<()> {
-        py.detach(|| Ok(self.0.lock().as_mut().ok_or_else(was_put)?.write_all(&bytes)?))
+        exit::detach(py, || Ok(self.0.lock().as_mut().ok_or_else(was_put)?.write_all(&bytes)?))
     }
 }
 
@@ -121,9 +122,9 @@ impl Given {
             Given::Bytes(bytes) => Ok(Bytes::from_owner(bytes).into()),
             Given::Written(writer) => {
                 let writer = writer.get();
-                py.detach(|| Ok(writer.0.lock().take().ok_or_else(was_put)?.into()))
+                exit::detach(py, || Ok(writer.0.lock().take().ok_or_else(was_put)?.into()))
             }
-            Given::File(path) => Ok(py.detach(|| TableBytes::file(path))?),
+            Given::File(path) => Ok(exit::detach(py, || TableBytes::file(path))?),
         }
     }
 }

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import tasks
 from support import within
-from test_right_code import bare, client, put, task  # noqa: F401
+from test_right_code import bare, client, output, put, task  # noqa: F401
 
 import allback
 
@@ -79,6 +79,21 @@ def test_a_program_exits_well_while_a_thread_is_in_a_call(bare):  # noqa: F811
     client(bare, code)
 
 
+def test_a_program_exits_well_while_a_thread_connects():
+    code = """if True:
+        import allback, threading, time
+        def connect():
+            try: allback.Client("127.0.0.1:9", timeout=100)
+            except allback.AllbackError as error: print(error)
+        thread = threading.Thread(target=connect, daemon=True)
+        thread.start()
+        time.sleep(1)
+    """
+    # This handler runs after the package's.
+    first = "import atexit; atexit.register(lambda: thread.join(20))\n"
+    assert output("-c", first + code) == "the program is ending"
+
+
 def test_a_notebook_that_runs_again_gets_its_job(bare):  # noqa: F811
     code = "class Goal: pass\n" + task("return Goal.__name__")
     code += "print(*client.submit('again', solve).results())"
@@ -98,3 +113,22 @@ def test_an_oversized_spawn_in_a_scope_raises_at_the_call(bare):  # noqa: F811
     """
     put({"work.py": work})
     assert client(bare, "import work; print(*client.run(work.solve).results)") == "caught"
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "with mock.patch('builtins.open', mock.mock_open(read_data='text')): import rules",
+        "r, w = os.pipe(); os.write(w, b'N = 1'); os.close(w); load(f'/dev/fd/{r}').N",
+        "loader = weakref.ref(load('rules.py').__loader__); del sys.modules['it']; assert not loader()",
+        "import _allback_early; importlib.reload(_allback_early); import rules",
+    ],
+    ids=["mock", "pipe", "leak", "reload"],
+)
+def test_the_hook_harms_no_program_that_does_without_allback(code):
+    put({"rules.py": "N = 1"})
+    start = "import importlib.machinery, os, sys, weakref; from unittest import mock\n"
+    start += (
+        "def load(path): return importlib.machinery.SourceFileLoader('it', path).load_module()\n"
+    )
+    output("-Bc", start + code)
