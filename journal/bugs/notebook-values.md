@@ -14,7 +14,21 @@ Enums and caches are made whole. A function that calls `globals()` takes along t
 
 **Cost.** It rests on the parts into which cloudpickle 3 reduces a class. A cache arrives empty.
 
+## The fix ran methods that were not yet whole
+
+A tester of the fix found seven kinds of class that had travelled well and now failed, such as one whose `__hash__` calls another method, and a `dict` whose `__setitem__` was applied to its items again.
+Now each variable of a function and each attribute of a class is a step of its own. Those without an instance are taken first, for all the code that is reached. A plain instance is copied without running its class's methods.
+
+That tester also found these wrong answers:
+
+- Classes that were numbered from 0 became one, in a client that unpickled two jobs' results with cloudpickle. They now have no name.
+- `__subclasses__()` had another order, and a class twice.
+- A computed `globals().get(...)` gave its default. It now fails the task, also if the notebook has no such variable: a list of those would keep a `submit` from being repeated.
+
+**What is left.** What a notebook changes in an imported module stays behind. Since the first fix, that includes what its own `__init_subclass__` registers there. Running that again doubled the notebook's own registries, which are commoner.
+
 ## A notebook that had run a file was taken for that
 
 `%run -i` and `python -i -m` leave a `__file__` behind. Later cells' tasks and values then had the file's version and text, as the same tester found. Now `__main__` is a file only while that is running, or if there is no prompt.
 The test is `test_a_prompt_that_has_run_a_file_is_still_a_prompt`.
+A tester of the fix found that a prompt which a running script opens still replaced the script's task in vain. That is now an error: `test_a_prompt_within_a_script_cannot_replace_its_task`.

@@ -2,95 +2,46 @@
 
 It makes an empty class, unpickles its attributes with all that its methods use, and only then sets
 them. An instance among those would be made, and put into sets, by a class that has no methods yet.
-So here a class is filled in steps, each of which is taken before the next is unpickled.
+So here classes and functions are filled in steps, each of which is taken before the next is
+unpickled. Those that need no instance come first, for all the code that the first one leads to.
 """
 
+import abc
+import builtins
+import copyreg
 import enum
 import functools
+import gc
 from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType
-from typing import Any
+from contextlib import suppress
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Generic, NoReturn
+
+from ._pickling import PROTOCOL
+from .errors import AllbackError
 
 CACHE = type(functools.cache(len))
+METHODS = FunctionType, staticmethod, classmethod, property, CACHE
+# Unpickling these runs none of the code that they contain.
+INERT = list, tuple, dict, set, frozenset, *METHODS
+# Bases that add nothing to an instance.
+MARKERS = abc.ABC, Generic
+SCALARS = bool, int, float, str, bytes, type(None)
 # What it takes to unpickle an instance, and to put it into a set.
 FIRST = "__new__", "__hash__", "__eq__", "__setstate__"
+# By these a class has a say in how its instances are pickled.
+OWN_WAYS = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
+# What unpickling an instance may call, and must not.
+UNPICKLING = {
+    *("__new__", "__hash__", "__getattr__", "__getattribute__", "__setattr__"),
+    *("__setitem__", "__iter__", "items", "append", "extend"),
+}
 # What a metaclass runs for each new class.
 OF_METACLASS = "__prepare__", "__new__", "__init__"
 
 # What is set once all has been unpickled. The notebook has run it for each of its classes, and
 # what came of that travels, so it must not run again.
 _hooks: list[Callable[[], object]] = []
-
-
-class Mender:
-    """For one pickle."""
-
-    def __init__(self, reduce: Callable[[Any], Any]) -> None:
-        self._reduce = reduce
-        self._names: dict[int, str] = {}
-        # The methods whose class fills them.
-        self._bare: set[FunctionType] = set()
-
-    def reduce(self, value: Any) -> Any:
-        if type(value) is CACHE and value.__module__ == "__main__":
-            return _cached, (value.__wrapped__, value.cache_parameters())
-        usual = self._reduce(value)
-        if usual is NotImplemented or len(usual) < 6:
-            return usual
-        make, arguments, state, _, _, fill = usual
-        if isinstance(value, type):
-            # In place of a random name, so that a `submit` can be repeated.
-            arguments = (
-                *arguments[:-2],
-                self._names.setdefault(id(value), str(len(self._names))),
-                None,
-            )
-            steps = [*self._fill_class(value, fill, *state)]
-        else:
-            steps = [] if value in self._bare else [*self._fill_function(value)]
-        return make, arguments, steps, None, None, _taken
-
-    def _fill_function(self, function: FunctionType) -> Iterator["_Step"]:
-        if (usual := self._reduce(function)) is not NotImplemented:
-            yield _Step(usual[5], function, usual[2])
-            if "globals" in function.__code__.co_names:
-                names = sorted({*_texts_in(function.__code__)} & {*function.__globals__})
-                yield _Step(_add_globals, function, {it: function.__globals__[it] for it in names})
-
-    def _fill_class(
-        self, cls: type, fill: Callable[..., object], attributes: dict[str, Any], rest: object
-    ) -> Iterator["_Step"]:
-        # In the order of their definition, in which one may have needed another.
-        names = [it for it in dict.fromkeys([*vars(cls), *attributes]) if it in attributes]
-        methods = {name: found for name in names if (found := _functions_in(attributes[name]))}
-        functions = [it for name in (*FIRST, *methods) for it in methods.get(name, ())]
-        unfilled = dict.fromkeys(functions)
-        self._bare.update(unfilled)
-        first = [it for name in FIRST for it in methods.get(name, ())]
-        hooks = "__init_subclass__", *(OF_METACLASS if issubclass(cls, type) else ())
-
-        def set_(name: str) -> _Step:
-            arguments = cls, ({name: attributes[name]}, rest)
-            return _Step(_put_off, fill, *arguments) if name in hooks else _Step(fill, *arguments)
-
-        # Unpickling calls these of its own accord, and they may need all else, as a singleton's do.
-        has_arguments = attributes.keys() & {"__getnewargs__", "__getnewargs_ex__"}
-        last = "__getattr__", "__getattribute__", *(() if has_arguments else ["__new__"])
-        yield from (set_(name) for name in methods if name not in last)
-        yield from (step for it in unfilled if it in first for step in self._fill_function(it))
-        if issubclass(cls, enum.Enum):
-            members = [(name, it, _own_attributes(it)) for name, it in cls.__members__.items()]
-            yield _Step(_mend_enum, cls, members)
-            names = [name for name in names if name not in cls.__members__]
-        yield from (set_(name) for name in names if name not in methods)
-        yield from (step for it in unfilled if it not in first for step in self._fill_function(it))
-        yield from (set_(name) for name in methods if name in last)
-
-
-def finish() -> None:
-    """In a worker, once all has been unpickled."""
-    while _hooks:
-        _hooks.pop()()
 
 
 class _Step:
@@ -103,21 +54,193 @@ class _Step:
         return self._call
 
 
-def _functions_in(attribute: Any) -> list[FunctionType]:
-    parts = [attribute]
-    if type(attribute) in (staticmethod, classmethod):
-        parts = [attribute.__func__]
-    elif type(attribute) is property:
-        parts = [attribute.fget, attribute.fset, attribute.fdel]
-    return [it for it in parts if type(it) is FunctionType]
+class _Steps:
+    """Steps that are chosen only when the pickler has come to them."""
+
+    def __init__(self, choose: Callable[[Any], list[Any]], subject: object) -> None:
+        self._choose, self._subject = choose, subject
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _taken, tuple(self._choose(self._subject))
 
 
-def _texts_in(code: CodeType) -> Iterator[str]:
+class Mender:
+    """For one pickle."""
+
+    def __init__(self, reduce: Callable[[Any], Any]) -> None:
+        self._reduce = reduce
+        # By the identity of a class or function: the steps that it has yet to take.
+        self._waiting: dict[int, list[_Step | _Steps]] = {}
+        # Those that have been met since none was being filled, and how many still are.
+        self._met: list[object] = []
+        self._unfilled = 0
+        self._contents: dict[int, tuple[object, list[object] | None]] = {}
+        self._base_to_copy: Callable[[type], Any] = functools.cache(_base_to_copy)
+
+    def reduce(self, value: Any) -> Any:
+        if type(value) is CACHE and value.__module__ == "__main__":
+            return _cached, (value.__wrapped__, value.cache_parameters())
+        usual = self._reduce(value)
+        if usual is NotImplemented and _is_typed_in(type(value)):
+            return self._instance(value)
+        if usual is NotImplemented or len(usual) < 6:
+            return usual
+        make, arguments, state, _, _, fill = usual
+        if isinstance(value, type):
+            # Without its random name, so that a `submit` can be repeated.
+            arguments = *arguments[:-2], None, None
+            parts = [(_Step(_taken), value.__bases__), *_parts_of_class(value, fill, *state)]
+        else:
+            parts = [*_parts_of_function(value, fill, *state)]
+        now: list[_Step | _Steps] = []
+        later = self._waiting[id(value)] = []
+        for step, part in parts:
+            code = self._code_in(part)
+            (later if code is None else now).append(step)
+            later += (_Steps(self._rest_of, it) for it in code or ())
+        self._met.append(value)
+        self._unfilled += 1
+        return make, arguments, [*now, _Steps(self._filled, None)], None, None, _taken
+
+    def _filled(self, _: None) -> list[_Steps]:
+        self._unfilled -= 1
+        if self._unfilled:
+            return []
+        met, self._met = self._met, []
+        return [_Steps(self._rest_of, it) for it in met]
+
+    def _rest_of(self, code: object) -> list[_Step | _Steps]:
+        return self._waiting.pop(id(code), [])
+
+    def _code_in(self, part: object) -> list[object] | None:
+        """The notebook's classes and functions in it, or `None` if unpickling it may run them."""
+        if id(part) not in self._contents:
+            self._contents[id(part)] = part, _code_in(part)
+        return self._contents[id(part)][1]
+
+    def _instance(self, value: Any) -> Any:
+        """Its class has already had its say in what it holds, so that is copied as it is."""
+        cls = type(value)
+        if isinstance(value, type) or cls in copyreg.dispatch_table:
+            return NotImplemented
+        rest_of_class = _Steps(self._rest_of, cls) if id(cls) in self._waiting else None
+        if not (base := self._base_to_copy(cls)):
+            if not rest_of_class or isinstance(usual := value.__reduce_ex__(PROTOCOL), str):
+                return NotImplemented
+            return _made, (rest_of_class, *usual[:2]), *usual[2:]
+        # It is nested no deeper than it must be, since the pickler recurses.
+        state: Any = object.__getstate__(value) or {}
+        attributes, slots = (state[0] or {}, state[1]) if type(state) is tuple else (state, {})
+        if slots or base is not object:
+            state = attributes, slots, None if base is object else base.copy(value)
+        # One that is in a cycle is hashed before it has all of them.
+        early = [
+            {name: it for name, it in part.items() if _is_constant(it)}
+            for part in (attributes, slots)
+        ]
+        return _new, (rest_of_class, cls, base, *early), state, None, None, _fill
+
+
+def finish(subclasses: list[type]) -> None:
+    """In a worker, once all has been unpickled. `__subclasses__` is to find these, in this order."""
+    if subclasses:
+        # Unpickling makes one twice if its base refers to it.
+        gc.collect()
+    for cls in subclasses:
+        # That moves it to the end.
+        vars(type)["__bases__"].__set__(cls, cls.__bases__)
+    while _hooks:
+        _hooks.pop()()
+
+
+def _is_typed_in(code: Any) -> bool:
+    return bool(code.__module__ == "__main__")
+
+
+def _base_to_copy(cls: type) -> Any:
+    """`object`, `dict` or `list`, if its instances are nothing but that and their attributes.
+
+    It is `None` too if unpickling them as usual runs none of its code.
+    """
+    bases = [it for it in cls.__mro__ if not _is_typed_in(it) and it not in MARKERS]
+    is_usual = all(getattr(cls, it, None) is getattr(object, it, None) for it in OWN_WAYS)
+    has_a_say = any(vars(it).keys() & UNPICKLING for it in cls.__mro__ if _is_typed_in(it))
+    return bases[0] if is_usual and has_a_say and bases[:-1] in ([], [dict], [list]) else None
+
+
+def _is_constant(value: object, depth: int = 2) -> bool:
+    """Only small ones count, since many instances may share a large one."""
+    if type(value) is tuple or type(value) is frozenset:
+        return depth > 0 and len(value) <= 32 and all(_is_constant(it, depth - 1) for it in value)
+    return type(value) in SCALARS
+
+
+def _code_in(part: object) -> list[object] | None:
+    found, seen, unread = [], set(), [(part, True)]
+    while unread:
+        value, is_inert = unread.pop()
+        kind = type(value)
+        if id(value) in seen or issubclass(kind, ModuleType):
+            continue
+        seen.add(id(value))
+        if kind is FunctionType or issubclass(kind, type):
+            if is_inert:
+                found.append(value)
+            elif _is_typed_in(value):
+                return None
+        elif _is_typed_in(kind):
+            return None
+        else:
+            # What a cache holds stays behind.
+            inner = [vars(value).get("__wrapped__")] if kind is CACHE else gc.get_referents(value)
+            unread += ((it, is_inert and kind in INERT) for it in filter(gc.is_tracked, inner))
+    return found
+
+
+def _parts_of_function(
+    function: FunctionType, fill: Callable[..., object], own: dict[str, Any], slots: dict[str, Any]
+) -> Iterator[tuple[_Step, object]]:
+    """Each step, with the value that it sets."""
+    variables, texts = dict(slots["__globals__"]), None
+    if "globals" in {name for it in _codes_in(function.__code__) for name in it.co_names}:
+        constants = (constant for it in _codes_in(function.__code__) for constant in it.co_consts)
+        texts = sorted({it for it in constants if isinstance(it, str)})
+        variables |= {it: function.__globals__[it] for it in texts if it in function.__globals__}
+    values = {it: slots[it] for it in ("__defaults__", "__kwdefaults__", "__annotations__")}
+    names = {name: it for name, it in slots.items() if name not in values}
+    yield _Step(fill, function, ({}, names | {"__globals__": {}, "__closure__": None})), None
+    if texts is not None:
+        yield _Step(_guard_globals, function, texts), None
+    for index, cell in enumerate(function.__closure__ or ()):
+        with suppress(ValueError):
+            yield _Step(_set_cell, function, index, cell.cell_contents), cell.cell_contents
+    for name, value in variables.items():
+        yield _Step(_set_global, function, name, value), value
+    for name, value in (values | own).items():
+        yield _Step(setattr, function, name, value), value
+
+
+def _parts_of_class(
+    cls: type, fill: Callable[..., object], attributes: dict[str, Any], rest: object
+) -> Iterator[tuple[_Step, object]]:
+    hooks = "__init_subclass__", *(OF_METACLASS if issubclass(cls, type) else ())
+    # In the order of their definition, in which one may have needed another, and methods last.
+    names = [it for it in dict.fromkeys([*FIRST, *vars(cls), *attributes]) if it in attributes]
+    names.sort(key=lambda it: it not in FIRST and type(attributes[it]) in METHODS)
+    if issubclass(cls, enum.Enum):
+        members = [(name, it, _own_attributes(it)) for name, it in cls.__members__.items()]
+        yield _Step(_mend_enum, cls, members), members
+        names = [name for name in names if name not in cls.__members__]
+    for name in names:
+        call = fill, cls, ({name: attributes[name]}, rest)
+        yield _Step(_put_off, *call) if name in hooks else _Step(*call), attributes[name]
+
+
+def _codes_in(code: CodeType) -> Iterator[CodeType]:
+    yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _texts_in(constant)
-        elif isinstance(constant, str):
-            yield constant
+            yield from _codes_in(constant)
 
 
 def _own_attributes(member: enum.Enum) -> dict[str, Any]:
@@ -136,8 +259,36 @@ def _cached(function: Callable[..., object], parameters: dict[str, Any]) -> obje
     return functools.lru_cache(**parameters)(function)
 
 
-def _add_globals(function: FunctionType, values: dict[str, Any]) -> None:
-    function.__globals__.update(values)
+def _set_cell(function: Any, index: int, value: object) -> None:
+    function.__closure__[index].cell_contents = value
+
+
+def _set_global(function: FunctionType, name: str, value: object) -> None:
+    function.__globals__[name] = value
+
+
+def _made(_: object, make: Callable[..., object], arguments: tuple[Any, ...]) -> object:
+    return make(*arguments)
+
+
+def _new(_: object, cls: type, base: Any, attributes: object, slots: object) -> object:
+    instance = base.__new__(cls)
+    _fill(instance, (attributes, slots, None))
+    return instance
+
+
+def _fill(instance: Any, state: Any) -> None:
+    attributes, slots, items = state if type(state) is tuple else (state, {}, None)
+    if attributes:
+        own = object.__getattribute__(instance, "__dict__")
+        own.clear()
+        own.update(attributes)
+    for name, value in slots.items():
+        object.__setattr__(instance, name, value)
+    if type(items) is dict:
+        dict.update(instance, items)
+    elif items:
+        list.__init__(instance, items)
 
 
 def _mend_enum(cls: Any, members: list[tuple[str, enum.Enum, dict[str, Any]]]) -> None:
@@ -148,3 +299,59 @@ def _mend_enum(cls: Any, members: list[tuple[str, enum.Enum, dict[str, Any]]]) -
             setattr(cls, name, member)
         cls._member_map_[name] = member
         vars(member).update(attributes)
+
+
+def _guard_globals(function: FunctionType, texts: list[str]) -> None:
+    """`texts` have travelled, if the notebook has variables of those names."""
+    variables = function.__globals__
+    guard = variables.setdefault("globals", functools.partial(_Globals, variables, set()))
+    if isinstance(guard, functools.partial) and guard.func is _Globals:
+        guard.args[1].update(texts)
+
+
+class _Globals(dict[str, Any]):
+    """What `globals()` is in a worker. It fails rather than deny a variable that has stayed behind."""
+
+    def __init__(self, variables: dict[str, Any], texts: set[str]) -> None:
+        super().__init__(variables)
+        self._variables, self._texts = variables, texts
+
+    def __contains__(self, name: Any) -> bool:
+        if not (name in self._variables or name in self._texts or name in vars(builtins)):
+            self._refuse(f"looks for {name!r} in")
+        return name in self._variables
+
+    def __getitem__(self, name: str) -> Any:
+        self.__contains__(name)
+        return self._variables[name]
+
+    def get(self, name: str, default: Any = None) -> Any:
+        return self._variables[name] if name in self else default
+
+    def setdefault(self, name: str, default: Any = None) -> Any:
+        self[name] = value = self.get(name, default)
+        return value
+
+    def pop(self, name: str, *default: Any) -> Any:
+        self.__contains__(name)
+        super().pop(name, None)
+        return self._variables.pop(name, *default)
+
+    def update(self, *others: Any, **more: Any) -> None:
+        for name, value in dict(*others, **more).items():
+            self[name] = value
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        super().__setitem__(name, value)
+        self._variables[name] = value
+
+    def __delitem__(self, name: str) -> None:
+        self.pop(name)
+
+    def _refuse(self, act: str = "goes through") -> NoReturn:
+        raise AllbackError(
+            f"this notebook's task {act} `globals()`, but only the variables that its code names "
+            "have travelled: keep the others in a dictionary, or in a file"
+        )
+
+    __iter__ = keys = values = items = copy = _refuse

@@ -17,7 +17,7 @@ import pickle
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain
+from graphlib import TopologicalSorter
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
@@ -43,7 +43,7 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     _dumps((task, arguments), met)
     notebook = _definitions(met) if is_in_notebook("__main__") else {}
     _dumps(notebook, met)
-    _check_subclasses(met)
+    subclasses = _subclasses_in_order(met)
     names = {
         it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
         for it in met
@@ -77,9 +77,8 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     if any(map(is_in_notebook, names)):
         # A task is known by its name, and not only as a function.
         tasks = [task for task in tasks if is_in_notebook(task._module)]
-        files[NOTEBOOK] = (
-            _python() + b"\n" + _dumps((notebook, tasks, _sources.with_tasks(inner)), None)
-        )
+        whole = notebook, tasks, _sources.with_tasks(inner), subclasses
+        files[NOTEBOOK] = _python() + b"\n" + _dumps(whole, None)
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
@@ -102,9 +101,9 @@ def load_notebook(data: bytes) -> list[str]:
             f"and this worker has {_python().decode()}"
         )
     main = sys.modules["__main__"] = ModuleType("__main__")
-    definitions, _tasks, inner = pickle.loads(data)
+    definitions, _tasks, inner, subclasses = pickle.loads(data)
     vars(main).update(definitions)
-    _by_value.finish()
+    _by_value.finish(subclasses)
     return list(inner)
 
 
@@ -128,17 +127,24 @@ def check_loaded(folder: Path) -> None:
             raise AllbackError(f"this worker's own {file} hides the {name} of the job")
 
 
-def _check_subclasses(met: list[Any]) -> None:
-    """Only what a notebook's code refers to travels, and a class does not refer to its subclasses."""
-    if any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met):
-        classes = [it for it in met if isinstance(it, type) and is_in_notebook(it.__module__)]
-        subclasses: list[Any] = [*chain.from_iterable(map(type.__subclasses__, classes))]
+def _subclasses_in_order(met: list[Any]) -> list[type]:
+    """If a notebook's code looks for them. A class does not refer to them, so they may not travel."""
+    if not any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met):
+        return []
+    classes = [it for it in met if isinstance(it, type) and is_in_notebook(it.__module__)]
+    order: TopologicalSorter[type] = TopologicalSorter()
+    for base in classes:
+        subclasses: list[Any] = type.__subclasses__(base)
         for cls in _definitions(subclasses).values():
             if cls not in classes:
                 raise AllbackError(
                     f"this notebook's task uses `__subclasses__`, but {cls.__qualname__} would not "
                     "travel with it: keep the classes in a list, or in a file"
                 )
+        subclasses = [it for it in subclasses if it in classes]
+        for index, cls in enumerate(subclasses):
+            order.add(cls, *subclasses[:index][-1:])
+    return [*order.static_order()]
 
 
 def _definitions(met: list[Any]) -> dict[str, Any]:

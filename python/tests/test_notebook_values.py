@@ -83,6 +83,57 @@ def answer():
     class Late(Rule): NAME = "late"
     return [*before, RULES.pop(), Resolve.make().apply(), Other.__name__, *Late.__abstractmethods__]
 """,
+    "methods that unpickling runs": """
+import math
+def norm(x): return x % MODULUS if x else Point
+MODULUS = 5
+class Point:
+    def __init__(self, x): self.x = x; self.build()
+    def __setstate__(self, state): vars(self).update(state); self.build()
+    def __hash__(self): return self.key()
+    def __eq__(self, other): return self.x == other.x
+    def is_goal(self): return self in GOALS
+    def build(self): self.root = math.sqrt(self.x)
+    def key(self, salt=7): return norm(self.x) + salt
+GOALS = {Point(4)}
+def answer(): return [norm(3), Point(4).is_goal()]
+""",
+    "methods that it must not run": """
+class Doubled(dict):
+    def first(self): return ALL[1]
+    def __setitem__(self, key, value): super().__setitem__(key, 2 * value)
+ALL = Doubled()
+ALL[1] = 2
+class Frozen:
+    __slots__ = ("x",)
+    def __init__(self, x): object.__setattr__(self, "x", x)
+    def __setattr__(self, *_): raise AttributeError
+    def is_zero(self): return self.x == ZERO.x
+ZERO = Frozen(0)
+def answer(): return [Doubled().first(), Frozen(0).is_zero()]
+""",
+    "cycles": """
+class Node:
+    def __init__(self, n): self.out, self.n = set(), n
+    def __hash__(self): return hash(self.n)
+    def is_linked(self): return [B in A.out, A in B.out, *vars(A)]
+A, B = Node(1), Node(2)
+A.out.add(B), B.out.add(A)
+def answer(): return Node(0).is_linked()
+""",
+    "subclasses": """
+class Rule:
+    def all(self): return [it.__name__ for it in Rule.__subclasses__()] or [Cut, Split]
+class Split(Rule): pass
+class Cut(Rule): pass
+def answer(): return Cut().all()
+""",
+    "globals": """
+K = 2
+def answer():
+    globals()["memo"] = globals().get("absent", 1)
+    return [memo, "K" in globals(), eval("K + len([])", globals())]
+""",
 }
 
 
@@ -96,3 +147,25 @@ def test_a_notebook_cannot_look_for_subclasses_that_stay_behind(bare):  # noqa: 
         "class Rule: pass\nclass Cut(Rule): pass\ndef answer(): return len(Rule.__subclasses__())"
     )
     assert "Cut would not travel" in client(bare, text + END)
+
+
+@pytest.mark.parametrize("look", ["globals().get('k'.upper(), 0)", "len([*globals().values()])"])
+def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # noqa: F811
+    said = client(bare, f"K = 3\ndef answer(): return {look}" + END)
+    assert "only the variables that its code names" in said
+
+
+def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
+    code = """
+        import cloudpickle
+        def returned(cls):
+            global Made
+            Made = cls
+            return cloudpickle.loads(*client.run(solve).results)
+        @allback.task
+        def solve(cx): return cloudpickle.dumps(Made)
+        class A: pass
+        class B: pass
+        print(*(it.__name__ for it in [returned(A), returned(B)]))
+    """
+    assert client(bare, code) == "A B"
