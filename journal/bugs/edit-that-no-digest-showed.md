@@ -18,7 +18,13 @@ which is also the one that is shipped and that a `LocalCluster` imports. The tes
 **A script that a worker is given, and that changes its tasks' module** as `RULES.append(rule)` does, was in no version and not watched, as that tester found too. It is now watched, if its top calls, assigns into or decorates with what it imports from those.
 Any other edit of a script, as under `if __name__ == "__main__":`, must fail no job. The test is `test_a_script_that_changes_the_tasks_module_never_runs_its_old_text`.
 
-**What is left.** The second rule needs the worker to see the edited file, and passes over one that is in the version of another of its tasks, and a script that acts on them only through a function of its own. A file that is read and given to `exec` is data.
+A tester of that fix got past it by a function of the script's, an alias, a helper module and a file of settings. Now a script is watched if what its top runs so much as names something that leads to the tasks, and so are the modules that that uses.
+Functions that only its main block calls no longer count. The tests are `test_a_script_that_changes_the_tasks_module_in_any_way_is_watched` and `test_what_a_script_imports_for_its_tasks_is_watched`.
+
+**A module that is in another task's version** was not watched. A worker now notes which of the user's files has `importlib` import which, and fails a run that has used an edited one in that way.
+The test is `test_a_module_that_is_in_another_tasks_version_never_runs_its_old_text`.
+
+**What is left.** The second rule needs the worker to see the edited file. It passes over one that is in another task's version and is reached without `importlib`: to watch all of those would fail sound jobs at any edit. A file that is read and given to `exec` is data.
 
 **Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.
 

@@ -1,9 +1,9 @@
-# A task loads a module in a way that no reading finds. Another task imports it, so the worker does not watch it.
+# A task gets at a module without importing it. Another task imports it, so the worker does not watch it.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
 echo "N = 2" >rules.py
 printf 'import allback, rules\n@allback.task\ndef other(cx): pass\n' >other.py
-printf 'import allback, pkgutil\n@allback.task\ndef solve(cx): return pkgutil.resolve_name("rules").N\n' >work.py
+printf 'import allback, sys\n@allback.task\ndef solve(cx): return sys.modules["rules"].N\n' >work.py
 cat >main.py <<'END'
 import allback
 

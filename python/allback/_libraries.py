@@ -8,6 +8,7 @@ import filecmp
 import os
 import re
 import sys
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -19,11 +20,14 @@ ORIGIN = re.compile(rb"\$\{?ORIGIN\}?([\w/.+-]*)")
 LIBRARY = re.compile(rb"\0(lib[\w.+-]+\.so[\w.]*)(?=\0)")
 # In `/proc/self/maps`: a file with code.
 MAPPED = re.compile(rb"^\S+ ..x. .*? (/.*?)(?: \(deleted\))?$", re.MULTILINE)
-SYSTEM = "/lib", "/usr/lib", f"{sys.prefix}/lib", f"{sys.base_prefix}/lib"
+SYSTEM = tuple(
+    f"{top}/{it}/" for top in ("", "/usr", sys.prefix, sys.base_prefix) for it in ("lib", "lib64")
+)
 
 # In a worker: those that are in no task's version, each with the file that was loaded, kept
 # open, and the stamp with which it was last found to be the same.
 watched: dict[Path, tuple[int, tuple[int, ...]]] = {}
+_lock = threading.Lock()
 
 
 def beside(extension: Path, text: bytes, is_own: Callable[[Path], bool]) -> dict[str, bytes]:
@@ -57,9 +61,18 @@ def watch(path: Path) -> None:
 
 def refuse_rebuilt() -> None:
     """In a worker, before a task: it fails rather than run an old build."""
-    for path, (file, stamp) in list(watched.items()):
-        with suppress(OSError):
+    for path in list(watched):
+        with _lock, suppress(OSError, KeyError):
+            file, stamp = watched[path]
             if (now := _stamp(os.stat(path))) == stamp:
+                continue
+            # The name of a file that has been replaced is followed by "(deleted)" in both.
+            name = b" %b\n" % os.readlink(b"/proc/self/fd/%d" % file)
+            if name not in Path("/proc/self/maps").read_bytes():
+                # It has been unloaded.
+                os.close(watched.pop(path)[0])
+                if path in loaded():
+                    watch(path)
                 continue
             is_overwritten = os.path.samestat(os.stat(path), os.fstat(file))
             if is_overwritten or not filecmp.cmp(path, f"/proc/self/fd/{file}", shallow=False):

@@ -35,7 +35,7 @@ def run(
         if _sources.unversioned:
             _sources.forget_edited()
         if _sources.strays and not TASKS[name].version:
-            _sources.refuse_edited()
+            _sources.refuse_edited(_sources.strays)
         if _libraries.watched and not TASKS[name].version:
             _libraries.refuse_rebuilt()
         args, kwargs, *needs = (
@@ -48,6 +48,9 @@ def run(
         if process is not _context.process:
             end_child(SystemExit())
         cx._check_scopes()
+        if _sources.called_for and not TASKS[name].version:
+            # Only now is it known what it has imported.
+            _sources.refuse_edited(_sources.borrowed(TASKS[name]._module, len(_sources.called_for)))
         if result is not None:
             native.emit(result)
     except BaseException as error:  # noqa: BLE001

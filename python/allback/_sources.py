@@ -22,7 +22,7 @@ import sysconfig
 import time
 import traceback
 import zipfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
 from itertools import dropwhile
@@ -63,8 +63,10 @@ rewritten: dict[str, str] = {}
 unversioned: dict[str, Path] = {}
 # In a worker: the files of such modules that were loaded with the tasks, and when each had changed.
 strays: dict[Path, int] = {}
+# In a worker: each file of the user's that has had one of their modules imported by a call, with that.
+called_for: set[tuple[Path, Path]] = set()
 
-# In a worker: those among them that it was told to load, and the packages of its tasks' modules.
+# In a worker: those among them that matter only by their `_effects`, and its tasks' packages.
 _scripts: set[Path] = set()
 _task_packages: set[str] = set()
 _read: dict[Path, Source] = {}
@@ -299,6 +301,8 @@ def pin(texts: dict[Path, bytes]) -> None:
     _installed_folders()
     from_disk, open_extension = SourceFileLoader.get_code, ExtensionFileLoader.create_module
     from_zip, open_library = zipimporter.get_code, vars(ctypes)["_dlopen"]
+    bootstrap = vars(sys.modules["_frozen_importlib"])
+    by_name = bootstrap["_gcd_import"]
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
@@ -347,10 +351,28 @@ def pin(texts: dict[Path, bytes]) -> None:
         _watch_libraries()
         return handle
 
+    def import_by_name(*args: Any, **kwargs: Any) -> Any:
+        module = by_name(*args, **kwargs)
+        path = _users_file(vars(module)) if type(module) is ModuleType else None
+        if path and (_versioned is None or path in _versioned):
+            files = (_users_file(it.f_globals) for it, _ in traceback.walk_stack(sys._getframe()))
+            if caller := next(filter(None, files), None):
+                called_for.add((caller, path))
+        return module
+
+    bootstrap["_gcd_import"] = import_by_name
     ctypes._dlopen = dlopen  # type: ignore[attr-defined]
     zipimporter.get_code = get_zipped_code  # type: ignore[assignment, method-assign]
     ExtensionFileLoader.create_module = create_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+
+
+def _users_file(variables: dict[str, Any]) -> Path | None:
+    """The file of the module that has them, if that is the user's."""
+    file = variables.get("__file__")
+    if type(file) is not str or file.startswith((*_installed_folders(), f"{OWN}{os.sep}")):
+        return None
+    return Path(file).absolute()
 
 
 def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
@@ -364,6 +386,9 @@ def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
             _scripts.add(source.path)
             _note_stray(source.path)
         _versioned.add(source.path)
+    for path in list(_scripts):
+        with suppress(SyntaxError, ValueError, RecursionError):
+            _scripts.difference_update(it.path for it in _effects(_read[path], _texts[path])[1])
     # A lazy module would be imported for any of its attributes.
     loaded = (vars(it) for it in list(sys.modules.values()) if type(it) is ModuleType)
     files = (file for it in loaded if isinstance(file := it.get("__file__"), str))
@@ -414,65 +439,85 @@ def forget_edited() -> None:
         _look_at = began + 100 * (time.monotonic() - began)
 
 
-def refuse_edited() -> None:
-    """In a worker, before a task: it fails rather than run the old text of one of `strays`."""
-    for path, changed_at in list(strays.items()):
+def refuse_edited(files: dict[Path, int]) -> None:
+    """In a worker: a task fails rather than use the old text of one of these, such as `strays`."""
+    for path, changed_at in list(files.items()):
         with suppress(OSError):
             now = _changed_at(path)
-            is_same = _acts_alike if path in _scripts else _is_same_code
-            if now != changed_at and not is_same(_read_file(path), _texts[path]):
+            if now != changed_at and not _is_as_loaded(path, _read_file(path)):
                 raise AllbackError(
-                    f"{path} has changed since this worker loaded it, and is in no task's version, "
-                    "since no task's module imports it by a statement. Add one, or restart the workers"
+                    f"{path} has changed since this worker loaded it, and is not in this task's version, "
+                    "since its module does not import it by a statement. Add one, or restart the workers"
                 )
-            strays[path] = now
+            files[path] = now
 
 
-def _acts_alike(one: bytes, other: bytes) -> bool:
-    """A script matters to the tasks that it imports only if its top acts on their modules."""
+@functools.lru_cache(1024)
+def borrowed(module: str, _calls: int) -> dict[Path, int]:
+    """In a worker, after so many of `called_for`: files that its tasks use, but only others' versions have."""
+    own = {it.path for it in closure([module])}
+    reached, calls, versioned = own, list(called_for), _versioned or set()
+    while True:
+        names = (_read[it].module for caller, it in calls if caller in reached and it in versioned)
+        if (more := own | {it.path for it in closure(names)}) == reached:
+            return dict.fromkeys((reached - own) & versioned - _scripts, 0)
+        reached = more
 
-    def code(text: bytes) -> list[str]:
-        top = [it for it in ast.parse(text).body if not _is_main_block(it)]
-        names = set()
-        for node in (node for it in top for node in ast.walk(it)):
-            if isinstance(node, ast.Import | ast.ImportFrom):
-                for alias in node.names:
-                    if (getattr(node, "module", None) or alias.name).split(".")[
-                        0
-                    ] in _task_packages:
-                        names.add(alias.asname or alias.name.split(".")[0])
-        acts = any(root in names for it in top for root in _acted_on(it))
-        return [*map(ast.dump, top)] if acts else []
 
+def _is_as_loaded(path: Path, text: bytes) -> bool:
+    if path not in _scripts:
+        return _is_same_code(text, _texts[path])
+    script = _read[path]
     with suppress(SyntaxError, ValueError, RecursionError):
-        return code(one) == code(other)
+        return _effects(script, text)[0] == _effects(script, _texts[path])[0]
     # Nobody can have run that text.
     return True
+
+
+def _effects(script: Source, text: bytes) -> tuple[list[str], list[Source]]:
+    """What in a script may act on the tasks' modules as it is imported, and the modules that that uses."""
+
+    def names_in(nodes: Iterable[ast.AST]) -> set[str]:
+        return {
+            "*",
+            *(it.id for node in nodes for it in ast.walk(node) if isinstance(it, ast.Name)),
+        }
+
+    whole = ast.parse(text)
+    top = _run_on_import(whole)
+    in_top, anywhere = names_in(top), names_in([whole])
+    used, acts = [], False
+    for node in (node for it in top for node in ast.walk(it)):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            with suppress(ImportError):
+                sources = closure(filter(is_own, script._imported_by(node)))
+                are_tasks = [it.module.split(".")[0] in _task_packages for it in sources]
+                names = {(it.asname or it.name).split(".")[0] for it in node.names}
+                # One that nothing uses is imported for what it does.
+                if names & in_top or not (names & anywhere or all(are_tasks)):
+                    used += sources
+                    acts |= any(are_tasks)
+    return ([*map(ast.dump, top)], used) if acts else ([], [])
+
+
+def _run_on_import(script: ast.Module) -> list[ast.stmt]:
+    """Its statements, but for the main block, and for functions that nothing else there names."""
+    top = [it for it in script.body if not _is_main_block(it)]
+    unused = {
+        it: it.name for it in top if isinstance(it, ast.FunctionDef) and not it.decorator_list
+    }
+    unread = [it for it in top if it not in unused]
+    while unread:
+        names = {it.id for it in ast.walk(unread.pop()) if isinstance(it, ast.Name)}
+        for function in [it for it, name in unused.items() if name in names]:
+            del unused[function]
+            unread.append(function)
+    return [it for it in top if it not in unused]
 
 
 def _is_main_block(node: ast.stmt) -> bool:
     test = isinstance(node, ast.If) and not node.orelse and ast.unparse(node.test)
     return test == "__name__ == '__main__'"
-
-
-def _acted_on(node: ast.AST) -> Iterator[str]:
-    """The names that a statement assigns into, calls for their effect, or decorates with."""
-    targets: list[ast.expr] = getattr(node, "decorator_list", [])
-    match node:
-        case ast.Expr(value=ast.Call() as call):
-            targets = [call]
-        case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
-            targets = [node]
-        case ast.AugAssign():
-            targets = [node.target]
-    for target in targets:
-        while isinstance(target, ast.Call | ast.Attribute | ast.Subscript):
-            target = target.func if isinstance(target, ast.Call) else target.value
-        if isinstance(target, ast.Name):
-            yield target.id
-    if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
-        for inner in ast.iter_child_nodes(node):
-            yield from _acted_on(inner)
 
 
 def _watch_unimported() -> None:

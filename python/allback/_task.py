@@ -145,6 +145,10 @@ class Task(Generic[P]):
         if not new_source:
             # A notebook's cells run again and again, in one module.
             return self.function.__qualname__ == old.function.__qualname__
+        loads = [it._load and it._load.co_filename.startswith("<") for it in (old, self)]
+        if loads == [False, True] and self._module == "__main__":
+            # It was typed at a prompt that the script has opened, and workers would run the file's.
+            return self.function is old.function
         return self.function is old.function or bool(self._load and self._load is not old._load)
 
     def _newest(self) -> Task[P]:

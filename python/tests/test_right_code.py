@@ -832,9 +832,82 @@ def test_a_script_that_changes_the_tasks_module_never_runs_its_old_text(acts):
         assert ("main.py has changed" in (reason or "")) == acts
 
 
+@pytest.mark.parametrize(
+    "act",
+    [
+        "def set_up(): work.RULES.append(3)\nset_up()",
+        "rules = work.RULES\nrules.append(3)",
+        "_ = work.RULES.append(3)",
+        "setattr(work, 'RULES', [3])",
+        "import helper\nhelper.add(3)",
+        "from work import *\nRULES.append(3)",
+    ],
+)
+def test_a_script_that_changes_the_tasks_module_in_any_way_is_watched(act):
+    main = f"import work\n{act}\ndef main(): print(work.solve, 1)\n"
+    put({"helper.py": "import work\ndef add(n): work.RULES.append(n)"})
+    put({"work.py": "RULES = []\n" + task("return sum(RULES)"), "main.py": main})
+    with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
+        put({"main.py": main.replace("1", "2")})
+        assert list(cluster.submit_json("first", "solve", None).results()) == [3]
+        put({"main.py": main.replace("3", "1000")})
+        reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
+        assert "main.py has changed" in (reason or "")
+
+
+@pytest.mark.parametrize("edited", ["main.py", "settings.py"])
+def test_what_a_script_imports_for_its_tasks_is_watched(edited):
+    files = {"main.py": "import work, settings\nwork.N = settings.N", "settings.py": "N = 3"}
+    if edited == "main.py":
+        files = {"main.py": "import work", "settings.py": "import work\nwork.N = 1000"}
+    put({"work.py": "N = 3\n" + task("return N"), **files})
+    with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
+        put({edited: "import work, settings" if edited == "main.py" else "N = 1000"})
+        reason = cluster.submit_json("job", "solve", None).wait(check=False).reason
+        assert f"{edited} has changed" in (reason or "")
+
+
 def test_a_prompt_that_has_run_a_file_is_still_a_prompt(bare):
     put({"work.py": "N = 1\n" + task("return N")})
     ask = "print(*allback.Client().run(solve).results)\n"
     typed = ask + "N = 2\n" + ask + task("return 4") + "\n" + ask
     said = output("-i", "-m", "work", input=typed, env=join_env(bare))
     assert said.split() == ["1", "2", "4"]
+
+
+def test_a_task_may_unload_a_library_and_build_it_anew():
+    body = """import _ctypes, ctypes
+    library = ctypes.CDLL('./libn.so'); n = library.n(); _ctypes.dlclose(library._handle); return n"""
+    put({"work.py": task(body)})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for number in 2, 1000:
+            link(number)
+            assert client(cluster, SOLVES) == str(number)
+
+
+@pytest.mark.parametrize(
+    "top", ["", "rules = pkgutil.resolve_name('rules')\n"], ids=["inside", "top"]
+)
+def test_a_module_that_is_in_another_tasks_version_never_runs_its_old_text(top):
+    body = "return rules.N" if top else "return pkgutil.resolve_name('rules').N"
+    put({"rules.py": "from depth import N", "depth.py": "N = 2"})
+    put(
+        {
+            "other.py": "import rules\n" + task("pass", "other"),
+            "third.py": task("return 3", "third"),
+        }
+    )
+    put({"work.py": "import pkgutil\n" + top + task(body)})
+    with allback.LocalCluster(1, modules=["./other.py", "./work.py", "./third.py"]) as cluster:
+        put({"depth.py": "N = 1000"})
+        reason = cluster.submit_json("job", "solve", None).wait(check=False).reason
+        assert "depth.py has changed" in (reason or "")
+        # Neither those that have it in their version nor those that do without it are affected.
+        for name in "other", "third":
+            cluster.submit_json(name, name, None).wait()
+
+
+def test_a_prompt_within_a_script_cannot_replace_its_task():
+    put({"work.py": task("return 1") + "import code; code.interact(local=globals())"})
+    ran = run("work.py", input=task("return 2") + "\n", timeout=120)
+    assert "has a task called solve too" in ran.stderr
