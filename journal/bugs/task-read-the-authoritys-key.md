@@ -9,6 +9,9 @@
 **Fix.** If a cluster runs its callers' code, and has ever had `--tls` or `--slurm`, each worker starts in a mount namespace in which the banks' folders are empty, and the credentials are only those of `worker`, `client` and `watcher`. Slurm's
 allocations do the same. An ordinary user needs a user namespace for that, which the workers share, since they open each other's tables through `/proc`. Root's workers lose the three capabilities that would lift a cover.
 
+**A way round it,** which the test found when it first ran beside others. Root's workers had no user namespace, so a task could look through `/proc` into any process of root's that had no more capabilities,
+such as another cluster's worker. They now get one too, in which every id is unchanged, and the test has such a neighbour. Root's tasks thus lose their powers over the machine's network and limits as well.
+
 **Not chosen.** Landlock can only list what is allowed, so tasks could have read no new file in any folder above the cluster's, which is often the user's own. And we could have covered every local cluster, but a `LocalCluster` would then pay the
 cost below, though nobody else has its credentials.
 

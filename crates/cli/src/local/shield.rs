@@ -2,7 +2,7 @@
 //!
 //! Those run as the cluster's owner, so no file's mode can do that. Each gets a mount namespace, in which
 //! the secret folders are covered. It cannot take the covers off, nor look past them through a process
-//! outside, since it has fewer privileges than any of those.
+//! outside, since it is in a user namespace that none of those is in.
 
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
@@ -27,8 +27,8 @@ const CAPABILITIES: [libc::c_ulong; 3] = [2, 19, 21];
 #[derive(Clone)]
 pub struct Shield {
     hidden: Vec<PathBuf>,
-    /// The user namespace in which an ordinary user may mount. The workers share one, since they open
-    /// each other's cached tables through `/proc`.
+    /// The workers share one user namespace, since they open each other's cached tables through `/proc`.
+    /// Where a machine allows none, root can still mount, and is kept out of all that has more privileges.
     users: Option<Arc<File>>,
 }
 
@@ -49,7 +49,8 @@ impl Shield {
             shield.apply(nothing.args(["-c", ""]))?;
             nothing.status().map(|_| shield)
         };
-        let shield = tried(None).or_else(|_| tried(Some(Arc::new(user_namespace()?))));
+        let shield = user_namespace().and_then(|it| tried(Some(Arc::new(it))));
+        let shield = shield.or_else(|_| tried(None));
         let warn = |error: &io::Error| {
             tracing::warn!(
                 "tasks can read the keys in {}, since this machine allows no namespace to hide them: {error}",
@@ -119,7 +120,7 @@ fn create(path: &CStr) -> io::Result<File> {
         .into())
 }
 
-/// One in which this user and its group keep their ids. Only a process without threads can make it.
+/// One in which this user and its group keep their ids, and for root all others too. Only a process without threads can make it.
 fn user_namespace() -> io::Result<File> {
     let mut maker = Command::new("sh");
     maker.args(["-c", "read -r _"]).stdin(Stdio::piped());
@@ -129,9 +130,22 @@ fn user_namespace() -> io::Result<File> {
     let its = PathBuf::from(format!("/proc/{}", maker.id()));
     // SAFETY: these calls touch no memory.
     let (user, group) = unsafe { (libc::geteuid(), libc::getegid()) };
-    let made = fs::write(its.join("setgroups"), "deny")
-        .and_then(|()| fs::write(its.join("uid_map"), format!("{user} {user} 1")))
-        .and_then(|()| fs::write(its.join("gid_map"), format!("{group} {group} 1")))
+    let map = |name: &str, own: u32| {
+        let mut lines = format!("{own} {own} 1");
+        if user == 0 {
+            let unchanged = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+                [first, _, count] => format!("{first} {first} {count}\n"),
+                _ => String::new(),
+            };
+            lines =
+                fs::read_to_string(format!("/proc/self/{name}"))?.lines().map(unchanged).collect();
+        }
+        fs::write(its.join(name), lines)
+    };
+    // An ordinary user may map its group only once it cannot leave any.
+    let made = (if user == 0 { Ok(()) } else { fs::write(its.join("setgroups"), "deny") })
+        .and_then(|()| map("uid_map", user))
+        .and_then(|()| map("gid_map", group))
         .and_then(|()| File::open(its.join("ns/user")));
     maker.wait().and(made)
 }

@@ -106,6 +106,9 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
         let dir = top.path().join("d");
         eventually("the cluster is ready", || dir.join("cluster.json").exists());
 
+        // Like another cluster's worker, it sees the folder and has no more privileges than a task.
+        let _neighbour = Process::start(&mut sh("exec setpriv --bounding-set -all sleep 600"));
+
         let program = turn.path("program");
         fs::create_dir(&program).unwrap();
         let look = r#"echo allback 1 look; read -r _
