@@ -38,7 +38,7 @@ struct BlobInner {
 
 enum Place {
     Memory(Bytes),
-    File { mapping: Bytes, read_ahead: fn(&[u8]) },
+    File { mapping: Bytes, read_ahead: fn(&[u8]), is_scratch: bool },
 }
 
 /// What a read unwinds with if the blob's file is not as it was written.
@@ -132,14 +132,17 @@ impl Blob {
         }
     }
 
-    /// How much memory moving it to a file would free.
-    pub fn bytes_in_memory(&self) -> usize {
-        if self.is_in_file() { 0 } else { self.size() }
+    /// How much of it has yet to be written to its own file.
+    pub fn unsaved_bytes(&self) -> usize {
+        match **self.0.place.load() {
+            Place::File { is_scratch: false, .. } => 0,
+            _ => self.size(),
+        }
     }
 
     /// Says that a part of it is about to be read. Otherwise a file is read a page at a time.
     pub fn read_ahead(&self, part: Range<usize>) {
-        if let Place::File { mapping, read_ahead } = &**self.0.place.load() {
+        if let Place::File { mapping, read_ahead, .. } = &**self.0.place.load() {
             let [start, end] = [part.start / DATA, part.end.div_ceil(DATA)]
                 .map(|block| mapping.len().min(block * BLOCK));
             read_ahead(&mapping[start..end]);
@@ -154,7 +157,16 @@ impl Blob {
     /// Replaces its bytes by the mapping of a file that has what [`Blob::to_file`] gave, and which
     /// `read_ahead` has the system fetch in large pieces.
     pub fn move_to_file(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
-        self.0.place.store(Arc::new(Place::File { mapping, read_ahead }));
+        self.0.place.store(Arc::new(Place::File { mapping, read_ahead, is_scratch: false }));
+    }
+
+    /// The same for a file that no snapshot can name. If it has left memory meanwhile, it stays where it is.
+    pub fn move_to_scratch(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
+        let place = self.0.place.load_full();
+        if let Place::Memory(_) = *place {
+            let scratch = Arc::new(Place::File { mapping, read_ahead, is_scratch: true });
+            self.0.place.compare_and_swap(&place, scratch);
+        }
     }
 
     fn give_up(&self) -> ! {

@@ -21,9 +21,8 @@ pub struct Bridge {
     term: Option<Term>,
     /// The most that the blobs have taken since a snapshot was last hastened.
     most_blob_bytes: u64,
-    /// What they took after the last entry, and what they have gained since a snapshot was last hastened.
-    blob_bytes: u64,
-    gained_bytes: u64,
+    /// How much of them had ever been made when they last called for one, or the state was restored.
+    made_bytes: u64,
     /// How often seen keys had been forgotten after the last entry, and when to be rid of their files.
     keys_forgotten: u64,
     forget_keys_at: Option<Time>,
@@ -47,6 +46,7 @@ impl Bridge {
             Output::Restore(snapshot, blobs) => {
                 server.restore(&snapshot, blobs)?;
                 self.keys_forgotten = server.bank().seen_keys_forgotten();
+                self.made_bytes = server.bank().blob_bytes_made();
             }
             Output::Snapshot(ticket) => {
                 let ticket = ticket.with_blobs(server.blobs());
@@ -65,6 +65,11 @@ impl Bridge {
             Output::Checked => server.handle_checked(now),
         }
         Ok(None)
+    }
+
+    /// Whether the server believes that it leads.
+    pub fn leads(&self) -> bool {
+        self.term.is_some()
     }
 
     /// The server's next request.
@@ -96,12 +101,11 @@ impl Bridge {
     }
 
     /// Whether new blobs take much memory. They stay there until the next snapshot, and may grow
-    /// several times as fast as the log does.
+    /// far faster than the log does. Those that go meanwhile were mostly in files, and free none.
     fn has_gained_blobs(&mut self, server: &Server) -> bool {
-        let before = std::mem::replace(&mut self.blob_bytes, server.bank().blob_bytes());
-        let gained = self.gained_bytes + self.blob_bytes.saturating_sub(before);
+        let gained = server.bank().blob_bytes_made().saturating_sub(self.made_bytes);
         let is_much = gained > GAINED_BYTES && gained > server.bank().bytes() as u64 / 2;
-        self.gained_bytes = if is_much { 0 } else { gained };
+        self.made_bytes += if is_much { gained } else { 0 };
         is_much
     }
 }

@@ -60,7 +60,7 @@ impl Room {
             return Some(Request::HastenSnapshot);
         }
         let reserve = RESERVE_BYTES + RESERVE_STATES * state;
-        let unsaved = || server.blobs().iter().map(|it| it.bytes_in_memory() as u64).sum::<u64>();
+        let unsaved = || server.blobs().iter().map(|it| it.unsaved_bytes() as u64).sum::<u64>();
         let is_short = free < reserve + bank.blob_bytes() && free < reserve + unsaved();
         let is_out = free < RESERVE_BYTES.min(state);
         let is_news = (is_short, is_out) != (self.is_short, self.is_out);

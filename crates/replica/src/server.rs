@@ -10,14 +10,17 @@ use allback_protocol::credential::Role;
 use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::folder::free_memory;
 use crate::room::Room;
 use crate::stragglers::Straggler;
 use crate::surveys::Surveys;
 use crate::turns::{self, Alarm, PageFaults, Stopwatch};
-use crate::{Bridge, Error, Options, Replication, random, revocations};
+use crate::{Bridge, Error, Options, Replication, Request, random, revocations};
 
 /// How long the server may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
+/// How much memory a follower's blobs may take while they wait for a snapshot.
+const MAX_NEW_BLOB_BYTES: usize = 384 << 20;
 /// A follower that has caught up lets new entries gather for this long.
 const FOLLOWERS_NAP: Duration = Duration::from_millis(20);
 /// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.
@@ -63,6 +66,14 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
                 Output::Snapshot(ticket) => surveys.snapshot(&server, ticket),
                 output => bridge.tell(&mut server, output, started.elapsed())?,
             };
+            // A replica that catches up gets to that snapshot only after all the entries that it has,
+            // and a few kilobytes of those can make gigabytes of blobs.
+            if matches!(answer, Some(Request::HastenSnapshot))
+                && !bridge.leads()
+                && let Err(error) = free_memory(&options.dir, &server.blobs(), MAX_NEW_BLOB_BYTES)
+            {
+                tracing::warn!("cannot move tasks or keys out of memory: {error}");
+            }
             if let Some(answer) = answer {
                 replication.request(answer);
             }

@@ -14,6 +14,8 @@ pub(crate) struct Blobs {
     bytes: u64,
     #[serde(skip)]
     by_id: FxHashMap<BlobId, Blob>,
+    /// The size of those that were made in this entry.
+    pub(super) new_bytes: u64,
 }
 
 /// A snapshot came without a blob that it names.
@@ -28,6 +30,7 @@ impl Blobs {
         *self.uses.entry(id).or_default() += 1;
         if let Entry::Vacant(entry) = self.by_id.entry(id) {
             self.bytes += len;
+            self.new_bytes += len;
             entry.insert(blob);
         }
         id

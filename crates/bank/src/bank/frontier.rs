@@ -136,11 +136,17 @@ impl Bank {
 
     /// Takes what came with the snapshot that this was decoded from.
     pub(crate) fn attach(&mut self, blobs: &[Blob]) -> Result<(), MissingBlob> {
-        let queues = self.queues.all_mut();
-        let mut stores = queues
-            .flat_map(ReadyQueue::blobs_mut)
-            .chain([self.goals.blobs_mut(), self.lemmas.blobs_mut()]);
-        stores.try_for_each(|store| store.attach(blobs.to_vec()))
+        self.blob_stores_mut().try_for_each(|store| store.attach(blobs.to_vec()))
+    }
+
+    /// The size of all the blobs that were ever made, whether or not they have gone.
+    pub fn blob_bytes_made(&self) -> u64 {
+        self.blob_bytes_made
+    }
+
+    pub(super) fn count_new_blobs(&mut self) {
+        let new = self.blob_stores_mut().map(|store| std::mem::take(&mut store.new_bytes));
+        self.blob_bytes_made += new.sum::<u64>();
     }
 
     /// Fails a job, and drops its tasks here without waiting for its home, which may be down.
@@ -178,6 +184,13 @@ impl Bank {
             .spills()
             .map(|(_, spill)| &spill.blobs)
             .chain([self.goals.blobs(), self.lemmas.blobs()])
+    }
+
+    fn blob_stores_mut(&mut self) -> impl Iterator<Item = &mut Blobs> {
+        self.queues
+            .all_mut()
+            .flat_map(ReadyQueue::blobs_mut)
+            .chain([self.goals.blobs_mut(), self.lemmas.blobs_mut()])
     }
 
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.

@@ -185,8 +185,8 @@ fn the_results_that_many_jobs_send_ahead_have_one_limit() {
     assert_eq!([finish(7), finish(0)], [Verdict::Done, Verdict::Done]);
 }
 
-#[test]
-fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue() {
+/// Has a job of 100,000 tasks, most of which are on disk.
+fn large_frontier() -> (Story, JobId) {
     let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
     story.apply(Command::SpillAbove(Some(50_000)));
     let (bank, born) = (&mut story.bank, story.worker);
@@ -198,15 +198,36 @@ fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue(
     while story.bank.is_behind() {
         story.bank.apply(&[]);
     }
+    (story, share.account())
+}
 
-    // This worker lacks the type, so the tasks cannot stay in the common queue.
+/// This worker lacks the type, so the tasks cannot stay in the common queue.
+fn stranger() -> Profile {
     let (host, disk, inbox) = Default::default();
     let types = [(Kind(1 << 32), "other")].into_iter().collect();
-    story.apply(Command::Join(Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }));
+    Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }
+}
+
+#[test]
+fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue() {
+    let (mut story, job) = large_frontier();
+    story.apply(Command::Join(stranger()));
     assert!(story.bank.queues.has_displaced() && story.bank.spilled_tasks() > 90_000);
-    story.bank.handle_cancel(share.account());
+    story.bank.handle_cancel(job);
     story.bank.apply(&[]);
     assert_eq!(story.bank.spilled_tasks(), 0);
+}
+
+#[test]
+fn blobs_that_take_the_place_of_others_count_as_new() {
+    let (mut story, _) = large_frontier();
+    let before = story.bank.blob_bytes_made();
+    story.apply(Command::Join(stranger()));
+    while story.bank.is_behind() {
+        story.bank.apply(&[]);
+    }
+    let bytes = story.bank.blob_bytes();
+    assert!(bytes > 0 && story.bank.blob_bytes_made() - before >= bytes);
 }
 
 #[test]

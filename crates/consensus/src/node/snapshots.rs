@@ -76,7 +76,7 @@ impl Snapshots {
     /// Whether the blobs of a snapshot that arrives are piling up in memory. They are written in order.
     pub fn has_much_unwritten(&self) -> bool {
         let newest_first = self.arriving.iter().flat_map(|(it, _)| it.blobs.iter().rev());
-        let unwritten = newest_first.map(Blob::bytes_in_memory).take_while(|&bytes| bytes > 0);
+        let unwritten = newest_first.map(Blob::unsaved_bytes).take_while(|&bytes| bytes > 0);
         unwritten.sum::<usize>() > MAX_UNWRITTEN_BYTES
     }
 

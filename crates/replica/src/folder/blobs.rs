@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use allback_protocol::blob::{Blob, BlobId};
@@ -19,7 +20,7 @@ pub fn write(dir: &Path, blob: &Blob) -> Result<(), Error> {
         if !fs::exists(&path)? {
             fs::create_dir_all(dir.join(BLOBS))?;
             fs::write(&path, blob.to_file())?;
-        } else if blob.is_in_file() {
+        } else if blob.unsaved_bytes() == 0 {
             return Ok(());
         } else if Blob::from_file(blob.id(), &map(&path)?).is_none() {
             // Others may have the damaged file mapped, and a saved snapshot may name it.
@@ -31,6 +32,25 @@ pub fn write(dir: &Path, blob: &Blob) -> Result<(), Error> {
         Ok(())
     };
     write().at(&path)
+}
+
+/// Moves `blobs` to scratch files, until at most `most_bytes` of them are in memory.
+///
+/// Those have no names, so they are in the way of nothing that is being saved, and no crash leaves any.
+pub fn free_memory(dir: &Path, blobs: &[Blob], most_bytes: usize) -> io::Result<()> {
+    let mut bytes = 0;
+    for blob in blobs.iter().filter(|blob| !blob.is_in_file()) {
+        bytes += blob.size();
+        if bytes > most_bytes {
+            let mut options = File::options();
+            let mut file =
+                options.read(true).write(true).custom_flags(libc::O_TMPFILE).open(dir)?;
+            file.write_all(&blob.to_file())?;
+            // SAFETY: nothing else can open the file.
+            blob.move_to_scratch(for_lookups(unsafe { Mmap::map(&file) }?)?, read_ahead);
+        }
+    }
+    Ok(())
 }
 
 /// Makes `blobs` durable. Those that are `saved` are so already.
@@ -97,5 +117,23 @@ fn read_ahead(mapping: &[u8]) {
         let start = piece.as_ptr().wrapping_sub(before).cast_mut().cast();
         // SAFETY: this advice changes no memory.
         unsafe { libc::madvise(start, before + piece.len(), libc::MADV_WILLNEED) };
+    }
+}
+
+#[test]
+fn a_blob_in_a_scratch_file_takes_no_memory_and_is_still_saved() {
+    let dir = tempfile::tempdir().unwrap();
+    let blobs = [1, 2, 3].map(|byte| Blob::new(vec![byte; 5000].into()));
+    free_memory(dir.path(), &blobs, 5000).unwrap();
+    assert_eq!(blobs.each_ref().map(Blob::is_in_file), [false, true, true]);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+
+    // A crash has left a part of its own file.
+    fs::create_dir(dir.path().join(BLOBS)).unwrap();
+    fs::write(file(dir.path(), blobs[1].id()), [2; 100]).unwrap();
+    save(dir.path(), &blobs, &BTreeSet::new()).unwrap();
+    for blob in &blobs {
+        assert!(load(dir.path(), blob.id()).is_ok_and(|it| it.read_all() == blob.read_all()));
+        assert_eq!(blob.unsaved_bytes(), 0);
     }
 }

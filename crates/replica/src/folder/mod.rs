@@ -22,6 +22,7 @@ use allback_consensus::{Append, Saved, Snapshot, Write};
 use allback_protocol::BankId;
 use allback_protocol::blob::DamagedBlob;
 
+pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 use self::recovery::{FORMAT, Found, Record, note_last_index};
@@ -188,7 +189,7 @@ impl Folder {
     /// slows whoever makes them.
     fn is_far_behind(&self) -> bool {
         let blobs = self.unsaved.iter().flat_map(|snapshot| &snapshot.blobs);
-        blobs.map(|blob| blob.bytes_in_memory()).sum::<usize>() > MAX_UNSAVED_BYTES
+        blobs.map(|blob| blob.unsaved_bytes()).sum::<usize>() > MAX_UNSAVED_BYTES
     }
 
     fn install(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
