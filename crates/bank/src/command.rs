@@ -10,6 +10,7 @@ use allback_protocol::limits::{
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::summary::Pass;
+use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +160,12 @@ pub(crate) enum Command<'a> {
     LimitLookups(u32),
     /// A worker is to have tasks from the ready queue.
     Pass(Pass),
+    /// Another bank is to have so many `bytes` of the waiting tasks of each of these types and jobs.
+    SendStrays {
+        to: BankId,
+        wanted: Vec<(Kind, JobId)>,
+        bytes: u32,
+    },
     Catalog(Change),
     /// A caller has proved that the bank forgot something.
     Halt(String),

@@ -10,7 +10,7 @@ use crate::feed::{Changes, News, Version};
 use crate::fleet::Inbox;
 use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
-use crate::limits::{MAX_LABEL_BYTES, MAX_TAKEN};
+use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
 use crate::membership::Membership;
@@ -95,6 +95,22 @@ pub enum ToBank<'a> {
     /// The jobs and scopes of the tasks that a worker has borrowed, in place of its last such list. Its
     /// bank does not know of those tasks, and would not tell it that they are cancelled.
     Watch(Vec<AccountId>),
+    /// Tasks wait at another bank, whose workers cannot run them.
+    Strays {
+        /// The types and jobs of some.
+        #[serde(deserialize_with = "codec::at_most::<MAX_STRAYS, _, _>")]
+        some: Vec<(Kind, JobId)>,
+        /// How many such pairs there are.
+        of: u32,
+    },
+    /// The answer: those of which that bank is short.
+    SendStrays {
+        /// Their types and jobs.
+        #[serde(deserialize_with = "codec::at_most::<MAX_STRAYS, _, _>")]
+        wanted: Vec<(Kind, JobId)>,
+        /// How much of each it takes, as tasks count in memory.
+        bytes: u32,
+    },
 }
 
 /// What a bank sends to a caller.

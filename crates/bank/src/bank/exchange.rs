@@ -2,6 +2,7 @@
 
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{BankInfo, Lane};
+use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
 
 use super::channel::Item;
@@ -86,6 +87,7 @@ impl Bank {
 
     pub(super) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
         match item {
+            Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Claimed(claim, epoch, task) => self.pass_claimed(claim, epoch, task),
             Item::Goal(key, task) => self.receive_goal(key, task),

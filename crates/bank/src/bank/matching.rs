@@ -1,12 +1,17 @@
 //! Keeps tasks from workers that do not know their type, in their shape and version.
+//!
+//! A new task that only other banks can run goes there at once, and the throttle paces its job. Nothing
+//! would pace those that were waiting already, and they may be gigabytes. These **strays** stay, on disk
+//! if need be, and another bank gets a few whenever it is short of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use allback_protocol::JobId;
 use allback_protocol::kind::Unmatched;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
+use allback_protocol::{BankId, JobId};
 
 use super::Bank;
 use super::channel::Item;
@@ -22,7 +27,7 @@ impl Bank {
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
     pub(super) fn enqueue(&mut self, place: Place, task: Task) {
         let kind = task.kind.without_results();
-        if self.queues.is_common(kind) || self.queues.known().contains(kind) {
+        if self.queues.hands_out(kind) {
             return self.queues.push(task);
         }
         let banks = banks_knowing(&self.directory, kind);
@@ -36,9 +41,65 @@ impl Bank {
         }
     }
 
+    /// Has a task that was waiting already, here or at another bank, go on waiting here.
+    pub(super) fn keep(&mut self, mut task: Task) {
+        if self.queues.hands_out(task.kind.without_results())
+            || self.cancelled.covers(&task.label())
+        {
+            return self.place_here(Place::Anywhere, task);
+        }
+        task.since = self.events.now();
+        self.queues.push(task);
+    }
+
+    /// The types and jobs of the strays that could go to bank `to`.
+    pub(crate) fn strays(&self, to: BankId) -> Vec<(Kind, JobId)> {
+        let queues = self.queues.unmatched().filter(move |(kind, _)| self.may_send(**kind, to));
+        queues
+            .flat_map(|(&kind, tasks)| tasks.in_memory().jobs().map(move |job| (kind, job)))
+            .collect()
+    }
+
+    /// Whether a worker here can run such tasks, and fewer than so many `bytes` of the job's wait for it.
+    pub(crate) fn is_short_of(&self, (kind, job): (Kind, JobId), bytes: u32) -> bool {
+        self.queues.known().contains(kind)
+            && self.queues.of_kind(kind).is_none_or(|tasks| !tasks.is_stocked(job, bytes as usize))
+    }
+
+    /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
+    pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Kind, JobId)], bytes: u32) {
+        let queued = self.channels.queued().filter(|&(bank, _)| bank == to);
+        let backed_up: BTreeSet<_> =
+            queued.flat_map(|(_, it)| it.bytes_by_job()).map(|it| it.0).collect();
+        // The throttle must not take this for a flood.
+        let part = self.channels.window_bytes() / 2 / wanted.len().max(1);
+        for &(kind, job) in wanted {
+            if backed_up.contains(&job) || !self.may_send(kind, to) {
+                continue;
+            }
+            // All that know the kind may ask in one entry.
+            let takers = banks_knowing(&self.directory, kind).count();
+            let mut left = (part / takers).min(bytes as usize).max(1);
+            while left > 0
+                && let Some(task) = self.queues.pop_of_kind(kind, job)
+            {
+                left = left.saturating_sub(task.memory_size().1);
+                self.channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            }
+        }
+    }
+
+    /// A bank that hands over sends all to the first, and must be done with the others.
+    fn may_send(&self, kind: Kind, to: BankId) -> bool {
+        self.removal(self.id) != Some(Removal::HandingOver)
+            && self.directory.get(to).is_some_and(|it| it.open && it.types.contains(kind))
+    }
+
     /// The tasks that no worker can run, by job and type.
     pub(crate) fn unmatched(&self) -> impl Iterator<Item = Wait> {
-        let by_job = self.queues.unmatched().flat_map(|(&kind, tasks)| {
+        let is_unknown = |kind| banks_knowing(&self.directory, kind).next().is_none();
+        let unknown = self.queues.unmatched().filter(move |(kind, _)| is_unknown(**kind));
+        let by_job = unknown.flat_map(|(&kind, tasks)| {
             tasks
                 .in_memory()
                 .jobs()
@@ -77,7 +138,7 @@ impl Bank {
             && let Some(task) = self.queues.pop_displaced()
         {
             budget.spend(1, task.memory_size().1);
-            self.place_here(Place::Anywhere, task);
+            self.keep(task);
         }
     }
 }

@@ -64,6 +64,21 @@ impl Queues {
         self.common_types.as_ref().is_none_or(|common| common.contains(kind))
     }
 
+    /// Whether tasks of this kind can be handed out from here.
+    pub(super) fn hands_out(&self, kind: Kind) -> bool {
+        self.is_common(kind) || self.known.contains(kind)
+    }
+
+    /// Where tasks of this kind wait, if any have.
+    pub(super) fn of_kind(&self, kind: Kind) -> Option<&ReadyQueue> {
+        if self.is_common(kind) { Some(&self.common) } else { self.by_kind.get(&kind) }
+    }
+
+    /// The next task of a job, of a kind that is not common.
+    pub(super) fn pop_of_kind(&mut self, kind: Kind, job: JobId) -> Option<Task> {
+        self.by_kind.get_mut(&kind)?.pop_next_of(job)
+    }
+
     /// How many tasks wait here.
     pub fn len(&self) -> usize {
         self.all().map(ReadyQueue::len).sum()
@@ -184,8 +199,7 @@ impl Queues {
             self.displaced.push(std::mem::take(&mut self.common));
         }
         for (kind, tasks) in std::mem::take(&mut self.by_kind) {
-            let is_elsewhere = banks_knowing(directory, kind).next().is_some();
-            if self.is_common(kind) || is_elsewhere && !self.known.contains(kind) {
+            if self.is_common(kind) {
                 self.displaced.push(tasks);
             } else {
                 self.by_kind.insert(kind, tasks);

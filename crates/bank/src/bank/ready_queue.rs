@@ -78,6 +78,11 @@ impl ReadyQueue {
         self.sizes.iter().map(move |(job, bytes)| (job, bytes + levels(job)))
     }
 
+    /// Whether `job` has tasks of so many `bytes` in memory, or any on disk.
+    pub(super) fn is_stocked(&self, job: JobId, bytes: usize) -> bool {
+        self.sizes.of(job) >= bytes || self.spills.contains_key(&job)
+    }
+
     pub(super) fn cleanup_bytes(&self) -> usize {
         self.sizes.of(CLEANUPS)
     }

@@ -368,3 +368,32 @@ fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worke
         assert_eq!(first.goals.owners()[&job].len(), owners);
     }
 }
+
+#[test]
+fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
+    const STOCK: u32 = 50_000;
+    let [mut first, mut second] = two_banks();
+    apply(&mut first, Command::Route { bank: second.id, reachable: true, open: true });
+    let (mut share, born) = (first.ledger.open(), identity(&first));
+    let strays = (KIND, share.account());
+    for _ in 0..10_000 {
+        let task = Task::first(first.ledger.split(&mut share), KIND, Vec::new(), &[0; 1000], born);
+        first.place_here(Place::Anywhere, task);
+    }
+
+    let (host, disk, inbox) = Default::default();
+    let types = [(Kind(1 << 32), "other")].into_iter().collect();
+    apply(
+        &mut first,
+        Command::Join(Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }),
+    );
+    while first.is_behind() {
+        first.apply(&[]);
+    }
+    assert_eq!((first.queues.len(), first.unmatched().count()), (10_000, 0));
+
+    assert!(first.strays(second.id) == [strays] && second.is_short_of(strays, STOCK));
+    apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: STOCK });
+    second.apply(&batch(&mut first, &second));
+    assert!(second.queues.len() < 100 && !second.is_short_of(strays, STOCK / 2));
+}

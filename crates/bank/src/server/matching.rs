@@ -1,15 +1,54 @@
-//! Keeps the balancing of load from moving tasks toward workers that cannot run them.
+//! Keeps the balancing of load from moving tasks toward workers that cannot run them, and has
+//! strays go to those that can.
 
+use allback_protocol::limits::MAX_STRAYS;
 use allback_protocol::link::Time;
+use allback_protocol::message::ToBank;
+use allback_protocol::task::Kind;
+use allback_protocol::{BankId, JobId};
 use allback_sched::balance::Excess;
 
+use super::ServerState;
 use super::leader::Leader;
 use crate::Bank;
 
 /// So many of a worker's tasks stand for all of them.
 const SAMPLE: usize = 32;
 
+/// Strays are asked for until they take this part of the limit on the frontier's memory.
+const STOCK_PART: u64 = 32;
+
 impl Leader {
+    /// Once a tick: tells each other bank of tasks that wait here, and that its workers can run.
+    pub fn offer_strays(&mut self, state: &mut ServerState, now: Time) {
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_open(now)) {
+            let mut some = state.bank.strays(id);
+            let of = some.len() as u32;
+            if of > 0 {
+                state.random.shuffle(&mut some);
+                some.truncate(MAX_STRAYS);
+                peer.dialer.send(&ToBank::Strays { some, of }, now);
+            }
+        }
+    }
+
+    /// Asks for those of which few wait here. So every job goes on, and none brings its frontier along.
+    pub fn handle_strays(
+        &mut self,
+        state: &ServerState,
+        from: BankId,
+        mut wanted: Vec<(Kind, JobId)>,
+        of: u32,
+        now: Time,
+    ) {
+        let stock = (u64::from(state.config.settings.frontier_mb) << 20) / STOCK_PART;
+        let bytes = (stock / u64::from(of.max(1))).clamp(1, u32::MAX.into()) as u32;
+        wanted.retain(|&strays| state.bank.is_short_of(strays, bytes));
+        if let Some(peer) = self.peers.get_mut(&from).filter(|_| !wanted.is_empty()) {
+            peer.dialer.send(&ToBank::SendStrays { wanted, bytes }, now);
+        }
+    }
+
     /// Leaves only those among the workers with tasks to spare whose tasks someone else can use.
     /// Otherwise an idle worker of another version would have them shed and take back the same tasks.
     pub fn keep_wanted(&self, bank: &Bank, excess: &mut Vec<Excess>, now: Time) {

@@ -61,6 +61,10 @@ impl Leader {
             }
             ToBank::Load(load) => self.handle_load(state, from, load, now),
             ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
+            ToBank::Strays { some, of } => self.handle_strays(state, from, some, of, now),
+            ToBank::SendStrays { wanted, bytes } => {
+                self.proposals.push(&Command::SendStrays { to: from, wanted, bytes })
+            }
             ToBank::Directory(banks) => {
                 peer.knows = Some(banks.iter().map(|info| info.id).collect());
                 banks.into_iter().for_each(|info| self.hear_of_member(&state.bank, info));

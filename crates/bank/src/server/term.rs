@@ -137,6 +137,7 @@ impl Leader {
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
             self.mix(state, now);
+            self.offer_strays(state, now);
             self.move_suspects(state);
             self.reports.expire(now);
             self.answer_held_back(state, now);
