@@ -141,6 +141,13 @@ pub struct WorkerDemand {
     pub want: u32,
 }
 
+impl WorkerDemand {
+    /// How many tasks may wait on the worker. The rest wait at its bank, where they can go to disk.
+    pub fn most_waiting(self) -> usize {
+        crate::limits::MAX_WAITING.max(4 * self.want as usize)
+    }
+}
+
 /// Something that a worker or client asks of its bank. Jobs and pins are asked of the first bank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

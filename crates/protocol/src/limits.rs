@@ -97,6 +97,8 @@ pub const PAGE_ITEMS: usize = 1000;
 pub const MAX_LISTED: usize = 8192;
 /// The most tables, disks or banks that a bank takes in one list of a message. No sender comes near it.
 pub const MAX_TAKEN: usize = 8 * MAX_LISTED;
+/// How many tasks may wait on a worker at a commit, unless it is hungrier.
+pub const MAX_WAITING: usize = 16 << 10;
 /// How many pairs of a type and a job one bank offers another at a time.
 pub const MAX_STRAYS: usize = 256;
 /// The most disks that one save lists, which is more than `--copies` can ask for.

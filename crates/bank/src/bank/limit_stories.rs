@@ -219,6 +219,20 @@ fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue(
 }
 
 #[test]
+fn readers_beyond_what_a_worker_may_keep_wait_at_the_bank() {
+    let mut story = Story::new(Rules::default());
+    story.commit(Commit::default());
+    let (bank, worker) = (&mut story.bank, story.worker);
+    let mut share = bank.ledger.open();
+    for place in [Place::Reader(1), Place::Beside(worker)].repeat(MAX_WAITING) {
+        let task = Task::first(bank.ledger.split(&mut share), KIND, Vec::new(), &[], worker);
+        bank.place_here(place, task);
+    }
+    let held = bank.identities.live[&worker].tasks.len();
+    assert_eq!((held, bank.queues.len()), (MAX_WAITING, MAX_WAITING));
+}
+
+#[test]
 fn blobs_that_take_the_place_of_others_count_as_new() {
     let (mut story, _) = large_frontier();
     let before = story.bank.blob_bytes_made();

@@ -92,6 +92,17 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
 }
 
 #[test]
+fn a_worker_keeps_no_more_readers_than_other_tasks() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    for n in 0..5 {
+        deliver(&mut tasks, n, label(job(0), 0));
+        tasks.held[n as usize].is_reader = true;
+    }
+    tasks.spill(3);
+    assert_eq!(tasks.queue.len(), 3);
+}
+
+#[test]
 fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
     let mut tasks = Tasks::new(0, TaskTypes::default());
     let [greedy, modest] = [0, 1].map(job);

@@ -10,8 +10,6 @@ use super::{Stage, Told, Worker};
 
 use crate::ticket::Ticket;
 
-/// How many tasks may wait on a worker at a commit, unless it is hungrier. The rest wait at its bank.
-const MAX_WAITING: usize = 16 << 10;
 /// A worker with more held tasks than this asks for no others in their place.
 const MAX_HELD: usize = 1024;
 
@@ -92,7 +90,7 @@ impl Worker {
         };
         self.tasks.shed_throttled();
         self.poll_takers(false, now);
-        self.tasks.spill(MAX_WAITING.max(4 * commit.demand.want as usize));
+        self.tasks.spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         self.told = Told { demand, load: self.load(), reserved_ids, cleared };
         commit.extra_load = self.extra_load();
