@@ -10,6 +10,11 @@ its own at another moment. That is within the six times that we tell operators t
 **Fix.** A replica takes a snapshot when its state has halved. While it is short of room its log is at most half the last snapshot, and it leaves out a snapshot that would not fit. If it still runs out, it tells
 its leader, which fails the job with the most in memory if that grows.
 
-**Test.** `a_job_that_fills_it_with_the_log_and_snapshots_of_tasks_in_memory_kills_none_either` in the end-to-end tests' `spill.rs`.
+**A tester of the fix** found that one more task of any job counted as growth. So when something else all but filled a replica's disk for 4 s, a job failed whose 100 MB of waiting tasks only got fewer.
+They must now grow by 16 MiB. Test: `tasks_in_memory_that_waver…`. And on a disk of 300 MB the files of a failed job stayed, since its state had never had the 256 MiB whose loss calls for a snapshot.
+On a disk that is short of room, 16 MiB now do.
+
+**Tests.** `a_job_that_fills_it_with_the_log_and_snapshots_of_tasks_in_memory_kills_none_either` in the end-to-end tests' `spill.rs`. The rules for snapshots have one each: `a_snapshot_is_hastened…`,
+`a_replica_that_is_short_of_room…` and `a_snapshot_that_would_not_fit…`.
 
 **Cost.** A replica that is short of room writes up to four times as many snapshots. A replica's presence and status have one more flag. Results and goals in memory can still fill a disk that is smaller than we ask for.

@@ -446,6 +446,29 @@ fn the_log_on_disk_stays_short_and_a_blank_replica_gets_a_snapshot() {
 }
 
 #[test]
+fn a_replica_that_is_short_of_room_keeps_a_shorter_log() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.settings.snapshot_after_bytes = 100;
+    cluster.keeps_tokens = true;
+    for n in 0..3 {
+        cluster.kill(n);
+        cluster.start(n);
+    }
+    cluster.run(ms(20_000));
+    cluster.consensus(0).set_room(true, false);
+    cluster.run(ms(100));
+    let mut longest = [0; 3];
+    for _ in 0..200 {
+        cluster.run(ms(50));
+        for (longest, machine) in longest.iter_mut().zip(&cluster.machines) {
+            *longest = machine.disk.saved.entries.len().max(*longest);
+        }
+    }
+    assert!(2 * longest[0] < longest[1].min(longest[2]), "{longest:?}");
+    cluster.expect_health(3, ms(500));
+}
+
+#[test]
 fn no_spare_gives_one_domain_a_majority() {
     let mut cluster = Cluster::new(1, 5, 2);
     for (n, domain) in "aabbcac".chars().enumerate() {

@@ -19,6 +19,8 @@ const RESERVE_BYTES: u64 = 512 << 20;
 const RESERVE_STATES: u64 = 4;
 /// When the state has lost so much, and half of itself, a snapshot is worth the files that it frees.
 const SHED_BYTES: u64 = 256 << 20;
+/// The same on a disk that is short of room, where the next job would else begin beside the files of the last.
+const SHED_BYTES_IF_SHORT: u64 = 16 << 20;
 
 pub(crate) struct Room {
     free_bytes: Arc<AtomicU64>,
@@ -54,9 +56,7 @@ impl Room {
         self.look_at = now + LOOK_EVERY;
         let (free, bank) = (self.free_bytes.load(Relaxed), server.bank());
         let state = bank.bytes() as u64;
-        self.most_state = self.most_state.max(state);
-        if state < self.most_state / 2 && self.most_state - state > SHED_BYTES {
-            self.most_state = state;
+        if self.has_shed(state) {
             return Some(Request::HastenSnapshot);
         }
         let reserve = RESERVE_BYTES + RESERVE_STATES * state;
@@ -70,9 +70,27 @@ impl Room {
         (self.is_short, self.is_out) = (is_short, is_out);
         is_news.then_some(Request::Room { is_short, is_out })
     }
+
+    /// Whether the state has lost much since this last said so, now that it takes so many `bytes`.
+    fn has_shed(&mut self, bytes: u64) -> bool {
+        let much = if self.is_short { SHED_BYTES_IF_SHORT } else { SHED_BYTES };
+        let has_shed = bytes < self.most_state / 2 && self.most_state - bytes > much;
+        self.most_state = if has_shed { bytes } else { self.most_state.max(bytes) };
+        has_shed
+    }
 }
 
 /// What is free on the disk of `dir`, if that says.
 pub(crate) fn free_bytes_at(dir: &Path) -> Option<u64> {
     rustix::fs::statvfs(dir).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+#[test]
+fn a_snapshot_is_hastened_once_each_time_that_a_large_state_halves() {
+    let mut room = Room::watch(std::env::temp_dir()).unwrap();
+    let mut has_shed = |mb: u64| room.has_shed(mb << 20);
+    assert_eq!([200, 0, 2000, 1100, 1900].map(&mut has_shed), [false; 5]);
+    assert_eq!([900, 900, 10, 0].map(&mut has_shed), [true, false, true, false]);
+    room.is_short = true;
+    assert_eq!([100, 0, 10, 0].map(|mb| room.has_shed(mb << 20)), [false, true, false, false]);
 }

@@ -1,5 +1,6 @@
 //! The data folder on a real disk: what survives, and what is refused.
 
+use std::ffi::CString;
 use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -224,6 +225,44 @@ fn a_folder_in_use_or_of_another_bank_is_refused_and_no_bank_is_created_twice() 
     assert!(matches!(Folder::open(dir.path(), BankId(1)), Err(Error::OtherBank { .. })));
     let _open = Folder::open(dir.path(), BANK).unwrap();
     assert!(matches!(Folder::open(dir.path(), BANK), Err(Error::InUse(_))));
+}
+
+#[test]
+fn a_snapshot_that_would_not_fit_is_left_out_and_a_smaller_one_is_saved() {
+    let dir = tempdir().unwrap();
+    let compact = |index, bytes| {
+        fill(dir.path(), index..=index, 10);
+        let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
+        folder.write([append(index + 1, 10), Write::Compact(snapshot(index, bytes))]).unwrap();
+        // A blob waits for the snapshot, and so for any error of that.
+        folder.write([Write::Blob(blob(0))]).unwrap();
+        drop(folder);
+        let found = Folder::open(dir.path(), BANK).unwrap().1;
+        (found.snapshot.map(|it| it.position.index), found.entries.len())
+    };
+    // The disk goes with its thread, so that the folder can be deleted afterwards.
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            if !mount_small_disk(dir.path()) {
+                return eprintln!("skipped: this user may not mount a file system");
+            }
+            assert_eq!(compact(1, 80 << 20), (None, 2));
+            assert_eq!(compact(3, 1 << 20), (Some(3), 1));
+        });
+    });
+}
+
+/// Gives this thread a disk of 64 MiB at `dir`. That takes root.
+fn mount_small_disk(dir: &Path) -> bool {
+    let (dir, none) = (CString::new(dir.to_str().unwrap()).unwrap(), std::ptr::null());
+    let (tmpfs, size) = (c"tmpfs".as_ptr(), c"size=64m".as_ptr().cast());
+    // SAFETY: the strings outlive the calls, and nothing is mounted but in a namespace of our own.
+    unsafe {
+        libc::unshare(libc::CLONE_NEWNS) == 0
+            && libc::mount(none, c"/".as_ptr(), none, libc::MS_REC | libc::MS_PRIVATE, none.cast())
+                == 0
+            && libc::mount(tmpfs, dir.as_ptr(), tmpfs, 0, size) == 0
+    }
 }
 
 /// The limit on file size holds for a whole process, so this test runs itself in another.

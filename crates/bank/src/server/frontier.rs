@@ -6,6 +6,8 @@ use crate::command::{Command, Shortage};
 
 /// A smaller frontier is not what has filled a disk.
 const LARGE_BYTES: usize = 64 << 20;
+/// The size of the tasks in memory wavers with each that comes or goes. Up to so much is no growth.
+const WAVER_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct FrontierWatch {
@@ -37,13 +39,13 @@ impl FrontierWatch {
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
         // Tasks that move to another queue leave the disk and come back, which is no growth.
         let is_steady = !bank.queues.has_displaced();
-        if self.on_disk.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()))
+        if self.on_disk.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()), 0)
             && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
         {
             fail(job, Shortage::Room { replica: &replica.address });
         }
         let out = state.replicas.iter().find(|it| it.voter && it.is_out_of_room);
-        if self.in_memory.has_grown(out.map(|_| bank.frontier().bytes() as u64))
+        if self.in_memory.has_grown(out.map(|_| bank.frontier().bytes() as u64), WAVER_BYTES)
             && let Some((replica, job)) =
                 out.zip(bank.frontier().job_over_memory_limit(LARGE_BYTES))
         {
@@ -54,9 +56,18 @@ impl FrontierWatch {
 
 impl Growth {
     /// A frontier that only shrinks does no harm, whatever else has filled the disk.
-    fn has_grown(&mut self, bytes: Option<u64>) -> bool {
+    fn has_grown(&mut self, bytes: Option<u64>, slack: u64) -> bool {
         let least = self.0.or(bytes);
         self.0 = bytes.min(least);
-        bytes > least
+        bytes > least.map(|it| it + slack)
     }
+}
+
+#[test]
+fn tasks_in_memory_that_waver_have_not_grown_but_those_that_creep_up_have() {
+    let mut growth = Growth::default();
+    let mut has_grown = |mb: Option<u64>| growth.has_grown(mb.map(|it| it << 20), WAVER_BYTES);
+    assert_eq!([100, 101, 90, 95, 105].map(Some).map(&mut has_grown), [false; 5]);
+    assert!(has_grown(Some(110)));
+    assert!(!has_grown(None) && !has_grown(Some(200)), "each shortage is judged by itself");
 }
