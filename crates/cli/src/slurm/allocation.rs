@@ -47,8 +47,10 @@ pub fn run(args: Args) -> Result<Exit> {
         loop {
             thread::sleep(PROBE_EVERY);
             starting.check(SLOWEST_START)?;
-            reached_at = reach(join).map_or(reached_at, |_| Instant::now());
-            ensure!(reached_at.elapsed() <= patience, "the cluster has gone");
+            match reach(join) {
+                Some(_) => reached_at = Instant::now(),
+                None => ensure!(reached_at.elapsed() <= patience, "the cluster has gone"),
+            }
         }
     })?;
     interrupts.race(move || {

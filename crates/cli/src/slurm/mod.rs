@@ -62,7 +62,7 @@ pub struct Workers<'a> {
 }
 
 /// Owns a cluster's allocations: dropping it cancels them.
-pub struct Allocations(Arc<Mutex<Option<Scaler>>>);
+pub struct Allocations(Arc<Mutex<Option<Scaler<Queue>>>>);
 
 impl Allocations {
     /// Makes sure that Slurm would grant one. `dir` must be absolute, and visible to Slurm's nodes.

@@ -19,9 +19,21 @@ pub struct Queue {
     logs: PathBuf,
 }
 
+/// What the scaler asks of Slurm.
+pub trait Slurm {
+    fn submit(&self) -> Result<Id>;
+    /// The allocations that have not ended.
+    fn list(&self) -> Result<BTreeMap<Id, Listed>>;
+    /// Has an allocation's workers drain.
+    fn drain(&self, id: Id) -> Result<()>;
+    fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()>;
+    fn log(&self, id: Id) -> PathBuf;
+}
+
 /// What Slurm says of an allocation.
 pub struct Listed {
     pub limit: Option<TimeLimit>,
+    pub is_running: bool,
     pub is_suspended: bool,
 }
 
@@ -44,48 +56,51 @@ impl Queue {
         Ok(queue)
     }
 
-    pub fn submit(&self) -> Result<Id> {
-        let said = self.sbatch("--parsable")?;
-        let id = said.trim().split(';').next().and_then(|id| id.parse().ok());
-        id.with_context(|| format!("sbatch gave no job id, but {said:?}"))
-    }
-
-    /// The allocations that have not ended.
-    pub fn list(&self) -> Result<BTreeMap<Id, Listed>> {
-        let format = "--format=%i|%T|%l|%L|%j";
-        let said = run(Command::new("squeue").args(["--me", "--all", "--noheader", format]))?;
-        let read = |line: &str| {
-            let [id, state, whole, left, name] = line.splitn(5, '|').collect::<Vec<_>>()[..] else {
-                return None;
-            };
-            let times = read_time(whole).zip(read_time(left)).filter(|_| state == "RUNNING");
-            let limit = times.map(|(whole, left)| TimeLimit { whole, left });
-            let is_suspended = matches!(state, "SUSPENDED" | "STOPPED");
-            (name == self.name).then_some((id.parse().ok()?, Listed { limit, is_suspended }))
-        };
-        Ok(said.lines().filter_map(read).collect())
-    }
-
-    /// Has an allocation's workers drain. A plain `scancel` would kill them after Slurm's `KillWait`.
-    pub fn drain(&self, id: Id) -> Result<()> {
-        run(Command::new("scancel").args(["--batch", "--signal=TERM", &id.to_string()])).map(drop)
-    }
-
-    pub fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
-        let ids: Vec<_> = ids.into_iter().map(|id| id.to_string()).collect();
-        if ids.is_empty() { Ok(()) } else { run(Command::new("scancel").args(ids)).map(drop) }
-    }
-
-    pub fn log(&self, id: Id) -> PathBuf {
-        self.logs.join(format!("slurm-{id}.log"))
-    }
-
     /// These flags win over the user's, which are in the script.
     fn sbatch(&self, mode: &str) -> Result<String> {
         let logs = self.logs.display().to_string().replace('%', "%%");
         let mut sbatch = Command::new("sbatch");
         sbatch.args([mode, "--nodes=1", "--no-requeue", &format!("--job-name={}", self.name)]);
         run(sbatch.arg(format!("--output={logs}/slurm-%j.log")).arg(&self.script))
+    }
+}
+
+impl Slurm for Queue {
+    fn submit(&self) -> Result<Id> {
+        let said = self.sbatch("--parsable")?;
+        let id = said.trim().split(';').next().and_then(|id| id.parse().ok());
+        id.with_context(|| format!("sbatch gave no job id, but {said:?}"))
+    }
+
+    fn list(&self) -> Result<BTreeMap<Id, Listed>> {
+        let format = "--format=%i|%T|%l|%L|%j";
+        let said = run(Command::new("squeue").args(["--me", "--all", "--noheader", format]))?;
+        let read = |line: &str| {
+            let [id, state, whole, left, name] = line.splitn(5, '|').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let is_running = state == "RUNNING";
+            let times = read_time(whole).zip(read_time(left)).filter(|_| is_running);
+            let limit = times.map(|(whole, left)| TimeLimit { whole, left });
+            let is_suspended = matches!(state, "SUSPENDED" | "STOPPED");
+            (name == self.name)
+                .then_some((id.parse().ok()?, Listed { limit, is_running, is_suspended }))
+        };
+        Ok(said.lines().filter_map(read).collect())
+    }
+
+    /// A plain `scancel` would kill the workers after Slurm's `KillWait`.
+    fn drain(&self, id: Id) -> Result<()> {
+        run(Command::new("scancel").args(["--batch", "--signal=TERM", &id.to_string()])).map(drop)
+    }
+
+    fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
+        let ids: Vec<_> = ids.into_iter().map(|id| id.to_string()).collect();
+        if ids.is_empty() { Ok(()) } else { run(Command::new("scancel").args(ids)).map(drop) }
+    }
+
+    fn log(&self, id: Id) -> PathBuf {
+        self.logs.join(format!("slurm-{id}.log"))
     }
 }
 

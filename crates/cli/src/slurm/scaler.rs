@@ -7,7 +7,7 @@ use allback::status::ClusterStatus;
 use anyhow::Result;
 
 use super::demand::{Demand, Load};
-use super::queue::{Id, Listed, Queue, TimeLimit};
+use super::queue::{Id, Listed, Slurm, TimeLimit};
 use super::{Options, allocation};
 use crate::local::last_lines;
 use crate::output::note;
@@ -21,15 +21,33 @@ const ABSENCE: Duration = Duration::from_secs(10);
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 
-pub struct Scaler {
-    queue: Queue,
+pub struct Scaler<Q> {
+    queue: Q,
     demand: Demand,
     most: usize,
     drain_timeout: Duration,
     allocations: BTreeMap<Id, Allocation>,
     listed_at: Option<Instant>,
+    /// Whether Slurm answered then.
+    has_listed: bool,
+    /// When a bank was last seen to be away.
+    outage_at: Option<Instant>,
+    /// The longest that an allocation has run before its first worker joined.
+    slowest_start: Duration,
+    /// How long the last one had run that was cancelled without a worker, if none has joined since.
+    vain_wait: Duration,
     /// After a failure: the last pause in submitting, and when it ends.
     pause: Option<(Duration, Instant)>,
+}
+
+/// What matters here of the cluster's status.
+struct Look<'a> {
+    /// Each one's host, slots and tasks.
+    workers: Vec<(&'a str, u64, u64)>,
+    /// The tasks that wait at the banks.
+    surplus: u64,
+    /// Whether every bank has answered.
+    is_whole: bool,
 }
 
 #[derive(Default)]
@@ -40,52 +58,77 @@ struct Allocation {
     has_joined: bool,
     is_leaving: bool,
     drain_at: Option<Instant>,
+    is_running: bool,
     is_suspended: bool,
-    /// Since when it has had no worker, if it is suspended or has had one before.
+    /// Since when it has had no worker, unless it is still queued.
     empty_since: Option<Instant>,
 }
 
 impl Allocation {
-    fn has_been_empty_for(&self, time: Duration, now: Instant) -> bool {
-        self.empty_since.is_some_and(|since| now >= since + time)
+    /// Until its first worker has joined, twice the time that a `start` may take is not held against it.
+    fn has_been_empty_for(&self, time: Duration, start: Duration, now: Instant) -> bool {
+        let grace = if self.has_joined || self.is_suspended { Duration::ZERO } else { 2 * start };
+        self.empty_since.is_some_and(|since| now >= since + time + grace)
     }
 }
 
-impl Scaler {
-    pub fn new(queue: Queue, options: &Options) -> Scaler {
+impl<Q: Slurm> Scaler<Q> {
+    pub fn new(queue: Q, options: &Options) -> Self {
         let (most, drain_timeout) = (options.max_allocations.into(), options.drain_timeout);
-        let (demand, allocations) = (Demand::new(most, options.idle_timeout), BTreeMap::new());
-        Scaler { queue, demand, most, drain_timeout, allocations, listed_at: None, pause: None }
+        Scaler {
+            queue,
+            demand: Demand::new(most, options.idle_timeout),
+            most,
+            drain_timeout,
+            allocations: BTreeMap::new(),
+            listed_at: None,
+            has_listed: false,
+            outage_at: None,
+            slowest_start: Duration::ZERO,
+            vain_wait: Duration::ZERO,
+            pause: None,
+        }
     }
 
     /// Acts on one look at the cluster. After an error, the next call takes up what is left.
     pub fn handle_status(&mut self, status: &ClusterStatus, now: Instant) -> Result<()> {
-        let is_quiet = self.allocations.is_empty() && self.pause.is_none();
+        let workers = status.banks.iter().flat_map(|bank| &bank.workers);
+        let workers = workers.map(|it| (it.host.as_str(), it.slots.into(), it.tasks)).collect();
+        let surplus = status.banks.iter().map(|bank| bank.tasks_surplus).sum();
+        self.handle_look(Look { workers, surplus, is_whole: status.unreachable.is_empty() }, now)
+    }
+
+    fn handle_look(&mut self, look: Look, now: Instant) -> Result<()> {
+        let is_quiet = self.has_listed && self.allocations.is_empty() && self.pause.is_none();
         if self.listed_at.is_none_or(|at| now >= at + LIST_EVERY && !is_quiet) {
             self.list(now)?;
         }
-        let load = self.measure(status);
+        let load = self.measure(&look, now);
         let is_due = |it: &Allocation| it.drain_at.is_some_and(|at| now >= at);
         for id in self.staying().filter(|(_, it)| is_due(it)).map(|(id, _)| id).collect::<Vec<_>>()
         {
             self.release(id, "is near its time limit")?;
         }
-        // The workers and tasks of a bank that is away would seem to have vanished.
-        if !status.unreachable.is_empty() {
-            self.allocations.values_mut().for_each(|it| it.empty_since = None);
-            return Ok(());
-        }
-        self.cancel_empty(now)?;
-        let working = || self.staying().filter(|(_, it)| !it.has_been_empty_for(ABSENCE, now));
+        self.outage_at = if look.is_whole { self.outage_at } else { Some(now) };
+        let is_absent = |it: &Allocation| it.has_been_empty_for(ABSENCE, self.slowest_start, now);
+        let working = || self.staying().filter(|(_, it)| !is_absent(it));
         let have = working().count();
         let mut idle: Vec<_> = working().filter(|(_, it)| it.held == 0).collect();
         // A running allocation is worth more than a place in the queue.
         idle.sort_by_key(|(_, it)| it.has_joined);
         let idle: Vec<_> = idle.into_iter().map(|(id, _)| id).collect();
         let target = self.demand.target(load, have, now);
-        let mut spare = idle.into_iter().take(have.saturating_sub(target));
-        spare.try_for_each(|id| self.release(id, "is idle"))?;
         let room = self.most.saturating_sub(self.allocations.len());
+        // The workers and tasks of a bank that is away only seem to have vanished. So their allocations
+        // stay, unless the tasks of the other banks could get no worker at all.
+        let is_whole = self.outage_at.is_none_or(|at| now >= at + ABSENCE);
+        if is_whole {
+            let mut spare = idle.into_iter().take(have.saturating_sub(target));
+            spare.try_for_each(|id| self.release(id, "is idle"))?;
+        }
+        if is_whole || have == 0 && target > 0 && room == 0 {
+            self.cancel_empty(now)?;
+        }
         if self.pause.is_none_or(|(_, until)| now >= until) {
             (0..room.min(target.saturating_sub(have))).try_for_each(|_| self.submit(now))?;
         }
@@ -99,8 +142,9 @@ impl Scaler {
 
     /// Slurm's list is the truth. So a process that starts takes over what the last one left.
     fn list(&mut self, now: Instant) -> Result<()> {
-        self.listed_at = Some(now);
+        (self.listed_at, self.has_listed) = (Some(now), false);
         let listed = self.queue.list()?;
+        self.has_listed = true;
         let ended = self.allocations.extract_if(.., |id, _| !listed.contains_key(id));
         let failed: Vec<_> = ended.filter(|(_, it)| !it.has_joined && !it.is_leaving).collect();
         if let Some(&(id, _)) = failed.last() {
@@ -111,31 +155,38 @@ impl Scaler {
                 last_lines(&log),
             ));
         }
-        for (id, Listed { limit, is_suspended }) in listed {
+        for (id, Listed { limit, is_running, is_suspended }) in listed {
             // However short the limit, half of it is for work.
             let lead = |whole: Duration| (self.drain_timeout + MARGIN).min(whole / 2);
             let drain_at = |TimeLimit { whole, left }| now + left.saturating_sub(lead(whole));
             let allocation = self.allocations.entry(id).or_default();
             (allocation.drain_at, allocation.is_suspended) = (limit.map(drain_at), is_suspended);
+            allocation.is_running = is_running;
         }
         Ok(())
     }
 
-    fn measure(&mut self, status: &ClusterStatus) -> Load {
+    fn measure(&mut self, look: &Look, now: Instant) -> Load {
         self.allocations.values_mut().for_each(|it| (it.slots, it.held) = (0, 0));
-        let mut waiting = status.banks.iter().map(|bank| bank.tasks_surplus).sum();
-        for worker in status.banks.iter().flat_map(|bank| &bank.workers) {
-            let id = allocation::of_host(&worker.host);
+        let mut waiting = look.surplus;
+        for &(host, slots, tasks) in &look.workers {
+            let id = allocation::of_host(host);
             let Some(ours) = id.and_then(|id| self.allocations.get_mut(&id)) else {
-                waiting += worker.tasks.saturating_sub(worker.slots.into());
+                waiting += tasks.saturating_sub(slots);
                 continue;
             };
-            ours.slots += u64::from(worker.slots);
-            ours.held += worker.tasks;
+            ours.slots += slots;
+            ours.held += tasks;
             if !std::mem::replace(&mut ours.has_joined, true) {
-                note(format_args!("Allocation {} has joined.", worker.host));
-                self.pause = None;
+                note(format_args!("Allocation {host} has joined."));
+                let start = ours.empty_since.map_or(Duration::ZERO, |since| now - since);
+                self.slowest_start = self.slowest_start.max(start);
+                (self.pause, self.vain_wait) = (None, Duration::ZERO);
             }
+        }
+        for it in self.allocations.values_mut() {
+            let is_empty = it.slots == 0 && (it.has_joined || it.is_running || it.is_suspended);
+            it.empty_since = is_empty.then(|| it.empty_since.unwrap_or(now));
         }
         self.staying().fold(Load { waiting, ..Load::default() }, |load, (_, it)| Load {
             slots: load.slots + it.slots,
@@ -146,12 +197,16 @@ impl Scaler {
     }
 
     /// Gives up those that have had no worker for longer than a restart takes, so that they leave room.
+    ///
+    /// Workers may just be slow to start, so each that is given up before it has joined gives the next longer.
     fn cancel_empty(&mut self, now: Instant) -> Result<()> {
+        let start = self.slowest_start.max(self.vain_wait);
         for (&id, it) in &mut self.allocations {
-            let is_empty = it.slots == 0 && (it.has_joined || it.is_suspended);
-            it.empty_since = is_empty.then(|| it.empty_since.unwrap_or(now));
-            if it.has_been_empty_for(allocation::SLOWEST_START, now) {
-                it.empty_since = None;
+            if it.has_been_empty_for(allocation::SLOWEST_START, start, now) {
+                let waited = it.empty_since.take().map_or(Duration::ZERO, |since| now - since);
+                if !it.has_joined && !it.is_suspended {
+                    self.vain_wait = waited;
+                }
                 self.queue.cancel([id])?;
                 it.is_leaving = true;
                 note(format_args!("Allocation {id} is suspended or hangs: letting it go."));
@@ -190,5 +245,131 @@ impl Scaler {
         let pause = self.pause.map_or(PAUSES[0], |(last, _)| (2 * last).min(PAUSES[1]));
         self.pause = Some((pause, now + pause));
         pause
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use super::*;
+
+    /// It starts every allocation at once.
+    #[derive(Default)]
+    struct Model {
+        /// Each with the second in which it began.
+        running: RefCell<BTreeMap<Id, u64>>,
+        submitted: Cell<Id>,
+        second: Cell<u64>,
+        fails_once: Cell<bool>,
+    }
+
+    impl Slurm for &Model {
+        fn submit(&self) -> Result<Id> {
+            self.submitted.update(|id| id + 1);
+            self.running.borrow_mut().insert(self.submitted.get(), self.second.get());
+            Ok(self.submitted.get())
+        }
+
+        fn list(&self) -> Result<BTreeMap<Id, Listed>> {
+            anyhow::ensure!(!self.fails_once.take(), "socket timed out");
+            let listed = || Listed { limit: None, is_running: true, is_suspended: false };
+            Ok(self.running.borrow().keys().map(|&id| (id, listed())).collect())
+        }
+
+        fn drain(&self, id: Id) -> Result<()> {
+            self.cancel([id])
+        }
+
+        fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
+            ids.into_iter().for_each(|id| _ = self.running.borrow_mut().remove(&id));
+            Ok(())
+        }
+
+        fn log(&self, _: Id) -> std::path::PathBuf {
+            Default::default()
+        }
+    }
+
+    struct Story<'a>(Scaler<&'a Model>, Instant);
+
+    impl<'a> Story<'a> {
+        fn new(slurm: &'a Model, max_allocations: u16) -> Self {
+            let (idle_timeout, drain_timeout) = (Duration::from_secs(10), Duration::ZERO);
+            let options = Options {
+                sbatch: None,
+                max_allocations,
+                idle_timeout,
+                drain_timeout,
+                cores_per_worker: None,
+            };
+            Story(Scaler::new(slurm, &options), Instant::now())
+        }
+
+        /// Gives the allocations whose workers are in sight at the end, which `is_seen` says by id and age.
+        fn run(
+            &mut self,
+            seconds: u64,
+            tasks: u64,
+            is_whole: bool,
+            is_seen: fn(Id, u64) -> bool,
+        ) -> Vec<Id> {
+            let (slurm, mut seen) = (self.0.queue, Vec::new());
+            for _ in 0..seconds {
+                let second = slurm.second.get() + 1;
+                slurm.second.set(second);
+                let running = slurm.running.borrow().clone().into_iter();
+                seen = running
+                    .filter(|&(id, began)| is_seen(id, second - began))
+                    .map(|it| it.0)
+                    .collect();
+                let hosts: Vec<_> = seen.iter().map(|id| format!("node#{id}")).collect();
+                let held = |n| if n == 0 { tasks } else { 0 };
+                let workers = hosts.iter().zip(0..).map(|(it, n)| (&**it, 1, held(n))).collect();
+                let look =
+                    Look { workers, surplus: if seen.is_empty() { tasks } else { 0 }, is_whole };
+                _ = self.0.handle_look(look, self.1 + Duration::from_secs(second));
+            }
+            seen
+        }
+    }
+
+    #[test]
+    fn tasks_get_a_worker_while_another_bank_is_away() {
+        let slurm = Model::default();
+        let mut story = Story::new(&slurm, 2);
+        assert_eq!(story.run(5, 1, false, |_, _| true), [1]);
+        assert_eq!(story.run(500, 1, false, |id, _| id > 1), [2]);
+        assert_eq!(slurm.running.borrow().len(), 2, "the first may be at work for that bank");
+        assert_eq!(story.run(150, 1, false, |id, _| id > 2), [3]);
+    }
+
+    #[test]
+    fn an_allocation_whose_worker_never_joins_is_replaced_and_cancelled() {
+        for (most, seconds) in [(2, 25), (1, 150)] {
+            let slurm = Model::default();
+            let mut story = Story::new(&slurm, most);
+            assert_eq!(story.run(seconds, 1, true, |id, _| id > 1), [2]);
+            story.run(120, 1, true, |id, _| id > 1);
+            assert_eq!(slurm.running.borrow().len(), 1);
+        }
+    }
+
+    #[test]
+    fn workers_that_are_slow_to_start_get_their_time() {
+        let slurm = Model::default();
+        let mut story = Story::new(&slurm, 4);
+        assert!(!story.run(600, 1, true, |_, age| age > 300).is_empty());
+        story.run(1000, 0, true, |_, age| age > 300);
+        let next = slurm.submitted.get() + 1;
+        assert_eq!(story.run(400, 1, true, |_, age| age > 300), [next]);
+        assert_eq!(slurm.submitted.get(), next);
+    }
+
+    #[test]
+    fn what_was_left_is_given_back_though_the_first_list_fails() {
+        let slurm = Model { fails_once: true.into(), ..Model::default() };
+        (&slurm).submit().unwrap();
+        assert!(Story::new(&slurm, 1).run(30, 0, true, |_, _| true).is_empty());
     }
 }

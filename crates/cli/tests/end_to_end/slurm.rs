@@ -166,6 +166,20 @@ fn a_new_process_takes_over_the_allocations_and_they_end_with_their_cluster() {
 }
 
 #[test]
+fn an_idle_timeout_of_zero_does_not_end_an_allocation_that_is_at_work() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let (_up, client) = slurm.up(&turn, "cluster", "--idle-timeout 0s", "");
+    let gate = Gate::new(&turn, "gate");
+    let job = wait_at(&client, &gate, "job", 1);
+    let pid = gate.first_arrival();
+    // By then the allocation has looked whether its cluster is still there.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!is_gone(pid));
+    gate.open();
+    done(&job);
+}
+
+#[test]
 fn mistakes_are_explained_and_not_repeated_at_once() {
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let args = "up --slurm --advertise 127.0.0.1";
