@@ -25,8 +25,8 @@ A verdict needs all credit back, and reading a billion tasks only to drop them w
 [`Bundle`](../crates/credit/src/bundle.rs). Cancelling gives the sums back and deletes the files unread. `explain` and the simulator's audit read the sums too, and a
 write-off [reads no shares at all](removing-banks.md#a-running-balance-after-all). A task that comes back is taken out of the sums, and they must end at exactly zero.
 
-That does not work for a cancelled scope, whose members' other shares are mixed with everyone's. Those runs are read again, oldest first, until the sums no longer name the scope.
-Runs for each scope would avoid it, but a search has millions of small scopes.
+A scope that has an eighth of a volume's tasks gets a run of its own in it, and sums of its own, so it is dropped in the same way. A search may have millions of small scopes, so those share
+a run and its sums. Unless all of them are cancelled, such runs are read again, oldest first, until the sums no longer name the scope.
 
 ## A disk that fills
 

@@ -36,20 +36,30 @@ impl Blobs {
         id
     }
 
+    /// The same for the bytes of one that is here.
+    pub fn add_again(&mut self, id: BlobId) {
+        *self.uses.get_mut(&id).expect("it has been added") += 1;
+    }
+
     /// One that was added.
     pub fn consult(&self, id: BlobId) -> &Blob {
         &self.by_id[&id]
     }
 
-    /// Undoes one [`Blobs::add`].
-    pub fn remove(&mut self, id: BlobId) {
+    /// Undoes one [`Blobs::add`], and gives the blob if that was the last.
+    pub fn remove(&mut self, id: BlobId) -> Option<Blob> {
         let uses = self.uses.get_mut(&id).expect("a blob is removed no more often than added");
         *uses -= 1;
-        if *uses == 0 {
-            self.bytes -= self.consult(id).size() as u64;
-            self.uses.remove(&id);
-            self.by_id.remove(&id);
+        if *uses > 0 {
+            return None;
         }
+        self.bytes -= self.consult(id).size() as u64;
+        self.uses.remove(&id);
+        self.by_id.remove(&id)
+    }
+
+    pub fn count(&self) -> usize {
+        self.uses.len()
     }
 
     pub fn bytes(&self) -> u64 {

@@ -88,6 +88,9 @@ impl Bank {
     }
 
     fn sweep_members(&mut self, budget: &mut Budget) {
+        for tasks in self.queues.all_mut() {
+            self.deferred.add(tasks.drop_runs_of(|scope| self.cancelled.contains(&scope)));
+        }
         let members = self.queues.take_members(|scope| self.cancelled.contains(&scope), budget);
         if !budget.is_spent() {
             self.cancelled.swept_members();

@@ -226,7 +226,7 @@ impl Queues {
 
     /// What each job's tasks count against the limit on disk.
     pub fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
-        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.runs() * MIN_BLOB_BYTES);
+        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.blobs.count() * MIN_BLOB_BYTES);
         self.spills().map(move |(job, spill)| (job, bytes(spill)))
     }
 

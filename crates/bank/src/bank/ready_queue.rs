@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 use super::child_batch::ChildBatch;
-use super::deferred::Budget;
+use super::deferred::{Budget, Deferred};
 use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
 use super::spill::Spill;
 use super::task::Task;
@@ -95,7 +95,7 @@ impl ReadyQueue {
     /// The memory that it takes to keep track of the tasks on disk.
     pub(super) fn spill_sizes(&self) -> impl Iterator<Item = MemorySize> {
         self.spills().map(|(job, spill)| {
-            let sums: usize = spill.bundles().map(|bundle| bundle.len()).iter().sum();
+            let sums: usize = spill.bundles().map(|bundle| bundle.len()).sum();
             (job, spill.runs() * FRONTIER_LEVEL_BYTES + sums * SUM_BYTES)
         })
     }
@@ -204,7 +204,14 @@ impl ReadyQueue {
         self.spills.remove(&job)
     }
 
-    /// If members of `scopes` are on disk, reads a run that may have some, and says so.
+    /// Ends those members of `scopes` that can be dropped on disk, without being read.
+    pub(super) fn drop_runs_of(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<Deferred> {
+        let left = self.spills.values_mut().flat_map(|spill| spill.drop_runs_of(&scopes)).collect();
+        self.spills.retain(|_, spill| spill.len() > 0);
+        left
+    }
+
+    /// If other members of `scopes` are on disk, reads a run that may have some, and says so.
     ///
     /// What is written again comes last, so doing this often enough finds them all.
     pub(super) fn recall_members(&mut self, scopes: impl Fn(ScopeId) -> bool) -> bool {
@@ -304,6 +311,51 @@ mod tests {
             }
             ledger.give_back(share);
             assert_eq!((ledger.settle(), ready_queue.spills().count()), (vec![job], 0));
+        }
+    }
+
+    #[test]
+    fn a_large_scope_is_dropped_unread_and_the_tasks_between_its_members_keep_their_order() {
+        for seed in 0..8 {
+            let (mut rng, mut ledger) =
+                (fastrand::Rng::with_seed(seed), Ledger::new(BankId(0), u32::MAX));
+            let (mut job, mut scopes) = (ledger.open(), [ledger.open(), ledger.open()]);
+            let (cancelled, born) =
+                (scopes[0].account(), WorkerId { bank: BankId::FIRST, serial: 0 });
+            let (mut ready_queue, mut others) = (ReadyQueue::default(), Vec::new());
+            for _ in 0..20 {
+                for _ in 0..1000 {
+                    let mut task =
+                        Task::first(ledger.split(&mut job), Kind(8), Vec::new(), &[], born);
+                    task.priority = rng.i32(0..1000);
+                    let scope = scopes.get_mut(rng.usize(..=seed as usize % 4) % 3);
+                    _ = scope.map(|scope| task.enter_scope(ledger.split(scope)));
+                    others.extend((task.scope() != Some(cancelled)).then(|| task.rank()));
+                    ready_queue.push(&task.label(), task);
+                }
+                ready_queue.spill(job.account(), Budget::new(2000));
+            }
+            ready_queue = through_a_snapshot(&ready_queue);
+            for left in ready_queue.drop_runs_of(|scope| scope == cancelled) {
+                if let Deferred::Abandon(mut sums) | Deferred::Spend(mut sums) = left {
+                    while let Some(share) = sums.spend(&mut ledger) {
+                        ledger.give_back(share);
+                    }
+                }
+            }
+            assert!(!ready_queue.recall_members(|scope| scope == cancelled));
+            let members = ready_queue.take_of_scopes(|scope| scope == cancelled, usize::MAX);
+            assert!(members.len() < 2000, "{} were read", members.len());
+            members.into_iter().for_each(|task| task.discard(&mut ledger));
+            others.sort_unstable();
+            assert_eq!(ready_queue.len(), others.len());
+            while let Some(task) = ready_queue.pop_next() {
+                assert_eq!(Some(task.rank()), others.pop());
+                task.discard(&mut ledger);
+                ready_queue.recall_worn(0);
+            }
+            scopes.into_iter().chain([job]).for_each(|share| ledger.give_back(share));
+            assert_eq!((ledger.settle().len(), ready_queue.spills().count()), (3, 0));
         }
     }
 

@@ -1,13 +1,14 @@
 //! The tasks of one job that wait on disk: an external priority queue, made of sorted runs.
 //!
-//! Each run is a [blob](Blobs), so the replica decides when its bytes leave memory, and the state
-//! is the same either way. `journal/spill.md` has the reasons.
+//! The runs that are written together are a [blob](Blobs), so the replica decides when its bytes leave
+//! memory, and the state is the same either way. `journal/spill.md` has the reasons.
 
 use std::collections::BTreeMap;
 
 use allback_credit::Bundle;
 use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::{ScopeId, codec};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
@@ -20,6 +21,12 @@ const BLOBS_PER_ITEM: usize = 16;
 /// Each time that so much of a run has been read, the disk is asked for twice as much.
 const STRIDE_BYTES: usize = 64 << 10;
 
+/// A scope has a run to itself if it has one in so many of a blob's tasks. A search may have millions of
+/// small scopes, so not every one can.
+const OWN_RUN_PART: usize = 8;
+/// The runs of one blob are numbered from a multiple of this.
+const RUNS_PER_BLOB: u64 = OWN_RUN_PART as u64 + 1;
+
 /// A priority and a depth. Of one job's tasks, that with the highest runs first.
 pub(super) type Rank = (i32, u32);
 
@@ -27,15 +34,25 @@ pub(super) type Rank = (i32, u32);
 pub(super) struct Spill {
     /// By the rank of their next task, and then by age.
     runs: BTreeMap<(Rank, u64), TaskRun>,
-    /// How many runs there have been.
+    /// How many blobs there have been.
     written: u64,
     pub(super) blobs: Blobs,
     tasks: usize,
     /// The size of those tasks. The rest of the blobs has been read.
     unread_bytes: u64,
-    /// Their shares of scopes, and all their others. So they can be dropped without being read.
+    /// The credit in the runs of each scope that has its own, and in all other runs.
+    sums: BTreeMap<Option<ScopeId>, Sums>,
+}
+
+/// The credit of some tasks, so that they can be dropped without being read.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Sums {
+    /// Their shares of scopes, and all their others.
     scopes: Bundle,
     others: Bundle,
+    tasks: usize,
+    /// How many of them are in a scope.
+    members: usize,
 }
 
 /// Tasks in the order in which they should run.
@@ -45,7 +62,11 @@ struct TaskRun {
     /// Where the first that has not been read begins, and how many are left from there on.
     offset: usize,
     tasks: usize,
+    unread_bytes: u64,
+    is_begun: bool,
     lowest_priority: i32,
+    /// The scope whose own run it is.
+    scope: Option<ScopeId>,
     /// Whether any is in a scope.
     has_members: bool,
 }
@@ -76,27 +97,53 @@ impl Spill {
         tasks
     }
 
-    pub fn bundles(&self) -> [&Bundle; 2] {
-        [&self.scopes, &self.others]
+    pub fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+        self.sums.values().flat_map(|sums| [&sums.scopes, &sums.others])
     }
 
-    /// Adds a run. The tasks must be in order, the worst first.
+    /// Adds a blob. The tasks must be in order, the worst first.
     pub fn write(&mut self, tasks: Vec<Task>) {
-        let (Some(worst), Some(best)) = (tasks.first(), tasks.last()) else { return };
-        let (key, lowest_priority) = ((best.rank(), self.written), worst.priority);
-        let (count, has_members) = (tasks.len(), tasks.iter().any(|task| task.is_scoped));
-        let mut bytes = Vec::new();
-        for mut task in tasks.into_iter().rev() {
-            codec::append(&mut bytes, &task);
-            task.leave_scope().into_iter().for_each(|share| self.scopes.add(share));
-            task.into_shares().for_each(|share| self.others.add(share));
+        let (mut bytes, mut runs) = (Vec::new(), Vec::new());
+        for (scope, tasks) in divide(tasks) {
+            let (best, lowest_priority) = (tasks[tasks.len() - 1].rank(), tasks[0].priority);
+            let members = tasks.iter().filter(|task| task.is_scoped).count();
+            let (offset, count) = (bytes.len(), tasks.len());
+            let sums = self.sums.entry(scope).or_default();
+            (sums.tasks, sums.members) = (sums.tasks + count, sums.members + members);
+            for mut task in tasks.into_iter().rev() {
+                codec::append(&mut bytes, &task);
+                task.leave_scope().into_iter().for_each(|share| sums.scopes.add(share));
+                task.into_shares().for_each(|share| sums.others.add(share));
+            }
+            let unread_bytes = (bytes.len() - offset) as u64;
+            (self.tasks, self.unread_bytes) =
+                (self.tasks + count, self.unread_bytes + unread_bytes);
+            runs.push(move |blob| {
+                let (tasks, has_members, is_begun) = (count, members > 0, false);
+                let run = TaskRun {
+                    blob,
+                    offset,
+                    tasks,
+                    unread_bytes,
+                    is_begun,
+                    lowest_priority,
+                    scope,
+                    has_members,
+                };
+                (best, run)
+            });
+        }
+        if runs.is_empty() {
+            return;
         }
         bytes.shrink_to_fit();
-        self.unread_bytes += bytes.len() as u64;
-        (self.written, self.tasks) = (self.written + 1, self.tasks + count);
         let blob = self.blobs.add(bytes);
-        self.runs
-            .insert(key, TaskRun { blob, offset: 0, tasks: count, lowest_priority, has_members });
+        (1..runs.len()).for_each(|_| self.blobs.add_again(blob));
+        for (run, serial) in runs.into_iter().zip(self.written * RUNS_PER_BLOB..) {
+            let (best, run) = run(blob);
+            self.runs.insert((best, serial), run);
+        }
+        self.written += 1;
     }
 
     /// Gives `take` the best tasks, for as long as `budget` lasts.
@@ -113,46 +160,67 @@ impl Spill {
         }
     }
 
-    /// Gives `take` all of the run that has the best task.
+    /// Gives `take` all of the blob that has the best task.
     pub fn read_best_run(&mut self, take: impl FnMut(Task)) {
-        self.read_whole(self.runs.last_key_value().map(|(&key, _)| key), take);
+        self.read_whole(self.runs.last_key_value().map(|(&(_, serial), _)| serial), take);
     }
 
-    /// Whether any task is in one of `scopes`.
+    /// Whether any task that shares its run with those of other scopes is in one of `scopes`.
     pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
-        self.scopes.credit().any(|(scope, ..)| scopes(scope))
+        self.sums.get(&None).is_some_and(|it| it.scopes.credit().any(|(scope, ..)| scopes(scope)))
     }
 
-    /// Gives `take` all of the oldest run that has members of any scope.
+    /// Gives `take` all of the oldest blob that has such members of any scope.
     pub fn read_members(&mut self, take: impl FnMut(Task)) {
-        let with_members = self.runs.iter().filter(|(_, run)| run.has_members);
-        let oldest = with_members.map(|(&key, _)| key).min_by_key(|&(_, serial)| serial);
-        self.read_whole(oldest, take);
+        let with_members =
+            self.runs.iter().filter(|(_, run)| run.has_members && run.scope.is_none());
+        self.read_whole(with_members.map(|(&(_, serial), _)| serial).min(), take);
     }
 
-    /// If most of the blobs has been read, gives `take` what is left of the run that wastes most.
+    /// If most of the blobs has been read, gives `take` what is left of the one that wastes most.
     ///
     /// A best-first search reads the beginnings of all runs, and would keep their files to its end.
     pub fn read_worn(&mut self, take: impl FnMut(Task)) {
         if self.blobs.bytes() > 2 * self.unread_bytes {
-            let most_worn = self.runs.iter().max_by_key(|(_, run)| run.offset);
-            self.read_whole(most_worn.map(|(&key, _)| key), take);
+            let mut waste = FxHashMap::default();
+            for (&(_, serial), run) in &self.runs {
+                let size = || self.blobs.consult(run.blob).size() as u64;
+                *waste.entry(serial / RUNS_PER_BLOB).or_insert_with(size) -= run.unread_bytes;
+            }
+            let most_worn = waste.into_iter().max_by_key(|&(blob, waste)| (waste, blob));
+            self.read_whole(most_worn.map(|(blob, _)| blob * RUNS_PER_BLOB), take);
         }
     }
 
     /// Ends tasks that will not run.
     pub fn into_deferred(self) -> Vec<Deferred> {
-        let blobs: Vec<Blob> = self.blobs.all();
-        let unmap = blobs.chunks(BLOBS_PER_ITEM).map(|some| Deferred::Unmap(some.to_vec()));
-        [Deferred::Abandon(self.scopes), Deferred::Spend(self.others)]
-            .into_iter()
-            .chain(unmap)
-            .collect()
+        end(self.sums.into_values(), &self.blobs.all())
     }
 
-    fn read_whole(&mut self, key: Option<(Rank, u64)>, take: impl FnMut(Task)) {
-        if let Some(((_, serial), run)) = key.and_then(|key| self.runs.remove_entry(&key)) {
-            self.read(serial, run, take, |_| true);
+    /// The same for the runs that have nothing but members of `scopes`.
+    pub fn drop_runs_of(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<Deferred> {
+        let is_over = |_: &_, it: &mut Sums| {
+            it.members == it.tasks && it.scopes.credit().all(|(scope, ..)| scopes(scope))
+        };
+        let over: BTreeMap<_, _> = self.sums.extract_if(.., is_over).collect();
+        if over.is_empty() {
+            return Vec::new();
+        }
+        let mut blobs = Vec::new();
+        for (_, run) in self.runs.extract_if(.., |_, run| over.contains_key(&run.scope)) {
+            self.tasks -= run.tasks;
+            self.unread_bytes -= run.unread_bytes;
+            blobs.extend(self.blobs.remove(run.blob));
+        }
+        end(over.into_values(), &blobs)
+    }
+
+    /// Reads the run with this number, and the others in its blob.
+    fn read_whole(&mut self, serial: Option<u64>, mut take: impl FnMut(Task)) {
+        let Some(blob) = serial.map(|serial| serial / RUNS_PER_BLOB) else { return };
+        let runs = self.runs.extract_if(.., |&(_, serial), _| serial / RUNS_PER_BLOB == blob);
+        for ((_, serial), run) in runs.collect::<Vec<_>>() {
+            self.read(serial, run, &mut take, |_| true);
         }
     }
 
@@ -165,9 +233,10 @@ impl Spill {
         mut is_due: impl FnMut(&Task) -> bool,
     ) {
         let blob = self.blobs.consult(run.blob);
-        if run.offset == 0 {
-            blob.read_ahead(0..2 * STRIDE_BYTES);
+        if !std::mem::replace(&mut run.is_begun, true) {
+            blob.read_ahead(run.offset..run.offset + 2 * STRIDE_BYTES);
         }
+        let sums = self.sums.get_mut(&run.scope).expect("every run has been added up");
         while run.tasks > 0 {
             let (task, len): (Task, _) = blob.decode_at(run.offset);
             if !is_due(&task) {
@@ -176,8 +245,10 @@ impl Spill {
                 return;
             }
             let (scope, tables) = task.tables.split_at(task.is_scoped.into());
-            scope.iter().for_each(|share| self.scopes.remove(share));
-            tables.iter().chain([&task.job]).for_each(|share| self.others.remove(share));
+            scope.iter().for_each(|share| sums.scopes.remove(share));
+            tables.iter().chain([&task.job]).for_each(|share| sums.others.remove(share));
+            (sums.tasks, sums.members) = (sums.tasks - 1, sums.members - scope.len());
+            run.unread_bytes -= len as u64;
             if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
                 let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
                 blob.read_ahead(start..start + 2 * STRIDE_BYTES.max(len));
@@ -186,6 +257,29 @@ impl Spill {
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
             take(task);
         }
+        if sums.tasks == 0 {
+            self.sums.remove(&run.scope);
+        }
         self.blobs.remove(run.blob);
     }
+}
+
+/// The tasks of each scope that has many of them, and all others, each in their order.
+fn divide(tasks: Vec<Task>) -> BTreeMap<Option<ScopeId>, Vec<Task>> {
+    let (mut members, all) = (FxHashMap::<_, usize>::default(), tasks.len());
+    tasks.iter().filter_map(Task::scope).for_each(|scope| *members.entry(scope).or_default() += 1);
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    for task in tasks {
+        let scope = task.scope().filter(|scope| members[scope] * OWN_RUN_PART >= all);
+        runs.entry(scope).or_default().push(task);
+    }
+    runs
+}
+
+/// What is left to do for tasks that are dropped unread, and for the blobs that had nothing else.
+fn end(sums: impl Iterator<Item = Sums>, blobs: &[Blob]) -> Vec<Deferred> {
+    let unmap = blobs.chunks(BLOBS_PER_ITEM).map(|some| Deferred::Unmap(some.to_vec()));
+    sums.flat_map(|it| [Deferred::Abandon(it.scopes), Deferred::Spend(it.others)])
+        .chain(unmap)
+        .collect()
 }
