@@ -1,7 +1,7 @@
 //! Jobs that have much to send between banks, beside jobs that have little.
 
 use allback_protocol::goal::GoalKey;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Members, Place};
 use allback_sim::{Fault, Mission, Report, Shape, Step, TaskNo, World, ms};
 
 /// Two banks of one replica, with all workers at the second. Links carry 4 MB in a second.
@@ -79,6 +79,34 @@ fn no_long_wait_follows_a_run_that_has_spawned_much() {
     world.run_until(|world| world.report().runs > 1);
     assert!(world.now() - ended_at < ms(4000), "P5: nothing ran for {:?}", world.now() - ended_at);
     assert_eq!(world.settle().done, 1);
+}
+
+#[test]
+fn the_children_of_a_cancelled_job_or_scope_do_not_cross_a_slow_link() {
+    for is_scope in [false, true] {
+        let mut world = World::new(Shape { workers: vec![Some(0), Some(1)], ..narrow_shape() });
+        world.run(ms(2000));
+        let (priority, tables, padding) = (0, 0, 100_000);
+        let (then, place) = (world.task([]), Place::After(Members(800)));
+        let mut steps = vec![Step::Spawn { child: then, place, priority, tables, padding: 0 }];
+        for key in 0..800 {
+            let child = world.task([
+                Step::Work(ms(200)),
+                if is_scope { Step::Cancel } else { Step::Work(ms(60_000)) },
+            ]);
+            steps.push(Step::Spawn { child, place: Place::Key(key), priority, tables, padding });
+        }
+        let root = world.task(steps);
+        let cancels_after = (!is_scope).then(|| ms(23_000));
+        world.submit(Mission { cancels_after, ..Mission::new(root) });
+        world.run_until(|world| world.report().runs > 1);
+        let began = world.now();
+        world.run_until(|world| world.report().done + world.report().cancelled == 1);
+        eprintln!("DBG {began:?} {:?}", world.now());
+        assert!(world.now() - began < ms(5000), "{:?}", world.now() - began);
+        world.run(ms(60_000));
+        world.settle();
+    }
 }
 
 #[test]

@@ -91,6 +91,11 @@ impl Bank {
         for tasks in self.queues.all_mut() {
             self.deferred.add(tasks.drop_runs_of(|scope| self.cancelled.contains(&scope)));
         }
+        let unsent = self.channels.take_cancelled(&self.cancelled, budget);
+        self.drop_tasks(unsent);
+        if budget.is_spent() {
+            return;
+        }
         let members = self.queues.take_members(|scope| self.cancelled.contains(&scope), budget);
         if !budget.is_spent() {
             self.cancelled.swept_members();

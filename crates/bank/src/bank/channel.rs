@@ -14,10 +14,12 @@ use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
-use allback_protocol::{AccountId, BankId, JobId, codec};
+use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::cancelled::Cancelled;
+use super::deferred::Budget;
 use super::directory::Directory;
 use super::epochs::EpochNews;
 use super::job_queues::JobQueues;
@@ -70,6 +72,11 @@ impl Item {
             Item::Shared(message) => message.job(),
             _ => None,
         }
+    }
+
+    /// The scope whose cancellation has it dropped on arrival.
+    fn scope(&self) -> Option<ScopeId> {
+        if let Item::Task(_, task) = self { task.scope() } else { None }
     }
 
     pub fn credit_held(&self) -> Vec<Credit> {
@@ -193,6 +200,40 @@ impl Channels {
         if was_in_transit {
             item.visit_credit(self.balance.count(), Recount::count_held, Recount::count_out);
         }
+    }
+
+    /// Takes back cancelled tasks that have not set out yet, for as long as `budget` lasts. A slow link would
+    /// take minutes over them, and their job or scope would have to wait for that.
+    ///
+    /// Nothing stays queued behind a mark, so to a recount this is as if they had never been sent.
+    pub(super) fn take_cancelled(
+        &mut self,
+        cancelled: &Cancelled,
+        budget: &mut Budget,
+    ) -> Vec<Task> {
+        let mut tasks = Vec::new();
+        for channel in self.by_bank.values_mut() {
+            let sift = |items: &[u8], budget: &mut Budget| {
+                let mut left = Vec::new();
+                budget.spend(0, items.len());
+                for item in codec::decode_each(items) {
+                    budget.spend(1, 0);
+                    match item.expect("it was encoded here") {
+                        Item::Task(_, task) | Item::Goal(_, task)
+                            if cancelled.covers(&task.label()) =>
+                        {
+                            task.shares().for_each(|share| self.balance.lower(share.credit()));
+                            tasks.push(task);
+                        }
+                        item => codec::append(&mut left, &item),
+                    }
+                }
+                left
+            };
+            let queued = &mut channel.outboxes[Lane::Work as usize].queued;
+            queued.sift(|account| cancelled.contains(&account), budget, sift);
+        }
+        tasks
     }
 
     /// The banks that are still to be sent spare tasks.
@@ -436,7 +477,7 @@ impl Outbox {
             codec::append(&mut self.unsealed, item);
             self.seal_if_full();
         } else {
-            self.queued.push(item.job(), item, window_bytes / TURNS_PER_WINDOW);
+            self.queued.push(item.job(), item.scope(), item, window_bytes / TURNS_PER_WINDOW);
         }
     }
 

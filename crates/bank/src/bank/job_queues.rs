@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use allback_protocol::JobId;
+use allback_protocol::{AccountId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+
+use super::deferred::Budget;
 
 /// Encoded items. Jobs take turns, and the items of one job keep their order.
 ///
@@ -24,19 +26,36 @@ pub(super) struct JobQueues {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct JobQueue {
-    /// Each holds whole items, and leaves in one turn.
-    turns: VecDeque<ByteBuf>,
+    turns: VecDeque<Turn>,
     bytes: usize,
+}
+
+/// Whole items that leave together.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Turn {
+    items: ByteBuf,
+    /// That of its last item. A scope that has most of a queue's bytes is named in most of its turns.
+    scope: Option<ScopeId>,
+    /// Whether it has been sifted since its job was cancelled.
+    is_sifted: bool,
 }
 
 impl JobQueues {
     /// Adds an item to the job's last turn, or to a new one if that has `turn_bytes` already.
-    pub fn push(&mut self, job: Option<JobId>, item: &impl Serialize, turn_bytes: usize) {
+    pub fn push(
+        &mut self,
+        job: Option<JobId>,
+        scope: Option<ScopeId>,
+        item: &impl Serialize,
+        turn_bytes: usize,
+    ) {
         let queue = self.queues.entry(job).or_default();
-        if queue.turns.back().is_none_or(|turn| turn.len() >= turn_bytes) {
-            queue.turns.push_back(ByteBuf::new());
+        if queue.turns.back().is_none_or(|turn| turn.items.len() >= turn_bytes) {
+            queue.turns.push_back(Turn::default());
         }
         let turn = queue.turns.back_mut().expect("one was just made");
+        turn.scope = scope;
+        let turn = &mut turn.items;
         let before = turn.len();
         allback_protocol::codec::append(turn, item);
         queue.bytes += turn.len() - before;
@@ -48,13 +67,36 @@ impl JobQueues {
         let later = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *later.chain(&self.queues).next()?.0;
         let queue = self.queues.get_mut(&self.served).expect("it was just found");
-        let turn = queue.turns.pop_front().expect("no queue is empty");
+        let turn = queue.turns.pop_front().expect("no queue is empty").items;
         queue.bytes -= turn.len();
         self.bytes -= turn.len();
         if queue.turns.is_empty() {
             self.queues.remove(&self.served);
         }
         Some(turn)
+    }
+
+    /// Has `sift` say what is left of each turn that names a cancelled job or scope, while `budget` lasts.
+    pub fn sift(
+        &mut self,
+        is_cancelled: impl Fn(AccountId) -> bool,
+        budget: &mut Budget,
+        mut sift: impl FnMut(&[u8], &mut Budget) -> Vec<u8>,
+    ) {
+        self.queues.retain(|job, queue| {
+            let is_over = job.is_some_and(&is_cancelled);
+            queue.turns.retain_mut(|turn| {
+                let is_due = is_over && !turn.is_sifted || turn.scope.is_some_and(&is_cancelled);
+                if is_due && !budget.is_spent() {
+                    let left = sift(&turn.items, budget);
+                    queue.bytes = queue.bytes - turn.items.len() + left.len();
+                    self.bytes = self.bytes - turn.items.len() + left.len();
+                    *turn = Turn { items: left.into(), scope: None, is_sifted: is_over };
+                }
+                !turn.items.is_empty()
+            });
+            !queue.turns.is_empty()
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,7 +113,7 @@ impl JobQueues {
 
     /// All that waits, as runs of encoded items.
     pub fn iter(&self) -> impl Iterator<Item = &ByteBuf> {
-        self.queues.values().flat_map(|queue| &queue.turns)
+        self.queues.values().flat_map(|queue| &queue.turns).map(|turn| &turn.items)
     }
 }
 
@@ -79,9 +121,9 @@ impl JobQueues {
 fn jobs_take_turns_and_each_keeps_its_order() {
     let [long, short] = [0, 1].map(|n| Some(JobId::new(allback_protocol::BankId::FIRST, n)));
     let mut queues = JobQueues::default();
-    (1..=5_u8).for_each(|item| queues.push(long, &item, 2));
-    queues.push(short, &6_u8, 2);
-    queues.push(None, &7_u8, 2);
+    (1..=5_u8).for_each(|item| queues.push(long, None, &item, 2));
+    queues.push(short, None, &6_u8, 2);
+    queues.push(None, None, &7_u8, 2);
     let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(ByteBuf::into_vec).collect();
     assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
     assert_eq!(queues.bytes(), 0);
