@@ -27,6 +27,7 @@ mod shared;
 mod spending;
 mod stack;
 mod stubs;
+mod tags;
 mod time_limit;
 
 use std::convert::Infallible;

@@ -96,6 +96,7 @@ impl Lent {
         cx.was_hindered = self.was_hindered;
         self.reader.into_iter().for_each(|reader| cx.reader = *reader);
         cx.spending = self.spending;
+        cx.tags.forget();
         cx
     }
 }

@@ -104,6 +104,7 @@ impl Context {
         let sent = self.spending.sent_children as usize;
         self.children().truncate(at.saturating_sub(sent));
         self.spending.keep_children(at, bytes);
+        self.tags.forget();
         let Some(members) = sent.checked_sub(at + 1) else { return Ok(()) };
         self.end_scope_at_bank(Vec::new(), ScopeEnd { members: members as u32, is_filled: false })
     }

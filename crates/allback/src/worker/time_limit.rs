@@ -64,6 +64,7 @@ impl Context {
         self.youngest.clear();
         self.effects.clear();
         self.spending.send_no_more();
+        self.tags.forget();
         self.effects.children.push(instead);
         true
     }

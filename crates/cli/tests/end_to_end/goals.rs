@@ -31,6 +31,9 @@ pub enum Search {
     /// Has a table's clean-up spawn a goal.
     Object,
     CleanUp,
+    /// Spawns ten goals in a scope that is undone, and then each of them a thousand times.
+    Repeats,
+    Count,
 }
 
 impl Task for Search {
@@ -50,6 +53,16 @@ impl Task for Search {
                 gate.pass();
                 cx.spawn(&Search::Every)?;
             }
+            Search::Repeats => {
+                let spawn = |cx: &mut Context, times: u32| {
+                    (0..10 * times)
+                        .try_for_each(|n| cx.spawn_once([(n % 10) as u8], &Search::Count))
+                };
+                let undo = |cx: &mut Context| spawn(cx, 1).and(Err(allback::Error::NotANumber));
+                assert!(cx.scope(&Search::Count, undo).is_err());
+                spawn(cx, 1000)?;
+            }
+            Search::Count => cx.add("counted", 1),
             Search::Every => (0..MANY).try_for_each(|n| visit(cx, n))?,
             Search::WithTables => (0..30_u8).try_for_each(|n| {
                 let table = cx.put(pattern(100))?;
@@ -161,4 +174,13 @@ fn blobs(folder: &Path) -> usize {
 fn all_are_healthy(client: &Client) -> bool {
     total(client, |bank| bank.replicas.iter().filter(|it| it.healthy && it.voter).count() as u64)
         == 3
+}
+
+#[test]
+fn a_tag_that_a_run_repeats_goes_to_the_bank_once() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let client = up.client();
+    assert_eq!(done(&client.submit("job", &Search::Repeats).unwrap()).counters["counted"], 10);
+    assert!(total(&client, |bank| bank.totals.tasks_logged) < 100);
 }
