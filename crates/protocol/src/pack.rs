@@ -32,9 +32,19 @@ impl<T> Pack<T> {
 impl<T: Serialize + DeserializeOwned> Pack<T> {
     /// Packs `values` in order, and takes no more of them once it has `enough_bytes`.
     fn new(values: impl IntoIterator<Item = T>, enough_bytes: usize) -> Self {
+        Pack::handing_on(values, enough_bytes, drop)
+    }
+
+    /// The same, and hands each value on to `then` once it is encoded.
+    pub fn handing_on(
+        values: impl IntoIterator<Item = T>,
+        enough_bytes: usize,
+        mut then: impl FnMut(T),
+    ) -> Self {
         let (mut len, mut bytes) = (0, Vec::new());
         for value in values {
             codec::append(&mut bytes, &value);
+            then(value);
             len += 1;
             if bytes.len() >= enough_bytes {
                 break;

@@ -8,7 +8,9 @@ use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
+use super::child_batch::ChildBatch;
 use super::deferred::{Budget, Deferred};
+use super::scopes::Opening;
 use super::task::Task;
 use super::task_report::TaskReport;
 
@@ -101,6 +103,28 @@ impl Bank {
             self.cancelled.swept_members();
         }
         self.drop_tasks(members);
+    }
+
+    /// Whether all of these children would be dropped if they were placed, and need not be read for that.
+    pub(super) fn can_drop_unread(&self, children: &ChildBatch, opening: &Opening) -> bool {
+        let (Some(sums), Some((job, _))) = (children.sums(), children.memory_size()) else {
+            return false;
+        };
+        let is_cancelled = |account| self.cancelled.contains(&account);
+        let is_scope_cancelled = match opening.scope_of(job, children.len()) {
+            Some(scope) => is_cancelled(scope),
+            None if opening.is_empty() => sums.are_all_members_of(is_cancelled),
+            None => return false,
+        };
+        is_cancelled(job) || is_scope_cancelled && !children.has_goals
+    }
+
+    pub(super) fn drop_unread(&mut self, children: ChildBatch, opening: &mut Opening) {
+        let scope = opening.skip(children.len(), &mut self.ledger);
+        let sums = children.into_sums().expect("the caller has seen them");
+        // The members of a new scope have left that of their parent.
+        self.deferred.add(if scope.is_some() { sums.discard() } else { sums.abandon() });
+        scope.into_iter().for_each(|scope| self.abandon_scope(scope));
     }
 
     /// The tasks' jobs and scopes do not wait while many shares of tables are given back.

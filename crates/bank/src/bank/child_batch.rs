@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 use super::events::Stamp;
 use super::sizes::MemorySize;
 use super::task::{Placed, Task};
+use super::task_sums::TaskSums;
+
+/// Fewer children are dropped one by one about as quickly.
+const SUMS_FROM: usize = 256;
 
 /// The children of one task that came in one commit.
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,6 +25,11 @@ pub(crate) struct ChildBatch {
     /// What they count for together.
     bytes: usize,
     job: Option<JobId>,
+    /// Their credit once more, so that a wide task's children can be dropped unread. There is none if it
+    /// would take much memory, or if one of them opens a scope.
+    sums: Option<Box<TaskSums>>,
+    /// Whether any is a unique task or a wait, which a cancelled scope does not simply drop.
+    pub(super) has_goals: bool,
 }
 
 impl ChildBatch {
@@ -37,12 +46,22 @@ impl ChildBatch {
             spawns.iter().all(|spawn| (spawn.label, spawn.place) == (*label, Place::Anywhere))
         };
         let mut bytes = 0;
+        let is_plain = |spawn: &Spawn| {
+            spawn.tables == spawns[0].tables
+                && !matches!(spawn.place, Place::After(_) | Place::Parked)
+        };
+        let has_sums = spawns.len() >= SUMS_FROM && spawns.iter().all(is_plain);
+        let mut sums = has_sums.then(Box::<TaskSums>::default);
+        let tasks = Pack::handing_on(spawns.iter().map(accept), usize::MAX, |task| {
+            bytes += task.memory_size().1;
+            if let Some(sums) = &mut sums {
+                sums.add(task);
+            }
+        });
         ChildBatch {
-            tasks: spawns
-                .iter()
-                .map(accept)
-                .inspect(|task| bytes += task.memory_size().1)
-                .collect(),
+            tasks,
+            sums,
+            has_goals: spawns.iter().any(|it| matches!(it.place, Place::Once(_) | Place::Wait(..))),
             bytes,
             job: spawns.first().map(|spawn| spawn.label.job),
             places: spawns.iter().map(|spawn| spawn.place).collect(),
@@ -64,7 +83,7 @@ impl ChildBatch {
         let mut places = Vec::with_capacity(self.len());
         self.places.visit(|&place| places.push(place));
         places[at] = Place::After(Members(members));
-        (self.places, self.alike) = (places.into_iter().collect(), None);
+        (self.places, self.alike, self.sums) = (places.into_iter().collect(), None, None);
     }
 
     /// Takes out the children from `at` on.
@@ -79,9 +98,23 @@ impl ChildBatch {
         ChildBatch {
             places: children.iter().map(|&(place, _)| place).collect(),
             alike: None,
+            sums: None,
+            has_goals: true,
             bytes: children.iter().map(|(_, task)| task.memory_size().1).sum(),
             job: children.first().map(|(_, task)| task.job()),
             tasks: children.into_iter().map(|(_, task)| task).collect(),
+        }
+    }
+
+    pub(super) fn sums(&self) -> Option<&TaskSums> {
+        self.sums.as_deref()
+    }
+
+    /// Throws the children away unread and gives their credit, if that has been added up.
+    pub(super) fn into_sums(self) -> Result<TaskSums, Box<ChildBatch>> {
+        match self.sums {
+            Some(sums) => Ok(*sums),
+            None => Err(self.into()),
         }
     }
 

@@ -19,6 +19,8 @@ use super::task_report::TaskReport;
 /// Copying this many bytes takes about as long as dealing with one task.
 const BYTES_PER_UNIT: usize = 128;
 const SHARES_PER_ITEM: usize = 1024;
+/// What it takes to throw away a batch of children without reading it.
+pub(super) const UNREAD_UNITS: usize = 256;
 
 /// How much more one entry may do of some kind of work. A task, result or share costs one unit.
 pub(super) struct Budget(usize);
@@ -191,6 +193,7 @@ impl Bank {
         {
             let (items, bytes) = match &item {
                 Deferred::Send(report) | Deferred::Undo(report) => size(report),
+                Deferred::Discard(child_batch) if child_batch.sums().is_some() => (UNREAD_UNITS, 0),
                 Deferred::Discard(child_batch) => {
                     (1, child_batch.memory_size().map_or(0, |(_, bytes)| bytes))
                 }
@@ -204,7 +207,10 @@ impl Bank {
             match item {
                 Deferred::Send(report) => self.send_home(report),
                 Deferred::Undo(report) => report.discard(&mut self.ledger),
-                Deferred::Discard(child_batch) => child_batch.discard(&mut self.ledger),
+                Deferred::Discard(child_batch) => match child_batch.into_sums() {
+                    Ok(sums) => self.deferred.add(sums.discard()),
+                    Err(child_batch) => child_batch.discard(&mut self.ledger),
+                },
                 Deferred::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
                 Deferred::Spend(bundle) => self.spend(bundle, Deferred::Spend, |bank, share| {
                     bank.ledger.give_back(share);

@@ -391,6 +391,34 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
 }
 
 #[test]
+fn the_children_of_a_wide_task_are_dropped_unread() {
+    for ending in ["given up", "job cancelled", "scope cancelled"] {
+        let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
+        let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let members = (0..20).map(|_| (0..5000).map(|_| child(Place::Anywhere)).collect());
+        for children in [vec![child(Place::After(Members(100_000)))]].into_iter().chain(members) {
+            let part = Part { parent, account: job, children, outputs: vec![], goes_ahead: false };
+            story.commit(Commit { staged: vec![part], ..Commit::default() });
+        }
+        if ending == "given up" {
+            story.commit(Commit { given_up: vec![parent], ..Commit::default() });
+        } else {
+            story.commit(Commit { finished: vec![parent], ..Commit::default() });
+            let scope = story.bank.unplaced.shares().next().unwrap().account();
+            story.bank.handle_cancel(if ending == "job cancelled" { job } else { scope });
+        }
+        let mut entries = 0;
+        while !story.bank.unplaced.is_empty() || story.bank.deferred.len() > 0 {
+            story.bank.apply(&[]);
+            entries += 1;
+        }
+        assert!(entries < 10, "{ending}: {entries} entries");
+    }
+}
+
+#[test]
 fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do() {
     for is_fenced in [false, true] {
         let mut story = Story::new(Rules::default());

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::blobs::Blobs;
 use super::deferred::{Budget, Deferred};
 use super::task::Task;
+use super::task_sums::TaskSums;
 
 /// Letting go of a blob may take as long as dropping some hundreds of tasks.
 const BLOBS_PER_ITEM: usize = 16;
@@ -41,18 +42,7 @@ pub(super) struct Spill {
     /// The size of those tasks. The rest of the blobs has been read.
     unread_bytes: u64,
     /// The credit in the runs of each scope that has its own, and in all other runs.
-    sums: BTreeMap<Option<ScopeId>, Sums>,
-}
-
-/// The credit of some tasks, so that they can be dropped without being read.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Sums {
-    /// Their shares of scopes, and all their others.
-    scopes: Bundle,
-    others: Bundle,
-    tasks: usize,
-    /// How many of them are in a scope.
-    members: usize,
+    sums: BTreeMap<Option<ScopeId>, TaskSums>,
 }
 
 /// Tasks in the order in which they should run.
@@ -98,7 +88,7 @@ impl Spill {
     }
 
     pub fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.sums.values().flat_map(|sums| [&sums.scopes, &sums.others])
+        self.sums.values().flat_map(TaskSums::bundles)
     }
 
     /// Adds a blob. The tasks must be in order, the worst first.
@@ -109,11 +99,9 @@ impl Spill {
             let members = tasks.iter().filter(|task| task.is_scoped).count();
             let (offset, count) = (bytes.len(), tasks.len());
             let sums = self.sums.entry(scope).or_default();
-            (sums.tasks, sums.members) = (sums.tasks + count, sums.members + members);
-            for mut task in tasks.into_iter().rev() {
+            for task in tasks.into_iter().rev() {
                 codec::append(&mut bytes, &task);
-                task.leave_scope().into_iter().for_each(|share| sums.scopes.add(share));
-                task.into_shares().for_each(|share| sums.others.add(share));
+                sums.add(task);
             }
             let unread_bytes = (bytes.len() - offset) as u64;
             (self.tasks, self.unread_bytes) =
@@ -167,7 +155,7 @@ impl Spill {
 
     /// Whether any task that shares its run with those of other scopes is in one of `scopes`.
     pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
-        self.sums.get(&None).is_some_and(|it| it.scopes.credit().any(|(scope, ..)| scopes(scope)))
+        self.sums.get(&None).is_some_and(|it| it.has_members_of(scopes))
     }
 
     /// Gives `take` all of the oldest blob that has such members of any scope.
@@ -199,9 +187,7 @@ impl Spill {
 
     /// The same for the runs that have nothing but members of `scopes`.
     pub fn drop_runs_of(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<Deferred> {
-        let is_over = |_: &_, it: &mut Sums| {
-            it.members == it.tasks && it.scopes.credit().all(|(scope, ..)| scopes(scope))
-        };
+        let is_over = |_: &_, it: &mut TaskSums| it.are_all_members_of(&scopes);
         let over: BTreeMap<_, _> = self.sums.extract_if(.., is_over).collect();
         if over.is_empty() {
             return Vec::new();
@@ -244,10 +230,7 @@ impl Spill {
                 self.runs.insert((task.rank(), serial), run);
                 return;
             }
-            let (scope, tables) = task.tables.split_at(task.is_scoped.into());
-            scope.iter().for_each(|share| sums.scopes.remove(share));
-            tables.iter().chain([&task.job]).for_each(|share| sums.others.remove(share));
-            (sums.tasks, sums.members) = (sums.tasks - 1, sums.members - scope.len());
+            sums.remove(&task);
             run.unread_bytes -= len as u64;
             if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
                 let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
@@ -257,7 +240,7 @@ impl Spill {
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
             take(task);
         }
-        if sums.tasks == 0 {
+        if sums.is_empty() {
             self.sums.remove(&run.scope);
         }
         self.blobs.remove(run.blob);
@@ -277,9 +260,7 @@ fn divide(tasks: Vec<Task>) -> BTreeMap<Option<ScopeId>, Vec<Task>> {
 }
 
 /// What is left to do for tasks that are dropped unread, and for the blobs that had nothing else.
-fn end(sums: impl Iterator<Item = Sums>, blobs: &[Blob]) -> Vec<Deferred> {
+fn end(sums: impl Iterator<Item = TaskSums>, blobs: &[Blob]) -> Vec<Deferred> {
     let unmap = blobs.chunks(BLOBS_PER_ITEM).map(|some| Deferred::Unmap(some.to_vec()));
-    sums.flat_map(|it| [Deferred::Abandon(it.scopes), Deferred::Spend(it.others)])
-        .chain(unmap)
-        .collect()
+    sums.flat_map(TaskSums::abandon).chain(unmap).collect()
 }
