@@ -102,7 +102,6 @@ fn the_children_of_a_cancelled_job_or_scope_do_not_cross_a_slow_link() {
         world.run_until(|world| world.report().runs > 1);
         let began = world.now();
         world.run_until(|world| world.report().done + world.report().cancelled == 1);
-        eprintln!("DBG {began:?} {:?}", world.now());
         assert!(world.now() - began < ms(5000), "{:?}", world.now() - began);
         world.run(ms(60_000));
         world.settle();
