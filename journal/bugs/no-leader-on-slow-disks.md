@@ -14,4 +14,8 @@ In the crate's simulation, with three or five seats and writes of 4 to 30 s, an 
 
 **Tests.** `a_bank_elects_its_leaders_however_long_all_its_writes_take` and `a_replica_that_is_always_seconds_behind_…` in `crates/consensus/tests/stories.rs`.
 
-**Cost.** A disk that has been slow twice and then hangs is given up later, by its own pace. One whose writes steadily take over 20 s is named as unhealthy, but loses its seat to a spare only at its first two. A new voter may be far behind, and a bank that needs it waits for that.
+**A leader then outstayed the slow spell.** A tester of the fix healed two of three disks whose syncs took 4 s, and let the leader's hang: a job took 10 to 13 s, where it had taken 3. The leader still took its followers for slow, and so waited by its
+own pace. Now it does so only until they have saved a later entry without falling behind. That alone did not do, since a stuck leader proposes nothing, so after 5 s it gives them an empty one. The test is `a_slow_leader_gives_way_soon_after_followers_that_were_as_slow_have_recovered`.
+Such a job now took 0.1 to 6 s in 11 tries of 12, and 11 s in one. Where all disks stay slow, the empty entries are more writes: with syncs of 2.6 s a job took 112 s instead of 104.
+
+**Cost.** A disk that has been slow twice and then hangs is given up later, by its own pace. So if all were slow, and one stays so in the middle of an election, the others may wait for it: 12 s in one try of five, after syncs of 4 s. One whose writes steadily take over 20 s is named as unhealthy, but loses its seat to a spare only at its first two. A new voter may be far behind, and a bank that needs it waits for that.

@@ -378,6 +378,25 @@ fn a_bank_elects_its_leaders_however_long_all_its_writes_take() {
 }
 
 #[test]
+fn a_slow_leader_gives_way_soon_after_followers_that_were_as_slow_have_recovered() {
+    for seed in 0..4 {
+        let mut cluster = healthy(seed, 3 + 2 * (seed as usize % 2), 0);
+        let leader = cluster.leader().unwrap();
+        for machine in &mut cluster.machines {
+            (machine.sync_time, machine.defers_writes) = (ms(4000), true);
+        }
+        cluster.run_until(ms(9000), |_| false);
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(7500));
+        cluster.run_until(ms(30_000), |_| false);
+        assert_eq!(cluster.leader(), Some(leader), "seed {seed}");
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1));
+        cluster.machines[leader].sync_time = ms(1_000_000);
+        let has_given_way = |it: &Cluster| it.leader().is_some_and(|new| new != leader);
+        assert!(cluster.run_until(ms(5500), has_given_way).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_replica_that_is_always_seconds_behind_gets_its_vote_and_the_bank_outlives_another() {
     let mut cluster = healthy(1, 3, 0);
     let leader = cluster.leader().unwrap();

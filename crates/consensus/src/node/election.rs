@@ -12,7 +12,7 @@ use super::Consensus;
 use super::fitness::DISK_PATIENCE;
 use crate::configuration::{Id, Replica};
 use crate::wire::{Fitness, Name};
-use crate::{Output, Term};
+use crate::{Entry, Output, Term};
 
 /// How long a follower stands by a silent leader, and refuses to vote for another.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -62,8 +62,11 @@ pub struct Election {
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
-    /// When a leader last knew each replica that has been slow of late to be behind.
-    behind_at: BTreeMap<Id, Time>,
+    /// When a leader last knew each replica that has been slow of late to be behind, and where its own
+    /// log ended then.
+    behind_at: BTreeMap<Id, (Time, u64)>,
+    /// The last empty entry by which a leader has tried the others' disks.
+    probe: u64,
     /// The term whose leader has said that it stepped down. Its late messages mean nothing.
     pub resigned: Term,
 }
@@ -122,6 +125,8 @@ impl Consensus {
             let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.configuration);
             if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
+            } else {
+                self.probe_disks();
             }
         } else if self.node.raft.leader_id != INVALID_ID && now >= self.election.retry_at {
             self.forget_leader();
@@ -159,22 +164,48 @@ impl Consensus {
 
     /// Whether this leader's disk holds up what its followers have saved.
     fn is_outrun(&mut self) -> bool {
-        let (now, moved_at) = (self.clock.now, self.disk.moved_at);
+        let (now, moved_at, last) = (self.clock.now, self.disk.moved_at, self.last().index);
         let (own, behind_at) = (self.id(), &mut self.election.behind_at);
-        behind_at
-            .extend(self.peers.present().filter(|it| !it.is_fit()).map(|it| (it.name.id, now)));
-        behind_at.retain(|_, at| *at + DISK_PATIENCE >= moved_at);
-        // Where the others are as slow, one of them finishes first by chance, and would lead no better.
-        // Each of a write's two syncs may then take as long as all of it otherwise may.
-        let is_sound = |seat: &Replica| {
-            let is_there = self.peers.at(&seat.address).is_some_and(|it| it.name.id == seat.id);
-            seat.id != own && is_there && !behind_at.contains_key(&seat.id)
+        let behind = self.peers.present().filter(|it| !it.is_fit());
+        behind_at.extend(behind.map(|it| (it.name.id, (now, last))));
+        behind_at.retain(|_, (at, _)| *at + DISK_PATIENCE >= moved_at);
+        let behind_at = &self.election.behind_at;
+        let is_other = |seat: &Replica| {
+            seat.id != own && self.peers.at(&seat.address).is_some_and(|it| it.name.id == seat.id)
         };
-        let are_others_slow = !self.configuration.has_quorum(is_sound);
-        let patience =
-            if are_others_slow { self.disk.patience(2 * DISK_PATIENCE) } else { DISK_PATIENCE };
+        let is_sound = |seat: &Replica| is_other(seat) && !behind_at.contains_key(&seat.id);
+        let keeps_up = |seat: &Replica| {
+            let has_saved_more = |&(_, last): &(Time, u64)| self.has_log(seat, last + 1);
+            is_other(seat) && behind_at.get(&seat.id).is_none_or(has_saved_more)
+        };
+        // Where the others are as slow, one of them finishes first by chance, and would lead no better.
+        // Each of a write's two syncs may then take as long as all of it otherwise may. This disk's own
+        // pace is no excuse once they have saved a later entry without falling behind.
+        let patience = if self.configuration.has_quorum(is_sound) {
+            DISK_PATIENCE
+        } else if self.configuration.has_quorum(keeps_up) {
+            2 * DISK_PATIENCE
+        } else {
+            self.disk.patience(2 * DISK_PATIENCE)
+        };
         let log = &self.node.raft.raft_log;
         log.committed > log.persisted && now >= moved_at + patience
+    }
+
+    /// Gives followers that wait for this leader's disk something to save. It proposes nothing while
+    /// it is stuck, so they could not otherwise show that they are slow no more.
+    fn probe_disks(&mut self) {
+        let (log, last) = (&self.node.raft.raft_log, self.last().index);
+        let is_awaited = log.committed == last && log.persisted < last;
+        if is_awaited
+            && self.disk_stands_still_for(2 * DISK_PATIENCE)
+            && self.election.probe != last
+            && self.hand_over.is_none()
+        {
+            self.election.probe = last + 1;
+            let (position, data) = Default::default();
+            self.append(Entry { position, is_configuration: false, data });
+        }
     }
 
     /// Whether enough of those who answer would vote for this replica in an ordinary election.

@@ -256,7 +256,7 @@ impl Consensus {
         self.peers.present().filter(move |presence| !has_seat(presence))
     }
 
-    fn has_log(&self, replica: &Replica, up_to: u64) -> bool {
+    pub(super) fn has_log(&self, replica: &Replica, up_to: u64) -> bool {
         let progress = self.node.raft.prs().get(replica.id);
         progress.is_some_and(|progress| progress.matched >= up_to)
     }
