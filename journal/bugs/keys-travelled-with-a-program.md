@@ -19,4 +19,6 @@ are not looked for there, since libraries come with some for their tests. The te
 
 **One under another name, in an archive of another kind or within another,** still travelled. Every file is now searched for the text of a key as `allback credentials` writes them, which hardly any library's has, and so is whatever in it is
 compressed by zip, gzip, bzip2, xz or zstd, eight deep. That costs the unpacking of up to 64 MiB for each file, and a new dependency for zip. The test is `a_key_is_found_under_any_name_and_in_an_archive_within_another`.
+A tester of the fix found that a folder of 3,000 small gzip files then took 14 s to submit, since each started a command, and that a key after 256 of them in one file was missed. Gzip is now unpacked in the process, like zip.
+Each file of the other three kinds still costs a command.
 No search can find every key, since an archive may be encrypted. [The docs](../../docs/programs.md) say how far this one goes.

@@ -22,13 +22,10 @@ const UNPACKED_BYTES: usize = 64 << 20;
 const BYTES_PER_COMMAND: usize = 256 << 10;
 const MAX_DEPTH: usize = 8;
 const DEFLATED: usize = 8;
-/// How a compressed stream begins, and the machine's command that unpacks it.
-const PACKERS: [(&[u8], &str); 4] = [
-    (b"\x1f\x8b\x08", "gzip"),
-    (b"BZh", "bzip2"),
-    (b"\xfd7zXZ", "xz"),
-    (b"\x28\xb5\x2f\xfd", "zstd"),
-];
+const GZIP: &[u8] = b"\x1f\x8b\x08";
+/// How another compressed stream begins, and the machine's command that unpacks it.
+const PACKERS: [(&[u8], &str); 3] =
+    [(b"BZh", "bzip2"), (b"\xfd7zXZ", "xz"), (b"\x28\xb5\x2f\xfd", "zstd")];
 
 /// Whether the file at `path`, which has these bytes, lists a key or has one in it under any name.
 pub fn has_key(path: &Path, bytes: &[u8]) -> bool {
@@ -73,7 +70,9 @@ impl Search {
             (short(bytes, at + 8)? == DEFLATED).then_some(())?;
             Some((bytes.get(at + 30 + short(bytes, at + 26)? + short(bytes, at + 28)?..)?, None))
         });
-        for (packed, command) in members.chain(streams) {
+        let gzipped = memmem::find_iter(bytes, GZIP)
+            .filter_map(|at| Some((after_gzip_header(&bytes[at..])?, None)));
+        for (packed, command) in members.chain(gzipped).chain(streams) {
             if self.room == 0 || depth == MAX_DEPTH {
                 break;
             }
@@ -119,7 +118,7 @@ fn unpack(command: &str, packed: &[u8], room: usize) -> Vec<u8> {
     inner
 }
 
-/// The same for a member of a zip file. One may have thousands, so this starts no command.
+/// The same for what zip or gzip has packed. A program may have thousands, so this starts no command.
 fn inflate(mut packed: &[u8], room: usize) -> Vec<u8> {
     let (mut state, mut inner) = (InflateState::new_boxed(DataFormat::Raw), Vec::new());
     let mut piece = [0; 32 << 10];
@@ -131,6 +130,18 @@ fn inflate(mut packed: &[u8], room: usize) -> Vec<u8> {
             return inner;
         }
     }
+}
+
+/// Its flags say whether it goes on with an extra field, a name, a comment and a checksum.
+fn after_gzip_header(bytes: &[u8]) -> Option<&[u8]> {
+    let (flags, mut rest) = (*bytes.get(3)?, bytes.get(10..)?);
+    if flags & 4 != 0 {
+        rest = rest.get(2 + short(rest, 0)?..)?;
+    }
+    for _ in 0..(flags & (8 | 16)).count_ones() {
+        rest = &rest[memchr::memchr(0, rest)? + 1..];
+    }
+    rest.get(if flags & 2 != 0 { 2 } else { 0 }..)
 }
 
 fn short(bytes: &[u8], at: usize) -> Option<usize> {

@@ -307,6 +307,8 @@ mod tests {
                 "python3 -m zipfile -c b x && tar -czf a b",
                 "tar -czf b x && python3 -m zipfile -c a b",
                 "tar -czf b x && tar -cf a b",
+                // To start a command for each of these would take long, and use up the search's room.
+                "echo | gzip >b && cat $(yes b | head -300) >a && (echo text; gzip -c x) >>a",
             ] {
                 let folder = folder_with(&[("x", &format!("{text}{}", "\n".repeat(1000)))]);
                 let (mut sh, script) = (Command::new("sh"), format!("{pack} && rm -f x b"));
