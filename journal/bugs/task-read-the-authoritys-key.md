@@ -21,4 +21,6 @@ cost below, though nobody else has its credentials.
 and a worker cannot map a client's cached copy of a table. Workers that are started by hand are as before. `layout.json` has a new field, which may be missing.
 
 **What is left.** This is no sandbox. A task can still leave code for you to run, as in `~/.profile`, or ask a service to run it, as with `sbatch`, and root's can read the disk itself. A machine that allows no namespaces gets only a warning.
+A tester of the fix found that the covers go by paths: a task can [move the cluster's folder](../../known/security/task_moves_the_clusters_folder.sh) and have its worker restarted, and a replica's folder that is deleted and made anew
+is bare until the workers restart. To pin the paths would not stop such a task, which could as well replace the program that replicas are restarted with. Only another user for the workers does.
 [Without `--tls`](../../known/security/task_reads_the_authoritys_key.sh) nothing is hidden.
