@@ -252,6 +252,7 @@ Each says what happened, what found it, and what fixed it.
 - [Callers got around their limits by having many of a thing](bugs/callers-filled-a-bank.md).
 - [A revoked credential still got in, or learned a new secret](bugs/revocation-came-late.md).
 - [A bank that was added while another was down made keyed jobs hang](bugs/work-for-a-bank-in-doubt.md).
+- [Results that came after a cancellation failed the job](bugs/late-results-failed-a-job.md).
 - [A retirement failed a job, or made jobs wait for a bank that they had never been at](bugs/hand-over-without-looking.md).
 - [Three things that misled an operator](bugs/misleading-figures.md).
 - [A replica that was down as its bank was retired ran for ever](bugs/retired-replica-ran-on.md).

@@ -121,6 +121,8 @@ pub struct Part<'a> {
     /// Whether its run sends what it makes ahead. That counts only if the run flushes it or is
     /// [confirmed](Commit::confirmed), and results for the job go on to their home at once.
     pub goes_ahead: bool,
+    /// Whether its run has returned, and cancels its scope if it counts.
+    pub cancels: bool,
 }
 
 /// What came of a scope whose continuation was sent ahead before the number of its members was known.

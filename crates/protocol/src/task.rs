@@ -212,15 +212,15 @@ pub struct Report {
     pub counters: Counters,
     /// The results.
     pub outputs: Vec<Output>,
-    /// Whether one of them cancelled the scope.
-    pub cancels: bool,
+    /// If one of them cancelled the scope: how many results there were when the first to do so had finished.
+    pub cancels: Option<usize>,
 }
 
 impl Report {
     /// A report with nothing in it yet.
     pub fn empty(account: AccountId) -> Report {
         let (tally, counters, outputs) = Default::default();
-        Report { account, tally, counters, outputs, cancels: false }
+        Report { account, tally, counters, outputs, cancels: None }
     }
 }
 

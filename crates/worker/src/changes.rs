@@ -149,10 +149,11 @@ impl Changes {
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         self.bytes += sizes.sum::<usize>();
-        self.is_heeded |= cancels;
+        self.is_heeded |= cancels.is_some();
         let report = self.report(account);
+        report.cancels =
+            report.cancels.or(cancels.map(|it| it.saturating_add(report.outputs.len())));
         report.outputs.extend(outputs);
-        report.cancels |= cancels;
     }
 
     /// Takes over what a speculation has done. Its live tasks are the caller's to move.

@@ -106,6 +106,8 @@ impl Bank {
             if let Some(mut staged) = identity.staged.remove(&id) {
                 deferred.add(staged.children.drain(..staged.unconfirmed).map(Deferred::Discard));
                 unplaced.extend(staged.children);
+                // The first cancellation that a scope hears of must bring the results of its task.
+                reports.extend(staged.reports.extract_if(.., |report| report.ending.is_some()));
                 deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
             }
         }
@@ -126,7 +128,10 @@ impl Bank {
         epochs.hold_back(commit.held_back.iter().map(|&table| pool.withdraw(ledger, table)));
         for report in commit.reports {
             let job = jobs_of_scopes.get(&report.account).copied().unwrap_or(report.account);
-            reports.push(TaskReport::accept(report, job, pool, ledger));
+            let cancels = report.cancels;
+            let mut report = TaskReport::accept(report, job, pool, ledger);
+            let late = cancels.and_then(|len| report.split_off(len, ledger));
+            reports.extend([report].into_iter().chain(late));
         }
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
@@ -194,16 +199,24 @@ fn stage(
     pool: &mut Pool,
     ledger: &mut Ledger,
 ) -> Option<TaskReport> {
-    let Part { parent, account, children, outputs, goes_ahead } = part;
+    let Part { parent, account, children, outputs, goes_ahead, cancels } = part;
     let task = identity.tasks.get_mut(&parent).expect("vetting has found it");
     let (job, run) = (task.job(), (born, parent));
     let staged = identity.staged.entry(parent).or_default();
     staged.children.push(ChildBatch::accept(&children, born, now, pool, ledger));
-    let report = (!outputs.is_empty()).then(|| Report { outputs, ..Report::empty(account) });
+    let cancels = cancels.then_some(outputs.len());
+    let report =
+        (!outputs.is_empty()).then(|| Report { outputs, cancels, ..Report::empty(account) });
     let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
     staged.unconfirmed += usize::from(goes_ahead);
     if !goes_ahead || account != job || results.is_none() {
-        staged.reports.extend(results);
+        match (staged.reports.last_mut(), results) {
+            // A scope takes all of a task's results or none.
+            (Some(first), Some(more)) if account != job && first.share.account() == account => {
+                first.append(more, ledger)
+            }
+            (_, results) => staged.reports.extend(results),
+        }
         return None;
     }
     let end = staged.end.get_or_insert_with(|| TaskReport::empty(ledger.split(&mut task.job)));

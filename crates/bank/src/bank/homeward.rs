@@ -22,10 +22,18 @@ impl Bank {
         if self.directory.successor(account.home()) == self.id {
             return self.file_for_job(report);
         }
+        let is_for_scope = report.job != Some(account);
+        if is_for_scope {
+            report.fit_to_scope(&mut self.ledger);
+        }
         let (mut channel, bytes) = (self.channels.with(account.home()), report.results_bytes());
         // While home is down nobody stops the job, and its results would fill this bank's memory.
         if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
             report.overflow(&mut self.ledger);
+        }
+        // A scope that has been cancelled takes a report whole or not at all, and goes by their order.
+        if is_for_scope && (bytes > 0 || report.has_overflowed) {
+            return channel.push(Lane::Work, &Item::TaskReport(Box::new(report)));
         }
         // A job may have a second's worth of work waiting here, and its offers are promised in less.
         if let Some(offers) = report.split_offers(channel.room_to_overtake(), &mut self.ledger) {

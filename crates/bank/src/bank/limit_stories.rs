@@ -171,7 +171,7 @@ fn the_results_that_many_jobs_send_ahead_have_one_limit() {
     for (n, &account) in (0..).zip(&jobs) {
         let outputs = vec![output(if n < 7 { 900_000 } else { 1000 })];
         let (parent, children) = (TaskId::delivered(n), Vec::new());
-        let part = Part { parent, account, children, outputs, goes_ahead: true };
+        let part = Part { parent, account, children, outputs, goes_ahead: true, cancels: false };
         story.commit(Commit { staged: vec![part], ..Commit::default() });
     }
     assert!(story.bank.early_results.bytes() < 3 * LIMIT);
@@ -383,7 +383,14 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
     for place in [Place::After(Members(40))].into_iter().chain([Place::Anywhere; 40]) {
         let children = vec![Spawn { label, place, tables: Default::default(), payload: &payload }];
-        let part = Part { parent, account: job, children, outputs: vec![], goes_ahead: false };
+        let part = Part {
+            parent,
+            account: job,
+            children,
+            outputs: vec![],
+            goes_ahead: false,
+            cancels: false,
+        };
         story.commit(Commit { staged: vec![part], ..Commit::default() });
     }
     story.commit(Commit { finished: vec![parent], ..Commit::default() });
@@ -399,7 +406,14 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
         let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
         let members = (0..20).map(|_| (0..5000).map(|_| child(Place::Anywhere)).collect());
         for children in [vec![child(Place::After(Members(100_000)))]].into_iter().chain(members) {
-            let part = Part { parent, account: job, children, outputs: vec![], goes_ahead: false };
+            let part = Part {
+                parent,
+                account: job,
+                children,
+                outputs: vec![],
+                goes_ahead: false,
+                cancels: false,
+            };
             story.commit(Commit { staged: vec![part], ..Commit::default() });
         }
         if ending == "given up" {
@@ -501,8 +515,14 @@ impl Story {
         let child =
             |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload };
         let children = (0..100).map(child).collect();
-        let part =
-            Part { parent, account: label.job, children, outputs: vec![], goes_ahead: false };
+        let part = Part {
+            parent,
+            account: label.job,
+            children,
+            outputs: vec![],
+            goes_ahead: false,
+            cancels: false,
+        };
         self.commit(Commit { staged: vec![part], ..Commit::default() });
         parent
     }

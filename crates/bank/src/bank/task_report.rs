@@ -3,11 +3,12 @@
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::JobId;
 use allback_protocol::commit::Report;
-use allback_protocol::limits::{Limit, result_bytes};
+use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES, result_bytes};
 use allback_protocol::task::{Counters, Output, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::early_results::Early;
+use super::results::{bytes_in_scope, split_off};
 use super::task::Task;
 
 /// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
@@ -88,8 +89,7 @@ impl TaskReport {
         let Report { account, tally, counters, outputs, cancels } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
-        let (share, ending) =
-            (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
+        let (share, ending) = (pool.withdraw(ledger, account), cancels.map(|_| Ending::Cancelled));
         TaskReport {
             job: Some(job),
             tally,
@@ -98,6 +98,30 @@ impl TaskReport {
             tables,
             ending,
             ..TaskReport::empty(share)
+        }
+    }
+
+    /// Moves the results after the first `len` into a report of their own, if there are any.
+    pub fn split_off(&mut self, len: usize, ledger: &mut Ledger) -> Option<TaskReport> {
+        let (outputs, tables) = split_off(&mut self.outputs, &mut self.tables, len);
+        let empty =
+            (!outputs.is_empty()).then(|| TaskReport::empty(ledger.split(&mut self.share)))?;
+        Some(TaskReport { job: self.job, outputs, tables, ..empty })
+    }
+
+    /// Takes more results of the same run, for the same scope.
+    pub fn append(&mut self, mut more: TaskReport, ledger: &mut Ledger) {
+        self.outputs.append(&mut more.outputs);
+        self.tables.append(&mut more.tables);
+        self.ending = self.ending.max(more.ending);
+        more.discard(ledger);
+        self.fit_to_scope(ledger);
+    }
+
+    /// Drops the results if no scope could take them all.
+    pub fn fit_to_scope(&mut self, ledger: &mut Ledger) {
+        if self.has_overflowed || bytes_in_scope(&self.outputs) > MAX_RESULTS_BYTES {
+            self.overflow(ledger);
         }
     }
 

@@ -1,12 +1,14 @@
 //! The states of a job's home and of another bank, which has the only worker.
 
-use allback_protocol::commit::{Commit, Contents, Part, Refusal, Reply, Request, WorkerDemand};
+use allback_protocol::commit::{
+    Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
+};
 use allback_protocol::credential::Credential;
 use allback_protocol::explain::HolderKind;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
 use allback_protocol::message::{BankInfo, Lane, Profile};
-use allback_protocol::scope::Role;
+use allback_protocol::scope::{Continuation, Role};
 use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
@@ -137,7 +139,14 @@ fn results_that_another_banks_worker_has_sent_ahead_are_explained() {
     let job = start(&mut first, &mut second, "job");
     let parent = second.identities.live[&identity(&second)].tasks.ids()[0];
     let outputs = vec![Output { tables: Default::default(), payload: vec![0], bound: None }];
-    let part = Part { parent, account: job, children: Vec::new(), outputs, goes_ahead: true };
+    let part = Part {
+        parent,
+        account: job,
+        children: Vec::new(),
+        outputs,
+        goes_ahead: true,
+        cancels: false,
+    };
     commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
     let results = batch(&mut second, &first);
     first.apply(&results);
@@ -396,4 +405,68 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: STOCK });
     second.apply(&batch(&mut first, &second));
     assert!(second.queues.len() < 100 && !second.is_short_of(strays, STOCK / 2));
+}
+
+/// Has the second bank's worker run the only member of a scope whose home is the first. Gives its label.
+fn start_member(first: &mut Bank, second: &mut Bank) -> Label {
+    start(first, second, "job");
+    let id = identity(second);
+    let mut member = second.identities.committing(id).tasks.remove(TaskId::delivered(0)).unwrap();
+    let continuation = Task::first(first.ledger.split(&mut member.job), KIND, Vec::new(), &[], id);
+    let mut opening = Opening::default();
+    first.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+    opening.enclose(&mut member, &mut first.ledger);
+    let label = member.label();
+    second.place_here(Place::Anywhere, member);
+    second.apply(&[]);
+    label
+}
+
+fn proofs(byte: u8, count: usize) -> Vec<Output> {
+    vec![Output { tables: Default::default(), payload: vec![byte; 100_000], bound: None }; count]
+}
+
+/// Has two banks tell each other all, and do what follows.
+fn talk(first: &mut Bank, second: &mut Bank) {
+    apply(first, Command::Route { bank: second.id, reachable: true, open: false });
+    apply(second, Command::Route { bank: first.id, reachable: true, open: false });
+    for _ in 0..10 {
+        hop(second, first);
+        hop(first, second);
+    }
+}
+
+#[test]
+fn results_that_come_after_a_cancellation_are_kept_only_if_they_fit() {
+    // The results of the task that cancels, and of others in the same commit. None if the job must fail.
+    let cases = [(1, 3, Some(4)), (1, 44, Some(1)), (30, 30, Some(30)), (44, 0, None)];
+    for ((own, late, expected), is_staged) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let [mut first, mut second] = two_banks();
+        let Label { job, scope: Some(account), .. } = start_member(&mut first, &mut second) else {
+            panic!()
+        };
+        let (parent, mut outputs) = (TaskId::delivered(1), proofs(1, own));
+        for output in outputs.extract_if(.., |_| is_staged) {
+            let (children, outputs) = (Vec::new(), vec![output]);
+            let part =
+                Part { parent, account, children, outputs, goes_ahead: false, cancels: true };
+            commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
+        }
+        let cancels = Some(outputs.len());
+        let with = |outputs| Report { outputs, ..Report::empty(account) };
+        let reports = vec![Report { cancels, ..with([outputs, proofs(2, late)].concat()) }];
+        commit(&mut second, Commit { finished: vec![parent], reports, ..Commit::default() });
+        talk(&mut first, &mut second);
+
+        let got = first.queues.pop_next_of(job).map(|task| {
+            let told: Continuation = codec::decode(&task.payload).unwrap();
+            assert!(told.closing.was_cancelled);
+            assert_eq!(told.results.iter().filter(|it| it.payload[0] == 1).count(), own);
+            told.results.len()
+        });
+        assert_eq!(got, expected, "{own} and {late}, staged: {is_staged}");
+        assert_eq!(first.jobs.verdict(job).is_some_and(|it| it.reason().is_some()), got.is_none());
+    }
 }

@@ -131,3 +131,20 @@ fn a_reader_that_must_stay_keeps_no_other_task_from_being_shed() {
     assert_eq!((tasks.changes.given_up.len(), tasks.queue.len()), (2, 2));
     assert!(!tasks.changes.given_up.contains(&TaskId::delivered(0)));
 }
+
+#[test]
+fn a_commit_says_which_results_are_those_of_the_first_task_to_cancel_a_scope() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    for (n, (bytes, cancels)) in
+        (0..).zip([(1, false), (1, true), (1, true), (STAGE_BYTES + 1, true)])
+    {
+        deliver(&mut tasks, n, Label { scope: Some(job(1)), ..label(job(0), 0) });
+        let result = Emitted { payload: vec![0; bytes], tables: Default::default(), bound: None };
+        run(&mut tasks, Effects { emitted: vec![result], cancels, ..Effects::default() });
+    }
+    let cut = tasks.cut(Commit::default());
+    let commit: Commit = codec::decode(&cut.encoded).unwrap();
+    let report = commit.reports.iter().find(|it| it.account == job(1)).unwrap();
+    assert_eq!((report.cancels, report.outputs.len()), (Some(2), 3));
+    assert!(commit.staged[0].cancels);
+}

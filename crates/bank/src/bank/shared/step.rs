@@ -22,8 +22,8 @@ pub(in crate::bank) enum Step {
     Unstarted { task: Task },
     /// In place of a `Lift` whose continuation was cancelled on its way.
     Orphan { scope: ScopeId, job: Share },
-    /// All the credit of a node's part is back.
-    Closed { part: ScopeId, job: Share, results: Results, was_cancelled: bool },
+    /// All the credit of a node's part is back. So many of its results, from the last, are [late](crate::bank::scopes).
+    Closed { part: ScopeId, job: Share, results: Results, late: usize, was_cancelled: bool },
 }
 
 impl Step {
