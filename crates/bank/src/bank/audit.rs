@@ -211,6 +211,9 @@ impl Bank {
             all(&mut contents.shares(), Spot::Table(id), contents.since);
         }
 
+        for share in self.waiting_offers.shares() {
+            visit(share.credit(), Spot::InTransit(BankId::FIRST), unknown);
+        }
         self.sums.credit().for_each(|(bank, sum)| visit(sum, Spot::InTransit(bank), unknown));
         self.bundles().flat_map(Bundle::credit).for_each(|sum| visit(sum, Spot::Spilled, unknown));
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));

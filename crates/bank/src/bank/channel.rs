@@ -407,6 +407,11 @@ impl Sender<'_> {
         if self.channel.has_queued() { room } else { 0 }
     }
 
+    /// Whether work waits for room in the window.
+    pub fn has_queued(&self) -> bool {
+        self.channel.has_queued()
+    }
+
     /// Notes results for `account`, and says how much of them has piled up.
     pub fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
         let piled = self.channel.results.entry(account).or_default();

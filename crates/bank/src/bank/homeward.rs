@@ -2,7 +2,7 @@
 
 use allback_protocol::BankId;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
-use allback_protocol::message::Lane;
+use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::status::Verdict;
 
 use super::Bank;
@@ -26,7 +26,16 @@ impl Bank {
         if is_for_scope {
             report.fit_to_scope(&mut self.ledger);
         }
-        let (mut channel, bytes) = (self.channels.with(account.home()), report.results_bytes());
+        let mut channel = self.channels.with(account.home());
+        // A job may have a second's worth of work waiting here, and its offers are promised in less.
+        if let Some(offers) = report.split_offers(channel.room_to_overtake(), &mut self.ledger) {
+            channel.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
+            self.is_credit_urgent = true;
+        }
+        if account.home() == BankId::FIRST && channel.has_queued() {
+            self.waiting_offers.take_from(&mut report, &mut self.ledger);
+        }
+        let bytes = report.results_bytes();
         // While home is down nobody stops the job, and its results would fill this bank's memory.
         if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
             report.overflow(&mut self.ledger);
@@ -34,11 +43,6 @@ impl Bank {
         // A scope that has been cancelled takes a report whole or not at all, and goes by their order.
         if is_for_scope && (bytes > 0 || report.has_overflowed) {
             return channel.push(Lane::Work, &Item::TaskReport(Box::new(report)));
-        }
-        // A job may have a second's worth of work waiting here, and its offers are promised in less.
-        if let Some(offers) = report.split_offers(channel.room_to_overtake(), &mut self.ledger) {
-            channel.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
-            self.is_credit_urgent = true;
         }
         if bytes > BATCH_BYTES {
             for part in report.split_results(BATCH_BYTES, &mut self.ledger) {
@@ -50,6 +54,18 @@ impl Bank {
         }
         // Mere counts can wait, and add up meanwhile.
         self.sums.add_counts(report, &mut self.ledger);
+    }
+
+    /// Forgets the batches that `to` has replicated. If it has taken work, the offers that waited get their turn.
+    pub(super) fn trim(&mut self, to: BankId, batches: PerLane<u64>) {
+        let has_taken_work =
+            batches[Lane::Work as usize] > self.channels.trimmed(to)[Lane::Work as usize];
+        self.throttle.record_trim(to, self.channels.trim(to, batches));
+        if has_taken_work && to == BankId::FIRST {
+            for offer in self.waiting_offers.take_all() {
+                self.channels.with(to).push(Lane::Work, &Item::TaskReport(Box::new(offer)));
+            }
+        }
     }
 
     /// Takes [early results](super::early_results) to the first bank, where they wait for their run's end.

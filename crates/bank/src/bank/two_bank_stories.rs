@@ -1,5 +1,6 @@
 //! The states of a job's home and of another bank, which has the only worker.
 
+use allback_protocol::bound::{Bound, Sense};
 use allback_protocol::commit::{
     Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
 };
@@ -9,6 +10,7 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::scope::{Continuation, Role};
+use allback_protocol::status::Verdict;
 use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
@@ -469,4 +471,26 @@ fn results_that_come_after_a_cancellation_are_kept_only_if_they_fit() {
         assert_eq!(got, expected, "{own} and {late}, staged: {is_staged}");
         assert_eq!(first.jobs.verdict(job).is_some_and(|it| it.reason().is_some()), got.is_none());
     }
+}
+
+#[test]
+fn only_the_best_offer_waits_for_a_first_bank_that_is_down() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    // They get better, then stay the same, and then get worse.
+    for (n, score) in (0..).zip((0..100).chain([100; 100]).chain((0..100).rev())) {
+        let bound = Bound { name: "worth".into(), sense: Sense::Max, score: score.into() };
+        let (tables, payload) = (Default::default(), vec![(n / 2) as u8; 1_000_000]);
+        let outputs = vec![Output { tables, payload, bound: Some(bound.into()) }];
+        let reports = vec![Report { outputs, ..Report::empty(job) }];
+        commit(&mut second, Commit { reports, ..Commit::default() });
+    }
+    assert!(second.channels.bytes() < 10 << 20, "{} bytes wait", second.channels.bytes());
+    assert!(second.is_in_balance());
+
+    commit(&mut second, Commit { finished: vec![TaskId::delivered(0)], ..Commit::default() });
+    talk(&mut first, &mut second);
+    assert_eq!(first.jobs.verdict(job), Some(&Verdict::Done));
+    let best = first.jobs.get(job).unwrap().offers().best("worth").unwrap();
+    assert_eq!((best.bound.unwrap().score, best.payload[0]), (100.into(), 50));
 }
