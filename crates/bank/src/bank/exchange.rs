@@ -42,6 +42,7 @@ impl Bank {
             for (&job, owners) in self.goals.owners().iter().filter(|_| self.id == BankId::FIRST) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
             }
+            self.tell_throttled(bank);
             if let Some(news) = self.epochs.news(&self.directory) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
             }

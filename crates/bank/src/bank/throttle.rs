@@ -46,9 +46,11 @@ impl Throttle {
 
     /// In a channel that is over its limit, throttles each job that has more than an equal part of that.
     /// A job goes on at half of its part, since each stop has the workers hand back its tasks.
-    pub(super) fn review(&mut self, channels: &Channels, unix_ms: u64) {
+    /// Those that fill their [graphs of waits](super::shared) are throttled too.
+    pub(super) fn review(&mut self, channels: &Channels, by_graphs: &[JobId], unix_ms: u64) {
         self.age(unix_ms / PERIOD_MS);
-        let (window, mut jobs) = (channels.window_bytes(), BTreeSet::new());
+        let (window, mut jobs) =
+            (channels.window_bytes(), BTreeSet::from_iter(by_graphs.iter().copied()));
         for (bank, queued) in channels.queued().filter(|(_, queued)| queued.bytes() > window / 2) {
             let carried = self.carried.get(&bank).map_or(0, |&[now, before]| now.max(before));
             let limit = carried.clamp(window, window.saturating_mul(MAX_WINDOWS));

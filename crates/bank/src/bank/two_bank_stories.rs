@@ -494,3 +494,34 @@ fn only_the_best_offer_waits_for_a_first_bank_that_is_down() {
     let best = first.jobs.get(job).unwrap().offers().best("worth").unwrap();
     assert_eq!((best.bound.unwrap().score, best.payload[0]), (100.into(), 50));
 }
+
+#[test]
+fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lifted() {
+    let [mut first, mut second] = two_banks();
+    first.rules.shared_bytes = 16 << 20;
+    let (job, id) = (start(&mut first, &mut second, "job"), identity(&second));
+    let mut member = second.identities.committing(id).tasks.remove(TaskId::delivered(0)).unwrap();
+    // The outer scope's home is the second bank, and the inner one's the first.
+    for bank in [&mut second, &mut first] {
+        let share = bank.ledger.split(&mut member.job);
+        let mut continuation = Task::first(share, KIND, Vec::new(), &[], id);
+        member.leave_scope().into_iter().for_each(|scope| _ = continuation.enter_scope(scope));
+        let mut opening = Opening::default();
+        bank.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+        opening.enclose(&mut member, &mut bank.ledger);
+    }
+    while !first.throttle.holds(job) {
+        let share = first.ledger.split(&mut member.job);
+        let mut goal = Task::first(share, KIND, Vec::new(), &[0; 100_000], id);
+        _ = goal.enter_scope(first.ledger.split(member.scope_mut().unwrap()));
+        first.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain), goal);
+        first.apply(&[]);
+        assert!(!first.cancelled.contains(&job), "the job has failed");
+    }
+    catch_up(&mut first, &mut second);
+    assert!(second.throttle.holds(job));
+
+    talk(&mut first, &mut second);
+    assert!(!first.throttle.holds(job) && !second.throttle.holds(job));
+    assert!(!first.cancelled.contains(&job) && first.shared.bytes() < 200_000);
+}

@@ -26,6 +26,7 @@ use self::recounter::{PendingLosses, Recounter};
 use self::retirement::TransferredAccount;
 use self::stages::{Departure, Retirees, Stage};
 use super::channel::Item;
+use super::shared::GraphMessage;
 use super::{Bank, Halt};
 
 /// Every bank keeps all that was ever written off, and sends it in one frame.
@@ -293,6 +294,7 @@ impl Bank {
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
                 Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
+                Item::Shared(it) if matches!(*it, GraphMessage::Throttle(_)) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }
