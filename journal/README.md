@@ -255,6 +255,7 @@ Each says what happened, what found it, and what fixed it.
 - [Results that came after a cancellation failed the job](bugs/late-results-failed-a-job.md).
 - [Offers piled up while the first bank was down, and failed their job](bugs/offers-piled-up.md).
 - [Waits piled up while the home of an outer scope was down, and failed their job](bugs/waits-piled-up.md).
+- [The results of runs that never counted failed a job](bugs/uncounted-results-failed-a-job.md).
 - [A retirement failed a job, or made jobs wait for a bank that they had never been at](bugs/hand-over-without-looking.md).
 - [Three things that misled an operator](bugs/misleading-figures.md).
 - [A replica that was down as its bank was retired ran for ever](bugs/retired-replica-ran-on.md).

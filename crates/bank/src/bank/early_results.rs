@@ -49,13 +49,20 @@ struct OfRun {
 
 impl EarlyResults {
     /// Keeps a report of `run`. Beyond a limit it keeps no results, and fails the job if the run counts.
+    ///
+    /// What fills a limit may be of other runs, which will never count. So a run may always have an equal
+    /// part of what could count. Those parts shrink as runs come, so together they stay small.
     pub fn add(&mut self, run: RunId, mut report: TaskReport, rules: &Rules, ledger: &mut Ledger) {
         let runs_of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
-        let of_job: usize = runs_of_job.map(|it| it.bytes).sum();
-        if of_job > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB) {
+        let of_job: usize = runs_of_job.clone().map(|it| it.bytes).sum();
+        let own = self.by_run.get(&run).map_or(0, |it| it.bytes) + report.results_bytes();
+        if of_job > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB)
+            && own > rules.job_results_bytes / runs_of_job.count()
+        {
             report.overflow(ledger);
         } else if of_job + report.results_bytes() > JOB_ALLOWANCE_BYTES
             && self.bytes() > rules.jobs_bytes.saturating_mul(LIMITS_FOR_ALL)
+            && own > rules.jobs_bytes / self.by_run.len()
         {
             report.overflow(ledger);
             let error = format!("the job went {}", Limit::AllJobs);

@@ -185,6 +185,35 @@ fn the_results_that_many_jobs_send_ahead_have_one_limit() {
     assert_eq!([finish(7), finish(0)], [Verdict::Done, Verdict::Done]);
 }
 
+#[test]
+fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
+    const LIMIT: usize = 1 << 20;
+    let rules = Rules::default();
+    for rules in
+        [Rules { job_results_bytes: LIMIT, ..rules }, Rules { jobs_bytes: 2 * LIMIT, ..rules }]
+    {
+        let mut story = Story::new(rules);
+        let (job, family) = (story.submit(0), Default::default());
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let child =
+            |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload: &[] };
+        story.commit(Commit { sent: (0..6).map(child).collect(), ..Commit::default() });
+        let finished = Vec::from_iter((0..7).map(TaskId::delivered));
+        for (n, &parent) in finished.iter().enumerate() {
+            let (children, outputs) =
+                (Vec::new(), vec![output(if n < 6 { 900_000 } else { 100_000 })]);
+            let part =
+                Part { parent, account: job, children, outputs, goes_ahead: true, cancels: false };
+            story.commit(Commit { staged: vec![part], ..Commit::default() });
+        }
+        assert!(story.bank.early_results.bytes() < 5 * LIMIT);
+        story.commit(Commit { confirmed: vec![finished[6]], finished, ..Commit::default() });
+        story.commit(Commit::default());
+        assert_eq!(story.bank.jobs.verdict(job), Some(&Verdict::Done));
+        assert_eq!(story.bank.jobs.get(job).unwrap().outputs().len(), 1);
+    }
+}
+
 /// Has a job of 100,000 tasks, most of which are on disk.
 fn large_frontier() -> (Story, JobId) {
     let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
