@@ -256,6 +256,7 @@ Each says what happened, what found it, and what fixed it.
 - [Offers piled up while the first bank was down, and failed their job](bugs/offers-piled-up.md).
 - [Waits piled up while the home of an outer scope was down, and failed their job](bugs/waits-piled-up.md).
 - [The results of runs that never counted failed a job](bugs/uncounted-results-failed-a-job.md).
+- [After a retirement, disks that had long been back counted as written off](bugs/disks-written-off-by-a-retirement.md).
 - [A retirement failed a job, or made jobs wait for a bank that they had never been at](bugs/hand-over-without-looking.md).
 - [Three things that misled an operator](bugs/misleading-figures.md).
 - [A replica that was down as its bank was retired ran for ever](bugs/retired-replica-ran-on.md).

@@ -156,7 +156,8 @@ impl Catalog {
         self.written_off.tables.extend(tables);
     }
 
-    pub(crate) fn has_given_up_on(&self, disk: DiskId) -> bool {
+    /// Whether `disk` is written off, and has not been seen here since.
+    pub fn has_given_up_on(&self, disk: DiskId) -> bool {
         self.written_off.disks.contains(&disk)
     }
 

@@ -19,6 +19,7 @@ use allback_protocol::credential::Credential;
 use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
+use allback_protocol::tables::DiskId;
 use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,9 @@ pub(super) enum RemovalMessage {
     Last(u64),
     /// From a retiring bank to the first: no account has left it in this hand-over, and none will.
     CalledOff,
+    /// From a retiring bank to the first, before its accounts: the disks that it has seen come back, each
+    /// with the version of the membership in which it had been written off.
+    DisksBack(Vec<(DiskId, u64)>),
     /// From a retiring bank to the first: one of its accounts.
     TransferredAccount(Box<TransferredAccount>),
     /// From a retiring bank to the first: all that it ever sent has arrived.
@@ -311,6 +315,7 @@ impl Bank {
             RemovalMessage::Vacated => self.removals.retirees.add(Stage::Vacated, from),
             RemovalMessage::Last(number) => self.removals.departure.handle_last(from, lane, number),
             RemovalMessage::CalledOff => self.take_back_turn(from),
+            RemovalMessage::DisksBack(disks) => self.accept_disks_back(disks),
             RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
             RemovalMessage::Finished => self.removals.retirees.add(Stage::Finished, from),
             RemovalMessage::Counted(membership) => {

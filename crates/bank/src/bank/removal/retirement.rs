@@ -7,11 +7,12 @@
 //! Its accounts stand still meanwhile, so that must not depend on a third bank. Until the first account
 //! leaves, it can call the hand-over off. And none leaves before the third banks have all that it sent them.
 
-use allback_catalog::Record;
+use allback_catalog::{Change, Record};
 use allback_credit::{Books, Credit, Share};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
+use allback_protocol::tables::DiskId;
 use allback_protocol::task::Place;
 use serde::{Deserialize, Serialize};
 
@@ -180,6 +181,10 @@ impl Bank {
             if budget.is_spent() || self.has_deferred_work() || !self.is_done_with_third_banks() {
                 return false;
             }
+            let written_off = self.directory.membership().written_off_in.iter();
+            let back = written_off.filter(|(disk, _)| !self.catalog.has_given_up_on(**disk));
+            let back = back.map(|(&disk, &version)| (disk, version)).collect();
+            self.tell_first_bank(RemovalMessage::DisksBack(back));
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
         while !budget.is_spent() {
@@ -212,6 +217,16 @@ impl Bank {
                 successor.push(Lane::Credit, &Item::HeldBack(share));
             } else {
                 return;
+            }
+        }
+    }
+
+    /// A bank hears that a disk is back only if its own tables are on it. One that has been written off again
+    /// since stays so.
+    pub(super) fn accept_disks_back(&mut self, disks: Vec<(DiskId, u64)>) {
+        for (disk, version) in disks {
+            if self.directory.membership().written_off_in.get(&disk) == Some(&version) {
+                self.catalog.apply(Change::Found(disk, Vec::new()));
             }
         }
     }

@@ -4,9 +4,11 @@
 
 use std::time::Duration;
 
+use allback_catalog::Change;
 use allback_credit::Share;
-use allback_protocol::membership::{Order, Removal};
+use allback_protocol::membership::{Order, Removal, WrittenOff};
 use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::tables::DiskId;
 use allback_protocol::task::{Kind, Members, Place};
 use allback_protocol::{AccountId, BankId, WorkerId, codec};
 
@@ -33,7 +35,10 @@ impl Story {
     /// tables of the first bank, where tasks wait.
     fn with_many_accounts() -> Story {
         let scale = std::env::var("ALLBACK_TEST_SCALE").map_or(1, |it| it.parse().unwrap());
-        let (tables, scopes, tasks) = (100_000 * scale, 30_000 * scale, 300_000 * scale);
+        Story::with(100_000 * scale, 30_000 * scale, 300_000 * scale)
+    }
+
+    fn with(tables: usize, scopes: usize, tasks: usize) -> Story {
         let mut banks = Vec::from([0, 1, 2].map(|id| Bank::new(BankId(id))));
         for bank in &mut banks {
             bank.found(1, Rules::default());
@@ -195,4 +200,29 @@ fn a_cancellation_is_forgotten_though_one_bank_was_written_off_while_another_ret
     first.forget(scope);
     let mut sent = first.channels.in_transit(|_, _| 0);
     assert!(sent.any(|(to, item)| to == stayer && matches!(item, Item::Forget(it) if it == scope)));
+}
+
+#[test]
+fn a_retiring_bank_hands_over_which_disks_it_has_seen_come_back() {
+    let mut story = Story::with(1, 1, 0);
+    let [back, gone, lost_again] = [0, 1, 2].map(DiskId);
+    let write_off = |story: &mut Story, disks: &[DiskId]| {
+        let lost = WrittenOff { disks: disks.iter().copied().collect(), ..WrittenOff::default() };
+        story.banks[0].take_order(Order::WriteOffBytes(lost)).unwrap();
+        story.banks[0].apply(&[]);
+    };
+    write_off(&mut story, &[back, gone, lost_again]);
+    story.exchange_all();
+    for disk in [back, lost_again] {
+        story.apply(REMOVED, &codec::encode(&Command::Catalog(Change::Found(disk, Vec::new()))));
+    }
+    story.banks[0].take_order(Order::Retire(BankId(REMOVED as u16))).unwrap();
+    while !story.banks[REMOVED].catalog.is_empty() {
+        story.exchange_all();
+    }
+    write_off(&mut story, &[lost_again]);
+    story.carry_out(Order::Retire(BankId(REMOVED as u16)), Removal::Retired);
+    let is_given_up =
+        [back, gone, lost_again].map(|disk| story.banks[0].catalog.has_given_up_on(disk));
+    assert_eq!(is_given_up, [false, true, true]);
 }
