@@ -8,7 +8,7 @@
 | A result of 24 lists that share their parts took its worker to 2.3 GiB. | Plain data was written out in full before it was measured. | Beyond the size of a result it is pickled, which keeps what is shared. |
 | A shipped prover that greeted with `go@2` and said `spawn go@2` waited for ever. | With its version, the name was not found among the program's own. | It is. |
 | Inside `with cx.scope`, an oversized `spawn` raised only at the block's end. | Members are collected until then. | It raises at the call, unless it is only just over. |
-| A forked child hung in a call of its parent's client, or as it asked for a table's size in a shipped task. | It lacks the threads that answer. | An error at the call. |
+| A forked child hung in a call of its parent's client, or as it asked for a table's size in a shipped task. | It lacks the threads that answer. | An error at the call. A tester of the fix found that that also refused tables that are cached, so `map` and `read` get 2 s to try. |
 | After Ctrl-C, the job of a `run` on another thread went on for ever. | Only `KeyboardInterrupt` discarded it. | So do closing its client and the program's end. |
 | A program that ended while a thread was in a call died of SIGSEGV. | Python unwinds a thread that comes back to it too late. | The end waits until those have left their calls. A tester of the fix still crashed it with one that was connecting: that call ends too, and a thread that would come back too late stays away. |
 | A notebook's repeated `submit` was refused if its task used a class. | cloudpickle gives each class a random name. | They go without one. |

@@ -203,11 +203,11 @@ impl Client {
         start: u64,
         stop: u64,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &self.call(py, move |client| client.read(&table.0, start..stop))?))
+        Ok(PyBytes::new(py, &self.fetch(py, move |client| client.read(&table.0, start..stop))?))
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
-        table::view(py, self.call(py, move |client| client.map(&table.0))?)
+        table::view(py, self.fetch(py, move |client| client.map(&table.0))?)
     }
 
     fn pin(&self, py: Python, name: String, table: TableRef) -> PyResult<()> {
@@ -320,6 +320,10 @@ impl Client {
         if self.pid != std::process::id() {
             return Err(AllbackError::new_err("a forked child needs a client of its own"));
         }
+        self.open_or_inherited()
+    }
+
+    fn open_or_inherited(&self) -> PyResult<allback::Client> {
         self.slot.lock().clone().ok_or_else(|| AllbackError::new_err("the client is closed"))
     }
 
@@ -330,6 +334,20 @@ impl Client {
     ) -> PyResult<T> {
         let client = self.open()?;
         interruptibly(py, || self.open().map(drop), move || work(&client))
+    }
+
+    /// Bytes that are cached need none of the client's threads, so a forked child may try for them.
+    fn fetch<T: Send + 'static>(
+        &self,
+        py: Python,
+        work: impl FnOnce(&allback::Client) -> Result<T, Error> + Send + 'static,
+    ) -> PyResult<T> {
+        let (client, began) = (self.open_or_inherited()?, Instant::now());
+        let check = || match began.elapsed() < PATIENCE {
+            true => self.open_or_inherited().map(drop),
+            false => self.open().map(drop),
+        };
+        interruptibly(py, check, move || work(&client))
     }
 }
 

@@ -38,6 +38,24 @@ def test_a_forked_child_is_told_that_the_client_is_its_parents(bare):  # noqa: F
     assert "forked" in client(bare, code)
 
 
+def test_a_forked_child_can_read_only_what_is_cached(bare):  # noqa: F811
+    code = """
+        import os, signal
+        @allback.task
+        def make(cx): return cx.put(b"abc" * 100_000)
+        cached, other = (client.run(make).results[0] for _ in range(2))
+        client.map(cached)
+        if not os.fork():
+            signal.alarm(20)
+            print(bytes(client.map(cached)[:3]), client.read(cached, 1, 3), flush=True)
+            try: client.map(other)
+            except allback.AllbackError as error: print(error, flush=True)
+            os._exit(0)
+        os.wait()
+    """
+    assert client(bare, code) == "b'abc' b'bc'\na forked child needs a client of its own"
+
+
 def test_a_shipped_tasks_child_does_not_wait_for_its_worker(bare):  # noqa: F811
     work = """
         import allback, os, signal
