@@ -25,7 +25,17 @@ That tester also found these wrong answers:
 - `__subclasses__()` had another order, and a class twice.
 - A computed `globals().get(...)` gave its default. It now fails the task, also if the notebook has no such variable: a list of those would keep a `submit` from being repeated.
 
-**What is left.** What a notebook changes in an imported module stays behind. Since the first fix, that includes what its own `__init_subclass__` registers there. Running that again doubled the notebook's own registries, which are commoner.
+**What is left.** What a notebook changes in an imported module stays behind. Since the first fix, that includes what its own `__init_subclass__` registers there, and since the second what its `__new__` does.
+Running those again doubled the notebook's own registries, or failed on them, and they are commoner. A copy such as `{**globals()}` fails the task even if all that it needs has travelled.
+
+## The fixes refused sound notebooks
+
+Testers of the fixes found these. Each is a case in `test_notebook_values.py`.
+
+- Any use of `__subclasses__` was refused if some class had a subclass that stayed behind. Subclasses now travel, and so must be fit to.
+- A function with `globals()` and the text `"client"` took the client along, which cannot be pickled. Such a variable now stays behind, and only a task that looks for it fails. To tell, it is pickled once more.
+- An attribute of a function under `functools.cache` was lost.
+- Closures that shared a variable had one each, as cloudpickle has always made them.
 
 ## A notebook that had run a file was taken for that
 

@@ -14,7 +14,7 @@ import functools
 import gc
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from types import CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Generic, NoReturn
 
 from ._pickling import PROTOCOL
@@ -75,11 +75,13 @@ class Mender:
         self._met: list[object] = []
         self._unfilled = 0
         self._contents: dict[int, tuple[object, list[object] | None]] = {}
+        # Each with the empty one that stands for it. cloudpickle would make one for each function.
+        self._cells: dict[int, tuple[CellType, CellType]] = {}
         self._base_to_copy: Callable[[type], Any] = functools.cache(_base_to_copy)
 
     def reduce(self, value: Any) -> Any:
         if type(value) is CACHE and value.__module__ == "__main__":
-            return _cached, (value.__wrapped__, value.cache_parameters())
+            return _cached, (value.__wrapped__, value.cache_parameters()), _given_to(value)
         usual = self._reduce(value)
         if usual is NotImplemented and _is_typed_in(type(value)):
             return self._instance(value)
@@ -91,6 +93,9 @@ class Mender:
             arguments = *arguments[:-2], None, None
             parts = [(_Step(_taken), value.__bases__), *_parts_of_class(value, fill, *state)]
         else:
+            if cells := value.__closure__:
+                shared = (self._cells.setdefault(id(it), (it, CellType()))[1] for it in cells)
+                arguments = *arguments[:-1], tuple(shared)
             parts = [*_parts_of_function(value, fill, *state)]
         now: list[_Step | _Steps] = []
         later = self._waiting[id(value)] = []
@@ -192,7 +197,7 @@ def _code_in(part: object) -> list[object] | None:
             return None
         else:
             # What a cache holds stays behind.
-            inner = [vars(value).get("__wrapped__")] if kind is CACHE else gc.get_referents(value)
+            inner = _given_to(value).values() if kind is CACHE else gc.get_referents(value)
             unread += ((it, is_inert and kind in INERT) for it in filter(gc.is_tracked, inner))
     return found
 
@@ -204,7 +209,9 @@ def _parts_of_function(
     variables, texts = dict(slots["__globals__"]), None
     if "globals" in {name for it in _codes_in(function.__code__) for name in it.co_names}:
         constants = (constant for it in _codes_in(function.__code__) for constant in it.co_consts)
-        texts = sorted({it for it in constants if isinstance(it, str)})
+        # A text may be a variable's name by chance, so that is no reason to refuse the task.
+        named = {it for it in constants if isinstance(it, str)}
+        texts = sorted(it for it in named if _can_travel(function.__globals__.get(it)))
         variables |= {it: function.__globals__[it] for it in texts if it in function.__globals__}
     values = {it: slots[it] for it in ("__defaults__", "__kwdefaults__", "__annotations__")}
     names = {name: it for name, it in slots.items() if name not in values}
@@ -236,11 +243,25 @@ def _parts_of_class(
         yield _Step(_put_off, *call) if name in hooks else _Step(*call), attributes[name]
 
 
+def _can_travel(value: object) -> bool:
+    import cloudpickle  # type: ignore[import-untyped]
+
+    try:
+        cloudpickle.dumps(value, PROTOCOL)
+    except Exception:  # noqa: BLE001
+        return False
+    return True
+
+
 def _codes_in(code: CodeType) -> Iterator[CodeType]:
     yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             yield from _codes_in(constant)
+
+
+def _given_to(cache: object) -> dict[str, Any]:
+    return {name: it for name, it in vars(cache).items() if name != "cache_parameters"}
 
 
 def _own_attributes(member: enum.Enum) -> dict[str, Any]:

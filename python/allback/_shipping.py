@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import dis
 import functools
+import gc
 import io
 import json
 import linecache
@@ -43,7 +44,8 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     _dumps((task, arguments), met)
     notebook = _definitions(met) if is_in_notebook("__main__") else {}
     _dumps(notebook, met)
-    subclasses = _subclasses_in_order(met)
+    if subclasses := _meet_subclasses(met):
+        _dumps(notebook := _definitions(met), met)
     names = {
         it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
         for it in met
@@ -127,24 +129,30 @@ def check_loaded(folder: Path) -> None:
             raise AllbackError(f"this worker's own {file} hides the {name} of the job")
 
 
-def _subclasses_in_order(met: list[Any]) -> list[type]:
-    """If a notebook's code looks for them. A class does not refer to them, so they may not travel."""
+def _families(met: list[Any]) -> list[list[type]]:
+    """The subclasses of each of a notebook's classes, if its code looks for any. No class refers to them."""
     if not any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met):
         return []
-    classes = [it for it in met if isinstance(it, type) and is_in_notebook(it.__module__)]
-    order: TopologicalSorter[type] = TopologicalSorter()
-    for base in classes:
-        subclasses: list[Any] = type.__subclasses__(base)
-        for cls in _definitions(subclasses).values():
-            if cls not in classes:
-                raise AllbackError(
-                    f"this notebook's task uses `__subclasses__`, but {cls.__qualname__} would not "
-                    "travel with it: keep the classes in a list, or in a file"
-                )
-        subclasses = [it for it in subclasses if it in classes]
-        for index, cls in enumerate(subclasses):
-            order.add(cls, *subclasses[:index][-1:])
-    return [*order.static_order()]
+    # A class that has been defined anew lingers until then.
+    gc.collect()
+
+    def typed_in(values: list[Any]) -> list[type]:
+        return [it for it in values if isinstance(it, type) and is_in_notebook(it.__module__)]
+
+    return [typed_in(type.__subclasses__(it)) for it in typed_in(met)]
+
+
+def _meet_subclasses(met: list[Any]) -> list[type]:
+    """Those of `_families`, in their order. They join `met`, with all that they need."""
+    subclasses: list[type] = []
+    while True:
+        order: TopologicalSorter[type] = TopologicalSorter()
+        for family in _families(met):
+            for index, cls in enumerate(family):
+                order.add(cls, *family[:index][-1:])
+        if len(more := [*order.static_order()]) == len(subclasses):
+            return more
+        _dumps(subclasses := more, met)
 
 
 def _definitions(met: list[Any]) -> dict[str, Any]:

@@ -36,6 +36,21 @@ def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)
 K = 3
 def answer(): return [Clause((1, 2)).is_known(), fib(80), globals().get("K")]
 """,
+    "attributes of a cache": """
+@functools.cache
+def cost(n): return n * getattr(cost, "weight", 1)
+cost.weight = 3
+def answer(): return cost(2)
+""",
+    "closures that share a variable": """
+def counter(n):
+    def put(to):
+        nonlocal n
+        n = to
+    return put, lambda: n
+(put, get), (_, other) = counter(0), counter(1)
+def answer(): return [get(), put(5), get(), other()]
+""",
     "singletons": """
 class Top:
     it = None
@@ -128,6 +143,24 @@ class Split(Rule): pass
 class Cut(Rule): pass
 def answer(): return Cut().all()
 """,
+    "subclasses that nothing names": """
+class Rule: pass
+class Cut(Rule): pass
+class Cut(Rule):
+    def parts(self): return [it.__name__ for it in Part.__subclasses__()]
+class Part: pass
+class Half(Part): pass
+def answer(): return [it().parts() for it in Rule.__subclasses__()]
+""",
+    "subclasses of another class": """
+class Goal: pass
+class Unused(Goal): pass
+def answer(): return [Goal.__name__, bool in int.__subclasses__()]
+""",
+    "a text that names a variable by chance": """
+K = 2
+def answer(): return {"client": globals().get("K")}
+""",
     "globals": """
 K = 2
 def answer():
@@ -142,14 +175,10 @@ def test_a_notebooks_classes_are_whole_before_their_instances_are_made(bare, cas
     assert client(bare, START + CASES[case] + END) == "True"
 
 
-def test_a_notebook_cannot_look_for_subclasses_that_stay_behind(bare):  # noqa: F811
-    text = (
-        "class Rule: pass\nclass Cut(Rule): pass\ndef answer(): return len(Rule.__subclasses__())"
-    )
-    assert "Cut would not travel" in client(bare, text + END)
-
-
-@pytest.mark.parametrize("look", ["globals().get('k'.upper(), 0)", "len([*globals().values()])"])
+@pytest.mark.parametrize(
+    "look",
+    ["globals().get('k'.upper(), 0)", "len([*globals().values()])", "'client' in globals()"],
+)
 def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # noqa: F811
     said = client(bare, f"K = 3\ndef answer(): return {look}" + END)
     assert "only the variables that its code names" in said
