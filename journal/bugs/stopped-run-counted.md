@@ -39,3 +39,4 @@
 **Test.** `test_a_run_that_stops_because_its_reference_is_void_does_not_count`.
 
 **Cost.** A task that catches `Fenced` and carries on runs once more. If it leaves the void reference where its next run will use it, it can finish only on another worker, like one that passes the error on. `cx.kept` is emptied at a fence.
+A tester of the fix showed that with `known/programs/void_reference_in_a_global.sh`, and found that 300 tasks which each replace one void reference take 31 s on one worker, against 0.2.
