@@ -1,7 +1,7 @@
 """A notebook's task gets the values that the notebook has."""
 
 import pytest
-from test_right_code import bare, client  # noqa: F401
+from test_right_code import bare, client, put  # noqa: F401
 
 START = "import abc, dataclasses, enum, functools, typing\n"
 END = """
@@ -182,6 +182,29 @@ def test_a_notebooks_classes_are_whole_before_their_instances_are_made(bare, cas
 def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # noqa: F811
     said = client(bare, f"K = 3\ndef answer(): return {look}" + END)
     assert "only the variables that its code names" in said
+
+
+@pytest.mark.parametrize(
+    ("hook", "is_refused"),
+    [
+        ("def __init_subclass__(cls): rules.ALL.append(cls)", True),
+        ("def __init_subclass__(cls): register(cls)", True),
+        ("def __new__(cls): return register(object.__new__(cls))", True),
+        ("def __init_subclass__(cls): cls.size = len(rules.ALL)", False),
+    ],
+)
+def test_a_registry_in_a_module_does_not_stay_behind_in_silence(bare, hook, is_refused):  # noqa: F811
+    put({"rules.py": "ALL = []\ndef register(it): ALL.append(it); return it"})
+    code = f"""
+import rules
+from rules import register
+class Rule:
+    {hook}
+class Cut(Rule): pass
+CUT = Cut()
+def answer(): return [type(CUT).__name__, len(rules.ALL)]
+"""
+    assert ("in `rules.ALL`" if is_refused else "True") in client(bare, code + END)
 
 
 def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
