@@ -10,7 +10,10 @@ whose tasks did not fit at the first bank, where it should have waited for room.
 **Fix.** They stay where they are. Once a tick the leader names their types and jobs to the banks that can run them. Those ask for the ones of which little waits there, and get half a window.
 It goes by type and job, so a bank that is full of other work holds none up. Tasks that a retiring bank hands to a first bank that cannot run them wait there in the same way.
 
+**A tester of the fix** found that it hung a search. Strays of a high priority never moved while the other bank had plenty of the job's other tasks, and those went on until the strays had run.
+The leader now names the rank of the best, and a bank that has only worse asks for them too.
+
 **Test.** `tasks_that_only_another_bank_can_run_go_there_as_it_runs_short`, in `two_bank_stories.rs`.
 
-**Cost.** Two new messages between banks, and a new command in the log. Such tasks move a tick later, and at no more than 40 MB/s. Their priorities count only among themselves until they have moved.
+**Cost.** Two new messages between banks, and a new command in the log. Such tasks move a tick later, and at no more than 40 MB/s.
 They wait if their bank is down, like its other tasks.

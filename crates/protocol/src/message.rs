@@ -97,9 +97,9 @@ pub enum ToBank<'a> {
     Watch(Vec<AccountId>),
     /// Tasks wait at another bank, whose workers cannot run them.
     Strays {
-        /// The types and jobs of some.
+        /// The types and jobs of some, each with the priority and depth of its best task.
         #[serde(deserialize_with = "codec::at_most::<MAX_STRAYS, _, _>")]
-        some: Vec<(Kind, JobId)>,
+        some: Vec<((Kind, JobId), (i32, u32))>,
         /// How many such pairs there are.
         of: u32,
     },

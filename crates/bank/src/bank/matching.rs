@@ -2,7 +2,7 @@
 //!
 //! A new task that only other banks can run goes there at once, and the throttle paces its job. Nothing
 //! would pace those that were waiting already, and they may be gigabytes. These **strays** stay, on disk
-//! if need be, and another bank gets a few whenever it is short of them.
+//! if need be, and another bank gets a few whenever it is short of them, or has only worse.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +17,7 @@ use super::Bank;
 use super::channel::Item;
 use super::identities::Identity;
 use super::queues::{banks_knowing, other_banks, workers};
+use super::ready_queue::ReadyQueue;
 use super::task::Task;
 
 /// A status lists no more waits than this, and no more other shapes in each.
@@ -52,18 +53,28 @@ impl Bank {
         self.queues.push(task);
     }
 
-    /// The types and jobs of the strays that could go to bank `to`.
-    pub(crate) fn strays(&self, to: BankId) -> Vec<(Kind, JobId)> {
+    /// The types and jobs of the strays that could go to bank `to`, each with the rank of its best.
+    pub(crate) fn strays(&self, to: BankId) -> Vec<((Kind, JobId), (i32, u32))> {
         let queues = self.queues.unmatched().filter(move |(kind, _)| self.may_send(**kind, to));
-        queues
-            .flat_map(|(&kind, tasks)| tasks.in_memory().jobs().map(move |job| (kind, job)))
-            .collect()
+        let by_job = queues.flat_map(|(&kind, tasks)| {
+            let tasks = tasks.in_memory();
+            tasks.jobs().filter_map(move |job| Some(((kind, job), tasks.best_of(job)?)))
+        });
+        by_job.collect()
     }
 
-    /// Whether a worker here can run such tasks, and fewer than so many `bytes` of the job's wait for it.
-    pub(crate) fn is_short_of(&self, (kind, job): (Kind, JobId), bytes: u32) -> bool {
-        self.queues.known().contains(kind)
-            && self.queues.of_kind(kind).is_none_or(|tasks| !tasks.is_stocked(job, bytes as usize))
+    /// Whether a worker here can run such tasks, and fewer than so many `bytes` of the job's wait for it,
+    /// or none as good as the `best`. A search may never run out of worse ones until that has run.
+    pub(crate) fn is_short_of(
+        &self,
+        (kind, job): (Kind, JobId),
+        best: (i32, u32),
+        bytes: u32,
+    ) -> bool {
+        let has_enough = |tasks: &ReadyQueue| {
+            tasks.is_stocked(job, bytes as usize) && tasks.in_memory().best_of(job) >= Some(best)
+        };
+        self.queues.known().contains(kind) && !self.queues.of_kind(kind).is_some_and(has_enough)
     }
 
     /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.

@@ -403,10 +403,21 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     }
     assert_eq!((first.queues.len(), first.unmatched().count()), (10_000, 0));
 
-    assert!(first.strays(second.id) == [strays] && second.is_short_of(strays, STOCK));
+    assert!(first.strays(second.id) == [(strays, (0, 0))]);
+    assert!(second.is_short_of(strays, (0, 0), STOCK));
     apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: STOCK });
     second.apply(&batch(&mut first, &second));
-    assert!(second.queues.len() < 100 && !second.is_short_of(strays, STOCK / 2));
+    assert!(second.queues.len() < 100 && !second.is_short_of(strays, (0, 0), STOCK / 2));
+
+    // One that is better than all of those does not wait for them.
+    let task = Task::first(first.ledger.split(&mut share), KIND, Vec::new(), &[], born);
+    first.keep(Task { priority: 1, ..task });
+    let is_wanted = |first: &Bank, second: &Bank| {
+        second.is_short_of(strays, first.strays(second.id)[0].1, STOCK / 2)
+    };
+    assert!(is_wanted(&first, &second));
+    apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: 1 });
+    assert!(!is_wanted(&first, &second));
 }
 
 /// Has the second bank's worker run the only member of a scope whose home is the first. Gives its label.

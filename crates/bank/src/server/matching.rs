@@ -32,18 +32,19 @@ impl Leader {
         }
     }
 
-    /// Asks for those of which few wait here. So every job goes on, and none brings its frontier along.
+    /// Asks for those of which few wait here, or only worse. So every job goes on, and none brings its frontier along.
     pub fn handle_strays(
         &mut self,
         state: &ServerState,
         from: BankId,
-        mut wanted: Vec<(Kind, JobId)>,
+        some: Vec<((Kind, JobId), (i32, u32))>,
         of: u32,
         now: Time,
     ) {
         let stock = (u64::from(state.config.settings.frontier_mb) << 20) / STOCK_PART;
         let bytes = (stock / u64::from(of.max(1))).clamp(1, u32::MAX.into()) as u32;
-        wanted.retain(|&strays| state.bank.is_short_of(strays, bytes));
+        let short = some.into_iter().filter(|&(it, best)| state.bank.is_short_of(it, best, bytes));
+        let wanted = Vec::from_iter(short.map(|(strays, _)| strays));
         if let Some(peer) = self.peers.get_mut(&from).filter(|_| !wanted.is_empty()) {
             peer.dialer.send(&ToBank::SendStrays { wanted, bytes }, now);
         }
