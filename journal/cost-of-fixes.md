@@ -39,6 +39,23 @@ Puts now [wait for their saves](bugs/late-verdict-after-puts.md), and each write
 Together they took 15% more processor time. On a busy machine, one run each, a hop of `relay` with 768 KB went from 14 to 40 ms.
 **The customer's search was not measured again.** When large puts last waited for their saves it used 48% of its slots, against 72% since.
 
+## At 080aa609
+
+The same again, but on 32 cores, and with `prove` on 256 slots a worker. Only the bold rows have ranges that do not overlap.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search` | 7.41 s | 8.49 s | 1.15 |
+| `search --tasks 400000 --depth 200 --task-ms 20 --tables 60 --table-bytes 10MB..100MB` | 8.42 s | 9.03 s | **1.07** |
+| `chain` | 0.113 ms a hop | 0.113 | 1.00 |
+| `relay` | 0.354 ms a hop | 0.398 | **1.12** |
+| `prove --shared` | 2.68 s | 2.77 s | 1.03 |
+| `uts` | 0.81 s | 1.17 s | **1.44** |
+| `library` | 4.49 s | 4.39 s | 0.98 |
+
+They took 13% more processor time. The search with large tables used 46% of its slots, against 49%; that is on one machine, and no measure of the customer's fleet.
+A prover that is not seen to be at rest, and does not say `begin`, is now [started anew for each task](bugs/prover-late-line.md): 72 ms against about 1, for one with a pool of processes.
+
 ## Formats
 
 The protocol is version 8, and a replica's folder version 5. An older folder is refused. Each bug's page has its other costs.
