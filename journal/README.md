@@ -276,3 +276,6 @@ Each says what happened, what found it, and what fixed it.
 - [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
+- [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
+- [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
+- [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).

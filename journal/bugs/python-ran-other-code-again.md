@@ -58,7 +58,7 @@ Nothing that is left after an import tells them apart, so all the comparing has 
 The tests are those above, with the cases that had been left out.
 
 **Cost.** Every Python process of the environment imports one small module as it starts, and reads each file outside Python's own folders once more. Where the `.pth` file has not run, as under `-S`, in an editable installation, or in
-a session that began before `pip install`, a module that was written after the process began and imported before `allback` is refused, with what to do about it.
+an interpreter that began before `pip install`, a module that was written after the process began and imported before `allback` is refused, with what to do about it.
 
 A tester of the fix found that the hook harmed programs that have nothing to do with allback. An import raised while `open` was mocked, a module that came through a pipe was empty, every loader was kept for ever, and a reload of the hook
 broke all later imports. It now reads only regular files, by nothing that a test would replace, and forgets a loader with its module. The test is `test_the_hook_harms_no_program_that_does_without_allback`.
