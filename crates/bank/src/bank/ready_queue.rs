@@ -360,6 +360,35 @@ mod tests {
     }
 
     #[test]
+    fn the_members_of_a_small_scope_are_found_in_the_runs_that_they_share() {
+        let (mut rng, mut ledger) = (fastrand::Rng::with_seed(0), Ledger::new(BankId(0), u32::MAX));
+        let (mut job, mut scopes) = (ledger.open(), Vec::from_iter((0..40).map(|_| ledger.open())));
+        let (cancelled, born) = (scopes[1].account(), WorkerId { bank: BankId::FIRST, serial: 0 });
+        let (mut ready_queue, mut others) = (ReadyQueue::default(), 0);
+        for _ in 0..20 {
+            for _ in 0..1000 {
+                let mut task = Task::first(ledger.split(&mut job), Kind(8), Vec::new(), &[], born);
+                task.priority = rng.i32(0..1000);
+                // The first scope has half of the tasks, and so a run of its own in the same blobs.
+                let scope = &mut scopes[if rng.bool() { 0 } else { rng.usize(1..40) }];
+                _ = task.enter_scope(ledger.split(scope));
+                others += usize::from(scope.account() != cancelled);
+                ready_queue.push(&task.label(), task);
+            }
+            ready_queue.spill(job.account(), Budget::new(2000));
+        }
+        let is_cancelled = |scope| scope == cancelled;
+        assert!(ready_queue.drop_runs_of(is_cancelled).is_empty());
+        while ready_queue.recall_members(is_cancelled) {}
+        let members = ready_queue.take_of_scopes(is_cancelled, usize::MAX);
+        assert_eq!(ready_queue.len(), others);
+        let rest = std::iter::from_fn(|| ready_queue.pop_next());
+        members.into_iter().chain(rest).for_each(|task| task.discard(&mut ledger));
+        scopes.into_iter().chain([job]).for_each(|share| ledger.give_back(share));
+        assert_eq!(ledger.settle().len(), 41);
+    }
+
+    #[test]
     fn a_queue_that_moves_gives_up_its_disk_as_it_goes() {
         let (mut ledger, mut ready_queue) =
             (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());
