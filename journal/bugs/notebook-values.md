@@ -27,7 +27,8 @@ That tester also found these wrong answers:
 
 **What is left.** What a notebook changes in an imported module stays behind. Since the first fix, that includes what its own `__init_subclass__` registers there, and since the second what its `__new__` does.
 Running those again doubled the notebook's own registries, or failed on them, and they are commoner. A task is now refused if a module that such a method names has the class or object in a plain container
-(`test_a_registry_in_a_module_does_not_stay_behind_in_silence`), whether or not it looks there. A mere name, or a registry inside another object, still stays behind in silence. A copy such as `{**globals()}` fails the task even if all that it needs has travelled.
+(`test_a_registry_in_a_module_does_not_stay_behind_in_silence`), whether or not it looks there. A tester of the fix found that this also refused a `__new__` that only called a helper beside a memo of the module's.
+So a module of which the method uses only constants, and functions that name only such, is let be (`test_a_class_may_call_a_helper_of_a_module_that_remembers_it`). Any other helper still counts. A mere name, or a registry inside another object, still stays behind in silence. A copy such as `{**globals()}` fails the task even if all that it needs has travelled.
 
 ## The fixes refused sound notebooks
 

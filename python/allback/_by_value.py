@@ -259,6 +259,8 @@ def _refuse_registries(cls: type, hook: object) -> None:
         if isinstance(it, ModuleType | FunctionType)
     }
     for module in filter(_sources.is_own, (modules & sys.modules.keys()) - {"__main__"}):
+        if _uses_no_state(hook, sys.modules[module]):
+            continue
         for name, value in vars(sys.modules[module]).items():
             if not name.startswith("__") and _holds_one_of(cls, value):
                 raise AllbackError(
@@ -266,6 +268,36 @@ def _refuse_registries(cls: type, hook: object) -> None:
                     f"`{module}.{name}`, which does not travel with a task: keep that in the "
                     "notebook, or the classes in a file"
                 )
+
+
+def _uses_no_state(hook: FunctionType, module: ModuleType) -> bool:
+    """Whether all that it takes from `module` is constants, and functions that name only such."""
+    variables, names = vars(module), _names_in(hook)
+    unread = [variables[it] for it in names if it in variables]
+    # A function from elsewhere ends the search, since it may be handed the module.
+    unread += (it for it in map(hook.__globals__.get, names) if type(it) is FunctionType)
+    # A module of which it names nothing is handed on whole.
+    seen, is_named = set(), bool(unread)
+    while unread:
+        value = unread.pop()
+        if type(value) is FunctionType and value.__globals__ is variables:
+            if value not in seen:
+                seen.add(value)
+                unread += (variables[it] for it in _names_in(value) if it in variables)
+                unread += (*(value.__closure__ or ()), *(value.__defaults__ or ()))
+                unread += (value.__kwdefaults__ or {}).values()
+        elif type(value) is ModuleType:
+            if _sources.is_own(value.__name__):
+                return False
+        elif type(value) not in SCALARS:
+            return False
+    return is_named
+
+
+def _names_in(function: FunctionType) -> set[str]:
+    """With its texts, since `getattr` and `globals` take those."""
+    words = (it for code in _codes_in(function.__code__) for it in code.co_names + code.co_consts)
+    return {it for it in words if isinstance(it, str)}
 
 
 def _holds_one_of(cls: type, container: object) -> bool:

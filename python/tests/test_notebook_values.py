@@ -207,6 +207,47 @@ def answer(): return [type(CUT).__name__, len(rules.ALL)]
     assert ("in `rules.ALL`" if is_refused else "True") in client(bare, code + END)
 
 
+@pytest.mark.parametrize(
+    ("call", "is_refused"),
+    [
+        ("rules.size(-1)", False),
+        ("size(-1)", False),
+        ("[size(1), rules.by_helper(self)]", True),
+        ("rules.by_default(self)", True),
+        ("rules.by_closure(self)", True),
+        ("rules.by_text(self)", True),
+        ("rules.Book.note(self)", True),
+        ("hand_on(rules, self)", True),
+    ],
+)
+def test_a_class_may_call_a_helper_of_a_module_that_remembers_it(bare, call, is_refused):  # noqa: F811
+    rules = """
+        import math
+        ALL, UNIT = {}, 2
+        def size(n): return size(-n) if n < 0 else math.floor(n * UNIT)
+        def cost(it): return ALL.setdefault(it, 7)
+        def by_helper(it): return cost(it)
+        def by_default(it, to=ALL): to[it] = 7
+        by_closure = (lambda to: lambda it: to.setdefault(it, 7))(ALL)
+        def by_text(it): globals()["ALL"][it] = 7
+        class Book: note = cost
+    """
+    put({"rules.py": rules})
+    code = f"""
+import rules
+from rules import size
+def hand_on(module, it): module.ALL[it] = 7
+class Term:
+    def __new__(cls):
+        self = object.__new__(cls)
+        self.size = {call}
+        return self
+rules.cost(Term())
+def answer(): return [rules.cost(Term()), Term().size]
+"""
+    assert ("in `rules.ALL`" if is_refused else "True") in client(bare, code + END)
+
+
 def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
     code = """
         import cloudpickle
