@@ -1,9 +1,10 @@
 //! The census: what the operating system says that workers hold, on disk and in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 
@@ -29,34 +30,80 @@ pub fn run(workers: &[String]) -> Result<()> {
 struct Worker {
     node: String,
     dir: PathBuf,
-    /// What was last seen in each file, at each offset.
-    seen: BTreeMap<(PathBuf, u64), String>,
+    files: BTreeMap<PathBuf, Seen>,
+    /// In how many places of those files each name is.
+    places: HashMap<String, isize>,
+}
+
+/// What was last seen in a file.
+#[derive(Default)]
+struct Seen {
+    stamp: Option<Stamp>,
+    /// The name at each offset.
+    names: BTreeMap<u64, String>,
+}
+
+/// A file is read again only if this has changed. To read millions of copies takes half a minute,
+/// and whatever went meanwhile would seem that much later than it was.
+#[derive(PartialEq)]
+struct Stamp {
+    modified: SystemTime,
+    inode: u64,
+    len: u64,
+    blocks: u64,
+}
+
+impl Stamp {
+    /// Gives none for a file that has just changed, since a second change might leave the same time.
+    fn of(file: &Path) -> Option<Stamp> {
+        let about = fs::metadata(file).ok()?;
+        let modified = about.modified().ok()?;
+        let stamp =
+            Stamp { modified, inode: about.ino(), len: about.len(), blocks: about.blocks() };
+        (modified.elapsed().ok()? > Duration::from_secs(2)).then_some(stamp)
+    }
 }
 
 impl Worker {
     fn parse(text: &str) -> Result<Worker> {
         let (node, dir) = text.split_once('=').context("a worker is given as NODE=DIR")?;
-        Ok(Worker { node: node.into(), dir: dir.into(), seen: BTreeMap::new() })
+        let (files, places) = Default::default();
+        Ok(Worker { node: node.into(), dir: dir.into(), files, places })
     }
 
     fn count_files(&mut self) {
-        let found =
-            record::files_below(&self.dir.join("tables")).into_iter().flat_map(copies::in_file);
-        let name = |Found { name, is_nameless, file, offset }| {
-            // Damage may spoil the name of a record. Its room is then due when its table's would be.
-            let place = (file, offset);
-            let known = self.seen.get(&place).filter(|_| is_nameless).cloned();
-            (place, known.unwrap_or(name))
+        let mut earlier = std::mem::take(&mut self.files);
+        let mut gained = BTreeMap::<String, isize>::new();
+        let mut count = |seen: &Seen, each| {
+            seen.names.values().for_each(|name| *gained.entry(name.clone()).or_default() += each)
         };
-        let seen: BTreeMap<_, _> = found.map(name).collect();
-        let [before, now] = [&self.seen, &seen].map(|it| BTreeSet::from_iter(it.values()));
-        for &file in now.difference(&before) {
-            record::write(Entry::Appeared { node: self.node.clone(), file: file.clone() });
+        for file in record::files_below(&self.dir.join("tables")) {
+            let (mut seen, stamp) = (earlier.remove(&file).unwrap_or_default(), Stamp::of(&file));
+            if stamp.is_none() || stamp != seen.stamp {
+                let name = |Found { name, is_nameless, offset, .. }| {
+                    // Damage may spoil the name of a record. Its room is then due when its table's would be.
+                    let known = seen.names.get(&offset).filter(|_| is_nameless).cloned();
+                    (offset, known.unwrap_or(name))
+                };
+                let names = copies::in_file(file.clone()).into_iter().map(name).collect();
+                count(&seen, -1);
+                seen = Seen { stamp, names };
+                count(&seen, 1);
+            }
+            self.files.insert(file, seen);
         }
-        for &file in before.difference(&now) {
-            record::write(Entry::Vanished { node: self.node.clone(), file: file.clone() });
+        earlier.values().for_each(|gone| count(gone, -1));
+        for (file, gained) in gained.into_iter().filter(|&(_, gained)| gained != 0) {
+            let (before, node) = (self.places.remove(&file).unwrap_or(0), self.node.clone());
+            if before + gained == 0 {
+                record::write(Entry::Vanished { node, file });
+                continue;
+            }
+            self.places.insert(file.clone(), before + gained);
+            if before == 0 {
+                record::write(Entry::Appeared { node, file });
+            }
         }
-        self.seen = seen;
     }
 
     fn is_run_with(&self, arguments: &[String]) -> bool {
