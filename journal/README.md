@@ -190,6 +190,7 @@ Each says what happened, what found it, and what fixed it.
 - [A worker ran the old build of a library](bugs/rebuilt-library.md).
 - [A notebook's task got other values than the notebook had](bugs/notebook-values.md).
 - [Python's `results()` gave references that were void](bugs/results-read-ahead.md).
+- [`events` left out a bank without a word](bugs/events-left-out-a-bank.md).
 - [Small ones in Python and provers](bugs/small-ones-in-python.md).
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).
 - [What a prover had started outlived its worker](bugs/prover-children.md).

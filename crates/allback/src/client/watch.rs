@@ -72,6 +72,7 @@ impl Client {
     /// The events that the banks remember and, if `follow`, each new one as it happens.
     ///
     /// One bank's events are in order. Those of different banks are only roughly so.
+    /// Unless `follow`, a bank that does not answer is left out, with a warning in the log.
     pub fn events(&self, follow: bool) -> Box<dyn Iterator<Item = Result<Event, Error>> + Send> {
         if follow {
             return Box::new(self.follow_events());
@@ -85,6 +86,9 @@ impl Client {
         });
         match remembered {
             Ok(banks) => {
+                for (bank, _) in banks.iter().filter(|(_, events)| events.is_none()) {
+                    tracing::warn!("bank {bank} does not answer, so its events are left out");
+                }
                 let mut events: Vec<_> =
                     banks.into_iter().filter_map(|(_, events)| events).flatten().collect();
                 events.sort_by_key(|event| event.unix_ms);

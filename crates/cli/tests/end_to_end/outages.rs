@@ -383,3 +383,14 @@ fn more_readers_of_a_table_that_is_away_than_may_leave_their_slots_stop_no_other
     signal(keeper, libc::SIGCONT);
     assert_eq!(done(&readers).counters["bytes"], 5000);
 }
+
+#[test]
+fn events_says_which_bank_it_has_left_out() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 2");
+    let last = up.processes().into_iter().find(|it| it["role"] == "bank" && it["bank"] == 1);
+    signal(last.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGSTOP);
+    let ran = up.run("events --json");
+    assert!(ran.json_lines(0).iter().any(|event| event["bank"] == 0), "{ran:#?}");
+    assert!(ran.stderr.contains("bank 1 does not answer"), "{ran:#?}");
+}
