@@ -186,6 +186,7 @@ Each says what happened, what found it, and what fixed it.
 - [A caught panic in a scope swallowed other jobs' tasks](bugs/caught-panic-in-scope.md).
 - [A resumed Slurm cluster did not find its allocations](bugs/slurm-folder-spelling.md).
 - [Tasks and results arrived as other values](bugs/misread-values.md).
+- [A task got its list in another order](bugs/reordered-lists.md).
 - [A counter wrapped in silence](bugs/counter-overflow.md).
 - [A worker ran the old build of a library](bugs/rebuilt-library.md).
 - [A notebook's task got other values than the notebook had](bugs/notebook-values.md).

@@ -21,7 +21,7 @@ Each of these ended in `done`.
 pays for the decoding of all its children in turn. And the order within a text did not count, since that may be a hash map as JSON, so "1,2" could arrive as "2,1". Now it counts, unless the text is JSON whose
 objects' fields have moved, or the order changes from one reading to the next. So a hash map with a fixed seed inside a text of another kind is refused, though it is sound: nothing tells it from a mistake.
 
-**Not found this way:** a hand-written pair that only reorders a list, which is all that a sound `HashSet` does; one that reorders a text in a task that also has a `HashSet` inside a text;
+**Not found this way:** a disagreement that shows only over 2,048 levels down. [The order of lists](reordered-lists.md) came later.
 and a disagreement that shows only over 2,048 levels down.
 
 **An `inf` under `flatten`, `tag` or `untagged`** was still read as `null`, since serde decodes those from a copy of its own. Its author found that by reading. If such a number has gone into that copy, the result is now

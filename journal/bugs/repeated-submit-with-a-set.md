@@ -10,7 +10,10 @@
 arrived as a `bytearray`. And 5,000 members that shared a text of 300 KB took 1.5 GB to order. Buffers are now copied first, the work is bounded by the task's size, and `run` orders nothing, since its name is new each time.
 That bound began at 200,000 steps, so a repeat with 1,000 members that shared 500 numbers was refused again, as a tester of the fix found. It begins at 2 million, as before.
 
-**What is left.** A Rust first task with a `HashMap` or a `HashSet`, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or share so much that it takes over 2 million steps to order them, and four more for each byte of the task.
+**In Rust,** a serializer [sees a collection's type](reordered-lists.md). A first task with a hash table is written again, with the members in the order of their hashes, and a map's in that of its keys'.
+So its tables have the same order too. The test is `a_first_task_has_the_same_bytes_whatever_the_order_of_its_hash_tables`.
+
+**What is left.** A Rust hash table that hand-written code has copied into a list or a text, or that is in a task over 2,048 levels deep. In Python, a subclass of `set`, a set among a notebook's definitions, and sets whose members refer to each other or share so much that it takes over 2 million steps to order them, and four more for each byte of the task.
 
 **Regression tests.** `test_a_script_that_runs_again_gets_its_job_whatever_the_order_of_its_sets`, `test_an_empty_buffer_beside_a_set_changes_no_argument`, `test_a_submit_can_be_repeated_with_a_set_whose_members_share_their_axioms` and `test_members_of_a_set_that_share_much_take_little_memory`.
 

@@ -79,35 +79,6 @@ impl Task for Clause {
     }
 }
 
-/// Spawns the moves 1 and 2, which are read as 2 and 1.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Vec<u64>", into = "Vec<u64>")]
-struct Moves(Vec<u64>);
-
-impl From<Vec<u64>> for Moves {
-    fn from(moves: Vec<u64>) -> Moves {
-        Moves(moves.into_iter().rev().collect())
-    }
-}
-
-impl From<Moves> for Vec<u64> {
-    fn from(moves: Moves) -> Vec<u64> {
-        moves.0
-    }
-}
-
-impl Task for Moves {
-    const NAME: &str = "moves";
-
-    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        match self.0.first() {
-            Some(&first) => cx.max("first", first),
-            None => cx.spawn(&Moves(vec![1, 2]))?,
-        }
-        Ok(())
-    }
-}
-
 fn main() -> std::process::ExitCode {
-    Worker::new().task::<Late>().task::<Clause>().task::<Moves>().main()
+    Worker::new().task::<Late>().task::<Clause>().main()
 }

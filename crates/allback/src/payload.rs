@@ -5,6 +5,7 @@
 
 mod finite;
 mod probe;
+mod sorted;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
@@ -17,7 +18,8 @@ use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
-use crate::survey::{Survey, Texts};
+use self::sorted::Sorted;
+use crate::survey::{Loose, Orders, Survey};
 use crate::table::{OpenPassage, with_tables};
 use crate::worker::large_stack;
 use crate::{Error, Task};
@@ -27,7 +29,7 @@ const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
-/// How often a task is read back to see whether the order in one of its texts is left to chance. A hash set
+/// How often a task is read back to see whether the order in one of its lists or texts is left to chance. A hash set
 /// of two keeps its order about every other time.
 const REREADS: usize = 100;
 
@@ -48,23 +50,55 @@ pub(crate) fn encode_task<T: Task>(
     read_back(task, &payload[start..], tables)
 }
 
+/// Encodes a job's first task. An equal task has the same bytes in another process, so that its bank knows a repeat.
+pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
+    let (mut payload, mut tables) = (Vec::new(), Handles::new());
+    encode_task(task, &mut payload, &mut tables)?;
+    if Survey::of(task).is_some_and(|it| it.has_hash_table && !it.is_cut) {
+        (payload, tables) = Default::default();
+        with_tables(&mut tables, || codec::try_append(&mut payload, &Sorted(task)))
+            .map_err(encoding)?;
+    }
+    Ok((payload, tables))
+}
+
 /// Refuses a task if its run would get another value from `payload`.
 fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
     let given = Survey::of(task).ok_or_else(misread::<T>)?;
-    let mut read = |texts| reread::<T>(&given, texts, payload, tables);
-    if read(Texts::Exact)?.is_none_or(|content| content == given.content) {
+    let read = reread(&given, payload, tables, |it: &T| Survey::of(it))?;
+    if read.is_none_or(|it| it.content == given.content) {
         return Ok(());
     }
-    // A text or bytes may be a hash map in another encoding, which comes back in another order. That
-    // is told from a mistake only if it is an object in JSON, or if the order is another at each reading.
-    let written = |texts| Survey::with(texts, task).map(|it| it.content);
-    let first = read(Texts::Json)?;
-    if first == written(Texts::Json) {
+    excuse_order(task, &given, payload, tables)
+}
+
+/// A list or a text may be made of a hash table, and so come back in another order. That is told from a
+/// mistake only if it is a map, or if the order at that place is another at each reading.
+#[cold]
+fn excuse_order<T: Task>(
+    task: &T,
+    given: &Survey,
+    payload: &[u8],
+    tables: &mut Handles,
+) -> Result<(), Error> {
+    let agrees = |loose: &Loose, tables: &mut Handles| {
+        let content = |it: &T| Survey::with(loose, it).map(|it| it.content);
+        reread(given, payload, tables, content).map(|read| read == content(task))
+    };
+    let orders = |task: &T| {
+        let orders = Orders::default();
+        Survey::with(&orders, task).map(|it| (it.content, orders))
+    };
+    let read =
+        |tables: &mut Handles| reread(given, payload, tables, orders)?.ok_or_else(misread::<T>);
+    let mut loose = Loose::default();
+    if agrees(&loose, tables)? {
         return Ok(());
     }
-    if read(Texts::InAnyOrder)? == written(Texts::InAnyOrder) {
+    let (content, first) = read(tables)?;
+    if orders(task).is_some_and(|written| written.0 == content) {
         for _ in 0..REREADS {
-            if read(Texts::Json)? != first {
+            if loose.add_changes(&first, &read(tables)?.1) && agrees(&loose, tables)? {
                 return Ok(());
             }
         }
@@ -72,19 +106,17 @@ fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<
     Err(misread::<T>())
 }
 
-/// The content of the task that is read from `payload`, unless its type refuses or panics. That may be
+/// What `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be
 /// for lack of something that only workers have. If not, the run fails in the same way.
-fn reread<T: Task>(
+fn reread<T: Task, R: Send>(
     given: &Survey,
-    texts: Texts,
     payload: &[u8],
     tables: &mut Handles,
-) -> Result<Option<u64>, Error> {
+    survey: impl Fn(&T) -> Option<R> + Sync,
+) -> Result<Option<R>, Error> {
     let mut content = || {
         let read = || match with_tables(tables, || postcard::take_from_bytes::<T>(payload)) {
-            Ok((task, [])) => {
-                Survey::with(texts, &task).map(|it| Some(it.content)).ok_or_else(misread::<T>)
-            }
+            Ok((task, [])) => survey(&task).map(Some).ok_or_else(misread::<T>),
             Err(postcard::Error::SerdeDeCustom) => Ok(None),
             _ => Err(misread::<T>()),
         };

@@ -3,11 +3,13 @@
 //! Neither encoding complains by itself. A task's has no names, so it goes wrong whenever `Serialize`
 //! and `Deserialize` disagree. A result's has one `null` for several values, and writes deeper than it reads.
 
+use std::any::type_name;
+use std::cell::RefCell;
 use std::fmt::Error;
 use std::hash::BuildHasher;
 
-use rustc_hash::FxBuildHasher;
-use serde::ser::{self, Serialize, Serializer};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
 use crate::table::{MENTION_FIELDS, by_id};
 
@@ -17,7 +19,7 @@ const MAX_DEPTH: u32 = 2048;
 /// What was found in one value.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Survey {
-    /// A hash of all of it, but for the order in collections, which a hash map does not keep.
+    /// A hash of all of it, but for the order in hash tables, which they do not keep.
     pub content: u64,
     /// How many arrays and maps it has one in the other, as a result.
     pub levels: u32,
@@ -27,6 +29,8 @@ pub(crate) struct Survey {
     pub has_some_null: bool,
     /// Whether it has plain data that a reader would take for a table reference.
     pub has_bare_mention: bool,
+    /// Whether it has a hash set or a hash map.
+    pub has_hash_table: bool,
     is_null: bool,
 }
 
@@ -34,12 +38,12 @@ impl Survey {
     /// Gives nothing if the value's `Serialize` errs.
     #[inline(always)] // Part of every tiny task.
     pub fn of(value: &impl Serialize) -> Option<Survey> {
-        Survey::with(Texts::Exact, value)
+        Survey::with(Exact, value)
     }
 
     #[inline(always)]
-    pub fn with(texts: Texts, value: &impl Serialize) -> Option<Survey> {
-        by_id(|| value.serialize(Surveyor { depth: 0, texts }).ok())
+    pub fn with(order: impl Order, value: &impl Serialize) -> Option<Survey> {
+        by_id(|| value.serialize(Surveyor { depth: 0, place: 0, order }).ok())
     }
 
     #[inline(always)]
@@ -54,6 +58,7 @@ impl Survey {
         self.is_cut |= part.is_cut;
         self.has_some_null |= part.has_some_null;
         self.has_bare_mention |= part.has_bare_mention;
+        self.has_hash_table |= part.has_hash_table;
     }
 
     /// This, followed by `part`.
@@ -70,23 +75,70 @@ fn hash(value: impl std::hash::Hash) -> u64 {
     FxBuildHasher.hash_one(value)
 }
 
-/// Which texts, and which bytes, count as the same.
-#[derive(Clone, Copy)]
-pub(crate) enum Texts {
-    Exact,
-    /// Also JSON that differs only in the order of its objects' fields.
-    Json,
-    InAnyOrder,
+/// Whether an iterator of this type goes through a hash set or a hash map, whose order means nothing.
+#[inline(always)]
+pub(crate) fn is_hash_table<I: IntoIterator>() -> bool {
+    let mut name = type_name::<I::IntoIter>();
+    while let Some(adapter) = name.strip_prefix("core::iter::adapters::") {
+        let one_for_one = ["map::Map<", "cloned::Cloned<", "copied::Copied<"];
+        name = one_for_one.iter().find_map(|it| adapter.strip_prefix(it)).unwrap_or("");
+    }
+    name.starts_with("std::collections::hash::") || name.starts_with("hashbrown::")
 }
 
-impl Texts {
+/// A hash of the way to a part, through fields and variants. All members of a collection have the same.
+type Place = u64;
+
+/// Says where order counts, outside hash tables.
+pub(crate) trait Order: Copy {
+    /// Whether it does among a map's entries, and among the fields of an object in a text of JSON.
+    const COUNTS_IN_MAPS: bool = false;
+
+    /// Of the two hashes of the list or text at `place`, gives the one that counts.
+    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64;
+}
+
+#[derive(Clone, Copy)]
+struct Exact;
+
+impl Order for Exact {
+    const COUNTS_IN_MAPS: bool = true;
+
     #[inline(always)]
-    fn hash(self, bytes: &[u8]) -> u64 {
-        match self {
-            Texts::Exact => hash(bytes),
-            Texts::Json => hash_as_json(bytes),
-            Texts::InAnyOrder => hash_in_any_order(bytes),
-        }
+    fn choose(self, _: Place, in_order: u64, _: impl FnOnce() -> u64) -> u64 {
+        in_order
+    }
+}
+
+/// Order counts but at these places.
+#[derive(Default)]
+pub(crate) struct Loose(FxHashSet<Place>);
+
+impl Loose {
+    /// Adds those at which two readings differ, and says whether any is new.
+    pub fn add_changes(&mut self, one: &Orders, other: &Orders) -> bool {
+        let (before, one, other) = (self.0.len(), one.0.borrow(), other.0.borrow());
+        self.0.extend(one.iter().filter(|it| other.get(it.0) != Some(it.1)).map(|it| it.0));
+        self.0.len() > before
+    }
+}
+
+impl Order for &Loose {
+    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64 {
+        if self.0.contains(&place) { in_any_order() } else { in_order }
+    }
+}
+
+/// Order counts nowhere, but is noted here for each place.
+#[derive(Default)]
+pub(crate) struct Orders(RefCell<FxHashMap<Place, u64>>);
+
+impl Order for &Orders {
+    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64 {
+        let mut orders = self.0.borrow_mut();
+        let sum = orders.entry(place).or_default();
+        *sum = sum.wrapping_add(mix(place, in_order));
+        in_any_order()
     }
 }
 
@@ -115,12 +167,13 @@ const fn mix(first: u64, second: u64) -> u64 {
 }
 
 #[derive(Clone, Copy)]
-struct Surveyor {
+struct Surveyor<O> {
     depth: u32,
-    texts: Texts,
+    place: Place,
+    order: O,
 }
 
-impl Surveyor {
+impl<O: Order> Surveyor<O> {
     #[inline(always)]
     fn part(self, value: &(impl Serialize + ?Sized)) -> Result<Survey, Error> {
         match self.depth {
@@ -130,16 +183,32 @@ impl Surveyor {
     }
 
     #[inline(always)]
-    fn parts(self, name: &str, levels: u32) -> Result<Parts, Error> {
+    fn step(self, step: u64) -> Self {
+        Surveyor { place: mix(self.place, step), ..self }
+    }
+
+    #[inline(always)]
+    fn parts(self, name: &str, levels: u32) -> Result<Parts<O>, Error> {
         let (whole, key) = (Survey::leaf(name, 0), Survey::default());
-        Ok(Parts { surveyor: self, whole, levels, key, keys: 0 })
+        let surveyor = self.step(whole.content);
+        Ok(Parts { surveyor, whole, sum: whole.content, fields: 0, levels, key, keys: 0 })
+    }
+
+    #[inline(always)]
+    fn text(self, name: &str, bytes: &[u8]) -> Result<Survey, Error> {
+        let in_order = if O::COUNTS_IN_MAPS { hash(bytes) } else { hash_as_json(bytes) };
+        Ok(Survey::leaf(name, self.order.choose(self.place, in_order, || hash_in_any_order(bytes))))
     }
 }
 
 /// A value with parts, while those are looked at.
-struct Parts {
-    surveyor: Surveyor,
+struct Parts<O> {
+    surveyor: Surveyor<O>,
     whole: Survey,
+    /// The hash of the whole, if the order of its parts does not count.
+    sum: u64,
+    /// How many parts have had places of their own.
+    fields: u64,
     /// How many it adds to those of its parts.
     levels: u32,
     /// In a map, the one whose value comes next.
@@ -148,25 +217,30 @@ struct Parts {
     keys: u64,
 }
 
-impl Parts {
+impl<O: Order> Parts<O> {
     #[inline(always)]
-    fn add_in_order(&mut self, part: Survey) {
-        self.whole = self.whole.and(part);
+    fn add(&mut self, part: Survey) -> Result<(), Error> {
+        (self.whole, self.sum) = (self.whole.and(part), self.sum.wrapping_add(part.content));
+        Ok(())
     }
 
     #[inline(always)]
-    fn add_in_any_order(&mut self, part: Survey) {
-        self.whole.note(&part);
-        self.whole.content = self.whole.content.wrapping_add(part.content);
+    fn field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<Survey, Error> {
+        self.fields += 1;
+        self.surveyor.step(self.fields).part(value)
     }
 
     #[inline(always)]
-    fn finish(mut self) -> Result<Survey, Error> {
+    fn finish(&self, content: u64) -> Result<Survey, Error> {
         let [index, len, nesting] = MENTION_FIELDS;
         let mention = text(index).wrapping_add(text(len)).wrapping_add(text(nesting));
-        self.whole.has_bare_mention |= self.keys == mention;
-        self.whole.levels += self.levels;
-        Ok(self.whole)
+        let has_bare_mention = self.whole.has_bare_mention || self.keys == mention;
+        Ok(Survey {
+            content,
+            has_bare_mention,
+            levels: self.whole.levels + self.levels,
+            ..self.whole
+        })
     }
 }
 
@@ -187,16 +261,16 @@ macro_rules! leaves {
 
 type Name = &'static str;
 
-impl Serializer for Surveyor {
+impl<O: Order> Serializer for Surveyor<O> {
     type Ok = Survey;
     type Error = Error;
-    type SerializeSeq = Parts;
-    type SerializeTuple = Parts;
-    type SerializeTupleStruct = Parts;
-    type SerializeTupleVariant = Parts;
-    type SerializeMap = Parts;
-    type SerializeStruct = Parts;
-    type SerializeStructVariant = Parts;
+    type SerializeSeq = Parts<O>;
+    type SerializeTuple = Parts<O>;
+    type SerializeTupleStruct = Parts<O>;
+    type SerializeTupleVariant = Parts<O>;
+    type SerializeMap = Parts<O>;
+    type SerializeStruct = Parts<O>;
+    type SerializeStructVariant = Parts<O>;
 
     leaves! {
         serialize_bool "bool" |it: bool| it.into();
@@ -217,12 +291,12 @@ impl Serializer for Surveyor {
 
     #[inline(always)]
     fn serialize_str(self, text: &str) -> Result<Survey, Error> {
-        Ok(Survey::leaf("str", self.texts.hash(text.as_bytes())))
+        self.text("str", text.as_bytes())
     }
 
     #[inline(always)]
     fn serialize_bytes(self, bytes: &[u8]) -> Result<Survey, Error> {
-        Ok(Survey::leaf("bytes", self.texts.hash(bytes)))
+        self.text("bytes", bytes)
     }
 
     #[inline(always)]
@@ -268,43 +342,74 @@ impl Serializer for Surveyor {
         variant: Name,
         value: &T,
     ) -> Result<Survey, Error> {
-        let whole = Survey::leaf(variant, 0).and(self.part(value)?);
+        let whole = Survey::leaf(variant, 0).and(self.step(hash(variant)).part(value)?);
         Ok(Survey { levels: whole.levels + 1, ..whole })
     }
 
     #[inline(always)]
-    fn serialize_seq(self, _: Option<usize>) -> Result<Parts, Error> {
+    fn serialize_seq(self, _: Option<usize>) -> Result<Parts<O>, Error> {
         self.parts("[]", 1)
     }
 
     #[inline(always)]
-    fn serialize_tuple(self, _: usize) -> Result<Parts, Error> {
+    fn serialize_tuple(self, _: usize) -> Result<Parts<O>, Error> {
         self.parts("(,)", 1)
     }
 
     #[inline(always)]
-    fn serialize_tuple_struct(self, name: Name, _: usize) -> Result<Parts, Error> {
+    fn serialize_tuple_struct(self, name: Name, _: usize) -> Result<Parts<O>, Error> {
         self.parts(name, 1)
     }
 
     #[inline(always)]
-    fn serialize_tuple_variant(self, _: Name, _: u32, it: Name, _: usize) -> Result<Parts, Error> {
+    fn serialize_tuple_variant(
+        self,
+        _: Name,
+        _: u32,
+        it: Name,
+        _: usize,
+    ) -> Result<Parts<O>, Error> {
         self.parts(it, 2)
     }
 
     #[inline(always)]
-    fn serialize_map(self, _: Option<usize>) -> Result<Parts, Error> {
+    fn serialize_map(self, _: Option<usize>) -> Result<Parts<O>, Error> {
         self.parts("{}", 1)
     }
 
     #[inline(always)]
-    fn serialize_struct(self, name: Name, _: usize) -> Result<Parts, Error> {
+    fn serialize_struct(self, name: Name, _: usize) -> Result<Parts<O>, Error> {
         self.parts(name, 1)
     }
 
     #[inline(always)]
-    fn serialize_struct_variant(self, _: Name, _: u32, it: Name, _: usize) -> Result<Parts, Error> {
+    fn serialize_struct_variant(
+        self,
+        _: Name,
+        _: u32,
+        it: Name,
+        _: usize,
+    ) -> Result<Parts<O>, Error> {
         self.parts(it, 2)
+    }
+
+    #[inline(always)]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, members: I) -> Result<Survey, Error> {
+        let mut parts = self.serialize_seq(None)?;
+        parts.whole.has_hash_table = is_hash_table::<I>();
+        members.into_iter().try_for_each(|it| parts.serialize_element(&it))?;
+        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeSeq::end(parts) }
+    }
+
+    #[inline(always)]
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result<Survey, Error> {
+        let mut parts = self.serialize_map(None)?;
+        parts.whole.has_hash_table = is_hash_table::<I>();
+        entries.into_iter().try_for_each(|(key, value)| parts.serialize_entry(&key, &value))?;
+        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeMap::end(parts) }
     }
 
     fn is_human_readable(&self) -> bool {
@@ -312,43 +417,73 @@ impl Serializer for Surveyor {
     }
 }
 
-/// Implements serde's traits for the parts of a value, which differ only in what they do with one.
-macro_rules! parts {
-    ($($trait:ident { $($method:ident($($name:ident)?) |$parts:ident, $part:ident| $add:expr;)+ })*) => {$(
-        impl ser::$trait for Parts {
+impl<O: Order> SerializeSeq for Parts<O> {
+    type Ok = Survey;
+    type Error = Error;
+
+    #[inline(always)]
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        self.add(self.surveyor.step(0).part(value)?)
+    }
+
+    #[inline(always)]
+    fn end(self) -> Result<Survey, Error> {
+        let Surveyor { order, place, .. } = self.surveyor;
+        self.finish(order.choose(place, self.whole.content, || self.sum))
+    }
+}
+
+impl<O: Order> SerializeMap for Parts<O> {
+    type Ok = Survey;
+    type Error = Error;
+
+    #[inline(always)]
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
+        self.key = self.surveyor.step(0).part(key)?;
+        self.keys = self.keys.wrapping_add(self.key.content);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        self.add(self.key.and(self.surveyor.part(value)?))
+    }
+
+    #[inline(always)]
+    fn end(self) -> Result<Survey, Error> {
+        self.finish(if O::COUNTS_IN_MAPS { self.whole.content } else { self.sum })
+    }
+}
+
+/// Implements serde's traits for values with fields, which differ only in whether those have names.
+macro_rules! fields {
+    ($($trait:ident $method:ident($($name:ident)?);)*) => {$(
+        impl<O: Order> ser::$trait for Parts<O> {
             type Ok = Survey;
             type Error = Error;
 
-            $(
-                #[inline(always)]
-                fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Result<(), Error> {
-                    let ($part, $parts) = (self.surveyor.part(value)?, self);
-                    $(
-                        $parts.keys = $parts.keys.wrapping_add(text($name));
-                        let $part = Survey::leaf($name, 0).and($part);
-                    )?
-                    $add;
-                    Ok(())
-                }
-            )+
+            #[inline(always)]
+            fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Result<(), Error> {
+                let part = self.field(value)?;
+                $(
+                    self.keys = self.keys.wrapping_add(text($name));
+                    let part = Survey::leaf($name, 0).and(part);
+                )?
+                self.add(part)
+            }
 
             #[inline(always)]
             fn end(self) -> Result<Survey, Error> {
-                self.finish()
+                self.finish(self.whole.content)
             }
         }
     )*};
 }
 
-parts! {
-    SerializeSeq { serialize_element() |parts, part| parts.add_in_any_order(part); }
-    SerializeTuple { serialize_element() |parts, part| parts.add_in_order(part); }
-    SerializeTupleStruct { serialize_field() |parts, part| parts.add_in_order(part); }
-    SerializeTupleVariant { serialize_field() |parts, part| parts.add_in_order(part); }
-    SerializeStruct { serialize_field(name) |parts, part| parts.add_in_order(part); }
-    SerializeStructVariant { serialize_field(name) |parts, part| parts.add_in_order(part); }
-    SerializeMap {
-        serialize_key() |parts, key| (parts.key, parts.keys) = (key, parts.keys.wrapping_add(key.content));
-        serialize_value() |parts, part| parts.add_in_any_order(parts.key.and(part));
-    }
+fields! {
+    SerializeTuple serialize_element();
+    SerializeTupleStruct serialize_field();
+    SerializeTupleVariant serialize_field();
+    SerializeStruct serialize_field(name);
+    SerializeStructVariant serialize_field(name);
 }

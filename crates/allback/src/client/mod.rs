@@ -251,8 +251,7 @@ impl Client {
         keeps_lemmas: bool,
         call: u64,
     ) -> Result<Job, Error> {
-        let (mut payload, mut tables) = (Vec::new(), Handles::new());
-        payload::encode_task(task, &mut payload, &mut tables)?;
+        let (payload, tables) = payload::encode_first_task(task)?;
         self.submit_encoded(name, shape::type_of(task)?, &payload, tables, keeps_lemmas, call)
     }
 

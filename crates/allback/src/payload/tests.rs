@@ -201,6 +201,105 @@ fn a_sound_task_is_accepted_with_a_small_hash_set_inside_bytes_or_any_map_in_jso
     assert!(!is_refused(Via(r#"{"x":1,"y":2}"#.to_owned(), PhantomData::<Rehashed>)));
 }
 
+struct Reversed;
+
+impl<T> Reading<Vec<T>> for Reversed {
+    fn read(list: Vec<T>) -> Vec<T> {
+        list.into_iter().rev().collect()
+    }
+}
+
+impl Reading<String> for Reversed {
+    fn read(text: String) -> String {
+        text.chars().rev().collect()
+    }
+}
+
+fn reversed<A>(written: A) -> Via<A, Reversed> {
+    Via(written, PhantomData)
+}
+
+/// A hash set that says nothing of what it is.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<u32>", into = "Vec<u32>")]
+struct Listed(HashSet<u32>);
+
+impl From<Vec<u32>> for Listed {
+    fn from(list: Vec<u32>) -> Listed {
+        Listed(list.into_iter().collect())
+    }
+}
+
+impl From<Listed> for Vec<u32> {
+    fn from(set: Listed) -> Vec<u32> {
+        set.0.into_iter().collect()
+    }
+}
+
+#[test]
+fn a_task_is_refused_if_a_list_would_come_in_another_order() {
+    struct Ascending;
+    impl Reading<Vec<u32>> for Ascending {
+        fn read(mut list: Vec<u32>) -> Vec<u32> {
+            list.sort();
+            list
+        }
+    }
+    let (set, listed) = (|n| (0..n).collect::<HashSet<u32>>(), || Listed((0..50).collect()));
+    assert!(is_refused(reversed(vec![1, 2])) && !is_refused(reversed(vec![1, 2, 1])));
+    assert!(is_refused(Via(vec![2, 1], PhantomData::<Ascending>)));
+    assert!(is_refused(vec![reversed(vec![1, 2]), reversed(vec![2, 1])]));
+    assert!(is_refused(reversed(vec![set(20), set(30)])));
+    assert!(is_refused(HashMap::from([(1, reversed(vec![1, 2]))])));
+    // An order that is left to chance excuses no other.
+    assert!(is_refused((listed(), reversed(vec![1, 2]))));
+    assert!(is_refused((listed(), reversed("1,2".to_owned()))));
+    assert!(is_refused(reversed(vec![listed(), Listed(set(20))])));
+}
+
+#[test]
+fn a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables() {
+    use rustc_hash::{FxHashMap, FxHashSet};
+    #[derive(Deserialize)]
+    struct Pairs(FxHashMap<u32, u32>);
+    impl Serialize for Pairs {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(self.0.iter().map(|(key, value)| [key, value]))
+        }
+    }
+    #[derive(Deserialize)]
+    struct Looped(FxHashMap<u32, u32>);
+    impl Serialize for Looped {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.iter().collect::<Vec<_>>())
+        }
+    }
+    for n in 0..100 {
+        // With more room than it will have when it is read, it has another order.
+        let mut map = FxHashMap::with_capacity_and_hasher(1000, Default::default());
+        map.extend((0..n).map(|n| (n, n * n)));
+        let set: FxHashSet<_> = map.keys().copied().collect();
+        let heap: std::collections::BinaryHeap<_> = set.iter().map(|n| n % 7).collect();
+        let small = || Listed::from(vec![n, n + 1]);
+        let listed = (small(), Some(small()), vec![small(); 9], HashMap::from([(n, small())]));
+        assert!(!is_refused((set, heap, map.clone(), Pairs(map.clone()), Looped(map), listed)));
+    }
+}
+
+#[test]
+fn a_first_task_has_the_same_bytes_whatever_the_order_of_its_hash_tables() {
+    type Goal = (Vec<HashSet<String>>, Option<HashMap<u32, (TableRef, HashSet<u32>)>>);
+    let goal = |lens: [u32; 2]| -> With<Goal> {
+        let sets = lens.map(|len| (0..len).map(|n| n.to_string()).collect());
+        With((sets.into(), Some((0..20).map(|n| (n, (table(), (0..n).collect()))).collect())))
+    };
+    let (payload, mut tables) = encode_first_task(&goal([20, 30])).unwrap();
+    assert_eq!(payload, encode_first_task(&goal([20, 30])).unwrap().0);
+    assert_ne!(payload, encode_first_task(&goal([30, 20])).unwrap().0);
+    let read: Goal = with_tables(&mut tables, || postcard::from_bytes(&payload)).unwrap();
+    assert_eq!((read.0, read.1.unwrap()[&7].1.len(), tables.len()), (goal([20, 30]).0.0, 7, 20));
+}
+
 #[test]
 fn a_result_is_accepted_only_as_deep_as_it_can_be_read() {
     let deepest = term(MAX_RESULT_LEVELS);
