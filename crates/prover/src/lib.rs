@@ -13,18 +13,22 @@
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
 //!  rest       whether one has said all that it will
+//!  orphans    whether it has left a process that could say more
 //!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
 //!  family     the processes that it has started
+//!  files      what those have open
 //! ```
 
 mod archive;
 mod family;
+mod files;
 mod host;
 mod leash;
 mod memory;
 mod message;
+mod orphans;
 mod process;
 mod program;
 mod rest;

@@ -5,7 +5,7 @@
 //! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
 //!
 //! That shows nothing if a thread or a filter reads ahead for it. So it gets another task only if it is seen to be
-//! at [`rest`], or if it says `begin` before it speaks of each task.
+//! at [`rest`], or if it says `begin` before it speaks of each task. Neither helps if it has left [`Orphans`].
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -23,9 +23,11 @@ use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::net::{RecvFlags, recv};
 
+use crate::files::Channel;
 use crate::leash::{Groups, Leash};
 use crate::message::{self, Message, Problem, Types};
-use crate::rest::{self, Channel, State};
+use crate::orphans::{Orphan, Orphans};
+use crate::rest::{self, State};
 use crate::stderr::Stderr;
 use crate::{Error, memory};
 
@@ -65,6 +67,7 @@ pub(crate) struct Process {
     socket: BufReader<UnixStream>,
     _leash: Leash,
     groups: Groups,
+    orphans: Orphans,
     /// Has an event whenever the prover has read or written something.
     stirrings: OwnedFd,
     /// Whether it has been sent the first byte of its next task.
@@ -120,6 +123,7 @@ impl Process {
         })?;
         process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
         process.groups.follow(process.child.id());
+        process.orphans = Orphans::from_now_on();
         Ok(process)
     }
 
@@ -169,16 +173,31 @@ impl Process {
     /// It has read all. Waits for up to [`TIDYING`] to know that it will say no more of its last task.
     fn comes_to_rest(&mut self) -> Result<bool, Error> {
         static WARNING: Once = Once::new();
-        let began = Instant::now();
-        while self.may_speak && !self.is_own && !self.says_begin {
+        let (began, pid) = (Instant::now(), self.child.id());
+        while self.may_speak && !self.is_own {
             // In this order, as in `awaits_task`.
-            let state = rest::state(self.child.id(), &self.line);
+            let state = match self.says_begin {
+                true => self.orphans.speaker(pid, &self.line).map_or(State::AtRest, State::HasLeft),
+                false => rest::state(pid, &self.line, &mut self.orphans),
+            };
             self.ensure_silence()?;
             match state {
                 State::AtRest => self.may_speak = false,
                 _ if self.has_exited() => return Ok(false),
-                State::Busy if began.elapsed() < TIDYING => {
+                State::Busy | State::HasLeft(Orphan { is_awake: true })
+                    if began.elapsed() < TIDYING =>
+                {
                     thread::sleep(GLANCE.max(began.elapsed() / 10))
+                }
+                State::HasLeft(_) => {
+                    static WARNING: Once = Once::new();
+                    WARNING.call_once(|| {
+                        tracing::warn!(
+                            "a prover whose task leaves a process in the background with its input or \
+                             output is replaced: to spare that, give that process others"
+                        )
+                    });
+                    return Ok(false);
                 }
                 State::Busy | State::Restless => {
                     WARNING.call_once(|| tracing::warn!("{}", Error::Restless));
@@ -323,6 +342,7 @@ impl Process {
             socket,
             _leash: leash,
             groups: Groups::default(),
+            orphans: Orphans::default(),
             stirrings,
             is_prompted: false,
             is_own: launch.is_own,

@@ -3,16 +3,15 @@
 //! That is so if every thread of every process that has the line sleeps without a time limit, and can be woken
 //! only by the worker or by others of which the same is true. Whatever `/proc` does not show to be so is not.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use libc::c_long;
 
 use crate::family;
+use crate::files::{Channel, OpenFile, open_files};
+use crate::orphans::{Orphan, Orphans};
 
 /// The calls that wait for input from their first argument.
 const READS: &[c_long] =
@@ -33,21 +32,6 @@ const POLLS: &[c_long] = &[
     libc::SYS_epoll_wait,
 ];
 
-/// An open file, as `/proc` names it.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Channel(PathBuf);
-
-impl Channel {
-    pub fn of_own(end: &UnixStream) -> io::Result<Channel> {
-        let file = File::from(OwnedFd::from(end.try_clone()?)).metadata()?;
-        Ok(Channel(format!("socket:[{}]", file.ino()).into()))
-    }
-
-    fn is_pipe(&self) -> bool {
-        self.0.as_os_str().as_encoded_bytes().starts_with(b"pipe:[")
-    }
-}
-
 /// What a prover does between two tasks.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum State {
@@ -56,11 +40,18 @@ pub(crate) enum State {
     Busy,
     /// It waits, but a timer or an outsider may wake it, or it cannot be looked at.
     Restless,
+    /// It has left an orphan that can speak for it.
+    HasLeft(Orphan),
 }
 
 /// Looks at the prover whose standard input and output are `line`.
-pub(crate) fn state(prover: u32, line: &Channel) -> State {
-    match look(prover, line) {
+pub(crate) fn state(prover: u32, line: &Channel, orphans: &mut Orphans) -> State {
+    let first = look(prover, line);
+    // Between the two looks, so that an orphan cannot wake a filter and end unseen.
+    if let Some(orphan) = orphans.speaker(prover, line) {
+        return State::HasLeft(orphan);
+    }
+    match first {
         // Threads are looked at in turn, so that shows one moment only if none has run since.
         Ok((state, seen)) if look(prover, line).is_ok_and(|again| again.1 == seen) => state,
         Err(error) if error.kind() == ErrorKind::PermissionDenied => State::Restless,
@@ -74,6 +65,8 @@ struct Thread {
     sleep: Sleep,
     /// How often it has fallen asleep.
     sleeps: String,
+    /// Whether its process has a handler for a timer's signal. Nothing shows whether such a timer is set.
+    has_alarm: bool,
 }
 
 /// What can wake a thread.
@@ -114,6 +107,8 @@ fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
     let any = |sleep: Sleep| threads.iter().any(|it| it.sleep == sleep);
     let is_unread = |input: &OpenFile| !any(Sleep::Read(input.channel.clone()));
     let rests = |thread: &Thread| match &thread.sleep {
+        // Not so a wrapper such as `timeout`, which only waits for its child.
+        Sleep::Read(_) if thread.has_alarm => false,
         Sleep::Read(from) => from == line || (from.is_pipe() && written.contains(from)),
         sleep => matches!(sleep, Sleep::Lock | Sleep::Family),
     };
@@ -127,25 +122,6 @@ fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
     Ok((state, threads))
 }
 
-struct OpenFile {
-    number: u64,
-    channel: Channel,
-    /// Whether it is a pipe's end for writing.
-    is_written: bool,
-}
-
-fn open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
-        let entry = entry?;
-        let channel = Channel(fs::read_link(entry.path())?);
-        let is_written = channel.is_pipe() && entry.metadata()?.mode() & libc::S_IWUSR != 0;
-        let number = entry.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
-        files.push(OpenFile { number, channel, is_written });
-    }
-    Ok(files)
-}
-
 /// None if it has ended.
 fn thread(folder: PathBuf, files: &[OpenFile]) -> io::Result<Option<Thread>> {
     let status = String::from_utf8_lossy(&fs::read(folder.join("status"))?).into_owned();
@@ -155,7 +131,11 @@ fn thread(folder: PathBuf, files: &[OpenFile]) -> io::Result<Option<Thread>> {
         Some(b'S') => sleep(&folder, files),
         _ => Sleep::Awake,
     };
-    Ok(Some(Thread { folder, sleep, sleeps: field("voluntary_ctxt_switches:").into() }))
+    let caught = u64::from_str_radix(field("SigCgt:"), 16).unwrap_or(0);
+    let catches = |signal: libc::c_int| caught >> (signal - 1) & 1 != 0;
+    // A shell with a trap for its exit catches every signal that would end it.
+    let has_alarm = (catches(libc::SIGALRM) || catches(libc::SIGVTALRM)) && !catches(libc::SIGSYS);
+    Ok(Some(Thread { folder, sleep, sleeps: field("voluntary_ctxt_switches:").into(), has_alarm }))
 }
 
 fn sleep(thread: &Path, files: &[OpenFile]) -> Sleep {

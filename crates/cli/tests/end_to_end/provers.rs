@@ -432,7 +432,7 @@ fn an_event_loop_behind_a_filter_gets_no_second_task() {
 
 /// Its argument says how it reads, and what else it has. A `root` is followed by a stray `done`.
 const MANIFOLD: &str = r#"
-import os, queue, subprocess, sys, threading, time
+import os, queue, signal, subprocess, sys, threading, time
 how, lines = sys.argv[1], queue.Queue()
 start = lambda work: threading.Thread(target=work, daemon=True).start()
 say = lambda *lines: os.write(1, "".join(f"{it}\n" for it in lines).encode())
@@ -441,6 +441,7 @@ def stray():
     say("done")
 if "thread" in how: start(lambda: [*map(lines.put, sys.stdin)])
 if "ticker" in how: start(lambda: time.sleep(600))
+if "alarm" in how: signal.signal(signal.SIGALRM, lambda *_: os.path.exists(how) and (signal.alarm(0), say("done")))
 if "solver" in how: solver = subprocess.Popen(["sleep", "600"], stdin=-1, stdout=-1)
 os.chdir(sys.argv[2])
 say("allback 1 root leaf pid")
@@ -454,6 +455,7 @@ while line := lines.get() if "thread" in how else sys.stdin.readline():
     else:
         say("spawn leaf :", "done")
         if "timer" in how: start(stray)
+        elif "alarm" in how: signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
         elif "child" in how: os.fork() or (stray(), os._exit(0))
         else:
             while lines.empty(): time.sleep(0.01)
@@ -468,7 +470,7 @@ fn manifold(turn: &Turn, how: &str) -> Up {
 
 #[test]
 fn a_late_line_counts_for_no_other_task_whatever_reads_ahead() {
-    for how in ["thread", "thread-begin", "timer", "child"] {
+    for how in ["thread", "thread-begin", "timer", "child", "alarm"] {
         let turn = Turn::take();
         let up = manifold(&turn, how);
         let status = done(&submit(&up.client(), "root", "0"));
@@ -483,6 +485,48 @@ fn a_prover_is_kept_if_it_is_at_rest_or_says_begin() {
         let up = manifold(&turn, how);
         let client = up.client();
         assert_eq!(prover_pid(&client) == prover_pid(&client), is_kept, "{how}");
+    }
+}
+
+#[test]
+fn a_prover_is_kept_though_its_shell_or_its_wrapper_catches_alarms() {
+    let turn = Turn::take();
+    let script = format!("trap : EXIT {STUTTERER}");
+    let words = ["timeout", "--foreground", "600", "bash", "-c", &script];
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    let client = up.client();
+    assert_eq!(prover_pid(&client), prover_pid(&client));
+}
+
+/// A `root` leaves an orphan, which says `done` during the next task. `$1` is a file that says when, `$2` starts the
+/// orphan, and `$3` starts each task. Two other orphans do no harm: one is of no task, and one has no output.
+const DESERTER: &str = r#"
+(sleep 600 &)
+echo allback 1 root leaf pid
+while read -r _ type _; do
+    $3
+    case $type in
+    root)
+        ($2 sh -c 'for _ in $(seq 999); do [ -e "$0" ] && echo done && break; sleep 0.01; done' "$1" &)
+        echo "spawn leaf :" ;;
+    leaf) touch "$1" && sleep 0.5 && echo "add leaves 1" ;;
+    pid) (exec >/dev/null; sleep 600 &) && echo "emit : $$" ;;
+    esac
+    echo done
+done
+"#;
+
+#[test]
+fn a_line_from_an_orphan_counts_for_no_other_task() {
+    let turn = Turn::take();
+    for (n, rest) in ["env :", "setsid 'echo begin'", "env : | cat"].iter().enumerate() {
+        let (command, began) =
+            (format!(r#"sh -c "$0" - "$1" {rest}"#), turn.path(&format!("began{n}")));
+        let words = ["sh", "-c", &command, DESERTER, began.to_str().unwrap()];
+        let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+        let client = up.client();
+        assert_eq!(prover_pid(&client), prover_pid(&client), "a sound prover is kept: {rest}");
+        assert_eq!(done(&submit(&client, "root", "0")).counters.get("leaves"), Some(&1), "{rest}");
     }
 }
 

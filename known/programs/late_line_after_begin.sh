@@ -1,11 +1,12 @@
-# A prover leaves a process in the background whose parent has ended. Its stray `done` ends the next task, and the
-# job is done without that task's count.
+# A prover says `begin`, and so vouches for what follows. But a child that an earlier task has left says `done`, and
+# the job is done without this task's count.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'
 echo allback 1 root leaf
 while read -r _ type _; do
+    echo begin
     if [ "$type" = root ]; then
-        ( (until [ -e "$1/began" ]; do sleep 0.05; done; echo done) & )
+        (until [ -e "$1/began" ]; do sleep 0.05; done; echo done) &
         echo "spawn leaf :"
     else
         touch "$1/began"
