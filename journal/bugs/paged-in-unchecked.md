@@ -6,8 +6,8 @@
 
 **Cause.** A cached file was checked once, when it was filled. Its stamp and lease guard against writers, and not against the disk.
 
-**Fix, in part.** Each worker maps the file a second time, as a witness (`store/src/cache/witness.rs`), and touches that mapping only to check a chunk. The kernel takes a page that it drops out of the witness too, so
-`/proc/self/pagemap` tells which chunks are no longer the memory that was checked. A `read` checks those that it has copied. At the end of a run that mapped the table, all of them are checked.
+**The first fix, in part.** Each worker maps the file a second time, as a witness (`store/src/cache/witness.rs`), and touches that mapping only to check a chunk. The kernel takes a page that it drops out of the witness too, so
+`/proc/self/pagemap` tells which chunks are no longer the memory that was checked. At the end of a run that mapped the table, all of them are checked.
 Only if the last such check showed that the table does not stay in memory are those on the disk left out, for a run that was too short to have read them at 2 GB/s. At first that held for every table, and a kernel
 before 5.14 checked nothing; a chunk is now mapped by reading it through `/proc/self/mem`, which any kernel can do. If one is wrong the run does not count, and the copy is fetched anew. The same happens if the file can no longer be opened,
 which used to be charged to a prover's task.
@@ -16,19 +16,25 @@ which used to be charged to a prover's task.
 its machine and control groups have left, a copy still goes to disk: to refuse that would fail programs that work on every sound disk, and to take it would have them killed.
 At first each table could take half by itself, so that many took nearly all, and several at once more than all. A tester of the fix found that by reading.
 
-**What is left.** A change while a client holds such a mapping ([the other mappings that outlive a run](kept-wrong-bytes.md) are covered); a disk that gives wrong bytes once, for a page that is then dropped; and a page that comes and goes
-within a short run on a table that is larger than memory. The first two leave nothing to find or to undo afterwards, so a page would have to be checked *before* its reader sees it, or never leave memory. We tried, as an ordinary user on Linux 7.3:
+**The second fix.** A check afterwards misses a disk that is wrong only once: a test on a loop device still got a wrong `done`. So a page is now checked *before* its reader sees it, and then never leaves memory (`store/src/cache/lock.rs`).
+
+- The first `map` locks the file's pages and checks them, and the last to let go unlocks them. Provers and other workers map those very pages. The witness spares the hash of what has stayed in memory since the last lock.
+- Locks take at most half of the memory that is left, by the kernel's own count for the machine and each control group, which is read again after every 16 MiB.
+- A worker puts on disk only as much as it may lock, which by default is 8 MiB for an ordinary user. Beyond that it does as a client does.
+- `read` takes each chunk into a buffer of its own, and hashes that. It is exact for a table of any size.
+
+**What is left.** A mapping for which the machine has no memory. Its pages must come and go while it is read, by a task's own instructions, a system call or a prover, and only the kernel is there when one comes. We tried, as an ordinary user on Linux 7.3:
 
 | | |
 |---|---|
 | `userfaultfd`, to fill and check each page ourselves | Refused, except for faults in user mode. With only those, `write` of mapped bytes fails with `EFAULT`, and a forked child reads zeros. It does not reach a prover's own mapping either. |
-| `mlock` | Refused for 64 MB, and no help for a table that is larger than memory. |
 | fs-verity | It would do, but this kernel lacks it, and the file system must have been made with it. |
 
-`known/tables/disk_wrong_once.sh` shows the second. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
+`known/tables/disk_wrong_under_a_huge_table.sh` shows it. A file system of our own, through FUSE, would be there too. We did not build one: most containers lack the device, and it needs a process that outlives the workers. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
 Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
 
-**Tests.** `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
+**Tests.** `cache::no_page_of_a_mapped_copy…`, `a_partial_read_of_a_copy_on_disk…`, `a_worker_caches_on_disk_only_what_it_could_lock…`, `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
 
-**Cost.** A client may hold more than its memory budget. The rest is only for tables that are cached on disk: 0.7 ms for each run that maps one of 100 MB, where an empty run took 0.04 (one run each, on a busy machine), and in proportion for larger ones. Each worker that adopts such a copy hashes it once, and the witness counts in its resident size.
+**Cost.** What is mapped can no longer be reclaimed by the kernel. A client, and a worker that may not lock memory, may hold more than the memory budget, and fetch again what the disk would have kept. A `read` of a copy on disk hashes 256 KiB at least. A run that maps one of 100 MB, which no other has locked, went from 1.4 to 7.5 ms (one run each of 300 tasks, the second of a development build).
+The witness costs only for tables that are cached on disk: 0.7 ms for each run that maps one of 100 MB, where an empty run took 0.04 (one run each, on a busy machine), and in proportion for larger ones. Each worker that adopts such a copy hashes it once, and the witness counts in its resident size.
 The first run after the kernel has dropped a table's pages reads them all again, however few it needed. Without `/proc/self/pagemap`, every run hashes all that it has mapped.

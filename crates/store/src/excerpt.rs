@@ -6,7 +6,7 @@ use allback_protocol::TableId;
 use bytes::Bytes;
 
 use crate::StoreError;
-use crate::cache::{Cache, Cached, Part, Sight};
+use crate::cache::{Cache, Cached, Part};
 use crate::manifest::CHUNK_BYTES;
 use crate::proof::BLOCK_BYTES;
 
@@ -61,11 +61,8 @@ impl Excerpt {
     }
 
     pub fn take_whole(&mut self, copy: &Cached) {
-        let had = self.bytes.len();
-        self.bytes.extend_from_slice(&copy.bytes()[self.missing.clone()]);
-        match copy.has_misled(Sight::Bytes(self.missing.clone())) {
-            true => self.bytes.truncate(had),
-            false => self.missing.start = self.missing.end,
+        if self.missing.is_empty() || copy.copy_out(self.missing.clone(), &mut self.bytes) {
+            self.missing.start = self.missing.end;
         }
     }
 

@@ -8,6 +8,7 @@ use allback_protocol::link::Address;
 use bytesize::ByteSize;
 
 use crate::StoreError;
+use crate::cache::all_memory;
 
 /// Where a node keeps tables, and how much of them.
 #[derive(Clone, Debug, clap::Args)]
@@ -115,10 +116,7 @@ impl Options {
 
 /// A quarter of the machine's memory, or of its container's.
 fn default_memory_budget() -> u64 {
-    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let kib = read("/proc/meminfo").split_whitespace().nth(1).and_then(|kib| kib.parse().ok());
-    let limit = read("/sys/fs/cgroup/memory.max").trim().parse().unwrap_or(u64::MAX);
-    kib.map_or(8 << 30, |kib: u64| kib << 10).min(limit) / 4
+    all_memory().unwrap_or(8 << 30) / 4
 }
 
 fn parse_size(text: &str) -> Result<u64, String> {

@@ -54,6 +54,9 @@ pub(crate) struct Span<'a> {
     chunks: Range<usize>,
 }
 
+/// While this lives, a copy on disk is [locked](super::lock) in memory.
+pub(super) struct Locked(Arc<Cached>);
+
 /// Why a copy will never be whole.
 #[derive(Clone, Debug)]
 pub(crate) enum Setback {
@@ -127,11 +130,32 @@ impl Cached {
     }
 
     /// Whether a reader may have `seen` other bytes than the table's. This may read the disk.
-    pub fn has_misled(&self, seen: Sight) -> bool {
+    pub(super) fn has_misled(&self, seen: Sight) -> bool {
         if let Some((disk, whole)) = self.on_disk().zip(self.whole.get()) {
             disk.vouch(self.table, whole.digest, seen, &whole.is_spoilt);
         }
         self.is_damaged()
+    }
+
+    /// Locks a copy on disk in memory, if it can, and then checks it. This may read the disk.
+    pub(super) fn lock(self: &Arc<Self>) -> Option<Locked> {
+        let (disk, whole) = self.on_disk().zip(self.whole.get())?;
+        disk.lock((self.table, whole.digest), &whole.is_spoilt).then(|| Locked(self.clone()))
+    }
+
+    /// Appends a `range` of its bytes to `out`, unless it is damaged, and says whether it has. This may read the disk.
+    pub fn copy_out(&self, range: Range<usize>, out: &mut Vec<u8>) -> bool {
+        let Some((disk, whole)) = self.on_disk().zip(self.whole.get()) else {
+            out.extend_from_slice(&self.bytes()[range]);
+            return true;
+        };
+        let (had, len) = (out.len(), range.len());
+        disk.copy_out((self.table, whole.digest), range, out, &whole.is_spoilt);
+        let is_whole = out.len() == had + len;
+        if !is_whole {
+            out.truncate(had);
+        }
+        is_whole
     }
 
     pub async fn filled(&self) -> Result<(), Setback> {
@@ -189,6 +213,12 @@ impl Cached {
         }
         let setback = progress.borrow().setback.clone();
         Err(setback.unwrap_or_else(|| Setback::Retry("its fetch was given up".into())))
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        self.0.on_disk().expect("no other is locked").unlock();
     }
 }
 

@@ -10,7 +10,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -25,6 +25,7 @@ use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 
 use super::bus_error::Explained;
+use super::lock;
 use super::machine::{Offer, Tier};
 use super::witness::{Sight, Witness};
 use crate::manifest::{CHUNK_BYTES, Manifest};
@@ -36,7 +37,16 @@ pub(super) enum Backing {
     Disk(OnDisk),
 }
 
-pub(super) struct OnDisk(Aside<(Explained, MmapRaw, File, Mutex<Witness>)>);
+pub(super) struct OnDisk(Aside<MappedFile>);
+
+struct MappedFile {
+    _explained: Explained,
+    memory: MmapRaw,
+    file: File,
+    witness: Mutex<Witness>,
+    /// For how many readers it is locked in memory.
+    locks: Mutex<usize>,
+}
 
 /// Is dropped on a thread of its own, since letting go of a file takes as long as its disk likes.
 pub(super) struct Aside<T: Send + 'static> {
@@ -97,7 +107,7 @@ impl Backing {
     pub fn memory(&self) -> &MmapRaw {
         match self {
             Backing::Private(memory) | Backing::Sealed(memory, _) => memory,
-            Backing::Disk(disk) => &disk.0.1,
+            Backing::Disk(disk) => &disk.0.memory,
         }
     }
 
@@ -118,11 +128,12 @@ impl OnDisk {
     fn map(file: File) -> io::Result<OnDisk> {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
         let witness = Mutex::new(Witness::new(&file)?);
-        Ok(OnDisk(Aside::new((Explained::new(&memory), memory, file, witness))))
+        let _explained = Explained::new(&memory);
+        Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, witness, locks: 0.into() })))
     }
 
     fn file(&self) -> &File {
-        &self.0.2
+        &self.0.file
     }
 
     /// Reads and checks one chunk.
@@ -130,6 +141,54 @@ impl OnDisk {
         let mut chunk = vec![0; manifest.range(index).len()];
         self.file().read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)?;
         manifest.matches(index, &chunk).then_some(chunk).ok_or_else(damaged)
+    }
+
+    /// Appends a `range` of its bytes to `out`, each from the very buffer that was checked. Notes that it
+    /// `is_spoilt` if that fails.
+    pub fn copy_out(
+        &self,
+        of: (TableId, Digest),
+        range: Range<usize>,
+        out: &mut Vec<u8>,
+        is_spoilt: &AtomicBool,
+    ) {
+        let mut witness = self.0.witness.lock();
+        let Some(manifest) = self.judge(of.0, is_spoilt, || witness.manifest(self.file(), of))
+        else {
+            return;
+        };
+        drop(witness);
+        for index in range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) {
+            let Some(chunk) = self.judge(of.0, is_spoilt, || self.read(&manifest, index)) else {
+                return;
+            };
+            let start = index * CHUNK_BYTES;
+            let end = chunk.len().min(range.end - start);
+            out.extend_from_slice(&chunk[range.start.saturating_sub(start)..end]);
+        }
+    }
+
+    /// Keeps it in memory for one more reader, if it can, and says whether that must [unlock](OnDisk::unlock) it.
+    /// Notes that it `is_spoilt` if the pages that it then has are not the table's.
+    pub fn lock(&self, of: (TableId, Digest), is_spoilt: &AtomicBool) -> bool {
+        let mut readers = self.0.locks.lock();
+        if *readers == 0 {
+            if !lock::lock(&self.0.memory) {
+                return false;
+            }
+            let mut witness = self.0.witness.lock();
+            self.judge(of.0, is_spoilt, || witness.check_locked(self.file(), of));
+        }
+        *readers += 1;
+        true
+    }
+
+    pub fn unlock(&self) {
+        let mut readers = self.0.locks.lock();
+        *readers -= 1;
+        if *readers == 0 {
+            lock::unlock(&self.0.memory);
+        }
     }
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
@@ -144,34 +203,44 @@ impl OnDisk {
             return Err(damaged());
         }
         stamp(self.file(), digest)?;
-        self.0.3.lock().check_new(self.file(), manifest)?;
+        self.0.witness.lock().check_new(self.file(), manifest)?;
         self.check(digest)
     }
 
     /// Notes that it `is_spoilt` if the disk has changed what a reader has `seen`, or lets nobody open it.
     pub fn vouch(&self, table: TableId, digest: Digest, seen: Sight, is_spoilt: &AtomicBool) {
         // Held until the verdict is in, since a chunk looks checked as soon as its check begins.
-        let mut witness = self.0.3.lock();
+        let mut witness = self.0.witness.lock();
         // A reader in another process opens it anew, and its failure must not be charged to its task.
         let opened = match seen {
             Sight::Mapped(_) => os::reader(self.file()).err(),
-            Sight::Bytes(_) => None,
+            Sight::All => None,
         };
         let failure = opened.filter(|error| error.raw_os_error() == Some(libc::EIO));
-        if !is_spoilt.load(Relaxed)
-            && let Some(error) =
-                failure.or_else(|| witness.check(self.file(), (table, digest), seen).err())
-        {
+        let check = || witness.check(self.file(), (table, digest), seen);
+        self.judge(table, is_spoilt, || failure.map_or_else(check, Err));
+    }
+
+    /// Gives what a `check` finds, unless the copy `is_spoilt`, as it is once any has failed.
+    fn judge<T>(
+        &self,
+        table: TableId,
+        is_spoilt: &AtomicBool,
+        check: impl FnOnce() -> io::Result<T>,
+    ) -> Option<T> {
+        let outcome = (!is_spoilt.load(Relaxed)).then(check)?;
+        if let Err(error) = &outcome {
             tracing::warn!("dropping the copy of table {table} that is cached on disk: {error}");
             is_spoilt.store(true, Relaxed);
             // Without its stamp, no other worker adopts it.
             _ = self.file().set_modified(SystemTime::now());
         }
+        outcome.ok()
     }
 
     /// Fails if anyone has written to it since it was stamped.
     pub fn check(&self, digest: Digest) -> io::Result<()> {
-        check_stamp(&self.file().metadata()?, self.0.1.len() as u64, digest)
+        check_stamp(&self.file().metadata()?, self.0.memory.len() as u64, digest)
     }
 
     /// Whether nobody is waiting to write to it. A file system without leases always says no.

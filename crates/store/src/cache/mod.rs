@@ -11,7 +11,7 @@
 //!  reader          what a task has mapped
 //!  copy  parts     one copy, and filling it; what partial reads have fetched
 //!  index  machine  what the other workers hold, and where there is room
-//!  spare           what memory is left beyond the budget
+//!  spare  lock     what memory is left beyond the budget; keeping a copy on disk in that
 //!  files  witness  what is behind a copy, and how it is kept from harm
 //! ```
 
@@ -19,6 +19,7 @@ mod bus_error;
 mod copy;
 mod files;
 mod index;
+mod lock;
 mod machine;
 mod parts;
 mod reader;
@@ -55,7 +56,7 @@ pub(crate) use self::parts::Part;
 use self::parts::Parts;
 pub(crate) use self::reader::{InHand, Watch};
 pub use self::reader::{Lent, Mapped, Reader};
-pub(crate) use self::witness::Sight;
+pub(crate) use self::spare::all_memory;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::{Options, Role, StoreError};
@@ -72,6 +73,8 @@ pub(crate) struct Cache {
     max_small_copies: usize,
     /// Says how much more memory this process could take.
     spare_memory: fn() -> u64,
+    /// How much of the copies on disk it could lock in memory. A client locks none that it could seal there.
+    lockable: u64,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
     /// Set once the node knows its cluster, before which it reads nothing.
@@ -216,6 +219,7 @@ impl Cache {
             spare_descriptors: descriptors / 2,
             max_small_copies: MAX_SMALL_COPIES.min(max_files),
             spare_memory: spare::memory,
+            lockable: if role == Role::Disk { lock::allow_much() } else { 0 },
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
             own: Mutex::new(own),
@@ -443,9 +447,9 @@ impl Cache {
         let still_hangs =
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
-        // A disk may change a page under its reader, and a client has no run that could be voided for that.
-        // So it goes beyond its budget, but with all its copies together by only half of what is left.
-        let stretch = self.name.is_none().then(|| (self.spare_memory)() / 2);
+        // A disk may change a page under its reader. So a copy that could not be locked stays in memory beyond
+        // the budget, but with all others of its kind it takes only half of what is left.
+        let stretch = (self.lockable < self.budget.disk).then(|| (self.spare_memory)() / 2);
         let decision = self.update(|machine| {
             // The lock may have taken a while.
             let now = uptime();
@@ -459,15 +463,18 @@ impl Cache {
                 return Err(Claim::Queue);
             }
             // A disk in trouble takes no more than it has, so only dropping copies makes room there.
-            let disk = if trouble.is_some() { machine.used(Tier::Disk) } else { self.budget.disk };
+            let on_disk = machine.used(Tier::Disk);
+            let beyond = machine.used(Tier::Memory).saturating_sub(self.budget.memory);
+            let disk =
+                if trouble.is_some() { on_disk } else { self.budget.disk.saturating_sub(beyond) };
             let is_behind = machine
                 .oldest_waiter(now)
                 .is_some_and(|oldest| in_hand.since.is_none_or(|since| since > oldest));
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
-                    let beyond = || machine.used(Tier::Memory).saturating_sub(budget.memory);
-                    let shuns_disk = stretch.is_some_and(|most| beyond() + len <= most);
+                    let shuns_disk = on_disk + len > self.lockable
+                        && stretch.is_some_and(|most| beyond + len <= most);
                     let tier = if shuns_disk { Tier::Memory } else { tier };
                     let room = Arc::new(Room {
                         number: fastrand::u64(..),
@@ -849,6 +856,26 @@ fn small_copies_are_bounded_while_idle_and_stay_private_while_in_use() {
     drop((held, claim(10)));
     drop(claim(11));
     assert_eq!(cache.tables().len(), 4);
+}
+
+#[tokio::test]
+async fn a_worker_caches_on_disk_only_what_it_could_lock_and_keeps_to_both_budgets_together() {
+    let (folder, len) = (tempfile::tempdir().unwrap(), 2 * SMALL_BYTES);
+    let (cache_dir, cache_disk_budget) = (Some(folder.path().into()), Some(3 * len));
+    let options = Options { memory_budget: 0, cache_dir, cache_disk_budget, ..Options::default() };
+    let mut cache = Cache::new(&options, Role::Disk).unwrap();
+    (cache.lockable, cache.spare_memory) = (len, || u64::MAX);
+    let (bank, mut held) = (allback_protocol::BankId::FIRST, Vec::new());
+    for serial in 0..4 {
+        let wanted = Wanted { table: TableId::new(bank, serial), len, job: None };
+        let digest = Digest { len, checksum: [0; 32], likeness: Default::default() };
+        if let Claim::Fill(filler) = cache.claim(wanted, digest, InHand::default(), Need::Now).await
+        {
+            held.push(filler);
+        }
+    }
+    let on_disk = Vec::from_iter(held.iter().map(|it| it.copy().is_on_disk()));
+    assert_eq!(on_disk, [true, false, false]);
 }
 
 /// Each table that took half of what was left would leave the client's own program nothing.

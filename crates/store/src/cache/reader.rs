@@ -14,7 +14,7 @@ use allback_protocol::tables::Access;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::copy::Cached;
+use super::copy::{Cached, Locked};
 use super::index::uptime;
 use super::machine::Uptime;
 use super::witness::Sight;
@@ -48,6 +48,7 @@ struct Hold {
     copy: Arc<Cached>,
     /// For a copy on disk, since no other can be damaged: who watches it, by which number, and since when.
     watch: Option<(Arc<Watch>, u64, Uptime)>,
+    _locked: Option<Locked>,
 }
 
 /// A node's mappings of copies on disk. A run may read one that another has made, and may keep what it has
@@ -142,12 +143,10 @@ pub struct Lent {
 }
 
 impl Lent {
-    /// Has the copy checked for every run, while the result lives. Once it has left the cache, nothing can
-    /// tell whether its file is changed.
+    /// Has the copy locked in memory and checked for every run, while the result lives. Once it has left the cache,
+    /// nothing can tell whether its file is changed.
     pub fn watch(&self) -> Option<Mapped> {
-        let copy = self.copy.upgrade()?;
-        let watch = Some(self.watch.add(copy.clone(), true));
-        Some(Mapped(Arc::new(Hold { copy, watch })))
+        Hold::new(self.copy.upgrade()?, &self.watch, true).map(Mapped)
     }
 }
 
@@ -155,7 +154,7 @@ impl Mapped {
     /// For a copy on disk: what to remember, if another process may keep a mapping of its [file](Mapped::path).
     #[doc(hidden)]
     pub fn lent(&self) -> Option<Lent> {
-        let (Hold { copy, watch }, inode) =
+        let (Hold { copy, watch, .. }, inode) =
             (&*self.0, |file: &File| Some(file.metadata().ok()?.ino()));
         let watch = watch.as_ref()?.0.clone();
         Some(Lent { inode: inode(copy.file()?)?, copy: Arc::downgrade(copy), watch })
@@ -163,7 +162,7 @@ impl Mapped {
 
     /// Reads all that is not known to be sound, and says whether it is.
     pub(crate) fn verify(&self) -> bool {
-        !self.0.copy.has_misled(Sight::Bytes(0..self.len()))
+        !self.0.copy.has_misled(Sight::All)
     }
 
     /// A read-only file of these very bytes, for this user's other processes to map for as long as
@@ -215,23 +214,34 @@ impl Reader {
         self.job
     }
 
-    pub(crate) fn hold(&mut self, copy: Arc<Cached>, watch: &Arc<Watch>) -> Mapped {
-        let watch = copy.is_on_disk().then(|| watch.add(copy.clone(), false));
-        self.note(Access { table: copy.table, len: copy.len(), is_mapped: true });
-        let hold = Arc::new(Hold { copy, watch });
+    /// Maps a copy, unless that turns out to be damaged. This may read the disk.
+    pub(crate) fn hold(&mut self, copy: Arc<Cached>, watch: &Arc<Watch>) -> Option<Mapped> {
+        let hold = Hold::new(copy, watch, false)?;
+        self.note(Access { table: hold.copy.table, len: hold.copy.len(), is_mapped: true });
         if self.holds.len() == self.holds.capacity() {
             self.holds.retain(|hold| hold.strong_count() > 0);
             self.holds.reserve(self.holds.len());
         }
         self.holds.push(Arc::downgrade(&hold));
         self.since.get_or_insert_with(uptime);
-        Mapped(hold)
+        Some(Mapped(hold))
     }
 
     pub(crate) fn in_hand(&self) -> InHand {
         let holds = self.holds.iter().filter_map(Weak::upgrade);
         let lens: FxHashMap<_, _> = holds.map(|hold| (hold.copy.table, hold.copy.len())).collect();
         InHand { bytes: lens.values().sum(), since: self.since.filter(|_| !lens.is_empty()) }
+    }
+}
+
+impl Hold {
+    fn new(copy: Arc<Cached>, watch: &Arc<Watch>, has_outlived_its_run: bool) -> Option<Arc<Hold>> {
+        let _locked = copy.lock();
+        if copy.is_damaged() {
+            return None;
+        }
+        let watch = copy.is_on_disk().then(|| watch.add(copy.clone(), has_outlived_its_run));
+        Some(Arc::new(Hold { copy, watch, _locked }))
     }
 }
 

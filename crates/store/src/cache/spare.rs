@@ -1,38 +1,74 @@
-//! How much more memory this process could take without harm.
+//! How much memory this process has, and how much more it could take without harm.
 
 use std::fs;
 use std::path::Path;
 
-/// The least that its machine, or any control group that it is in, has left. It is zero if the system does not tell.
-pub(super) fn memory() -> u64 {
-    let read = |path| fs::read_to_string(path).unwrap_or_default();
-    let available = |line: &str| number(line.strip_prefix("MemAvailable:")?);
-    let machine = read("/proc/meminfo").lines().find_map(available).unwrap_or(0) << 10;
-    let groups = read("/proc/self/cgroup");
-    groups.lines().filter_map(|it| left_in(Path::new("/sys/fs/cgroup"), it)).fold(machine, u64::min)
+/// The memory of a machine or of a control group, in bytes.
+#[derive(Debug, PartialEq, Eq)]
+struct Pool {
+    all: u64,
+    /// What is free, or holds pages of files that the kernel may drop.
+    left: u64,
+    locked: u64,
 }
 
-/// What the group on this `line` of `/proc/self/cgroup` and those above it have left, if any has a limit.
-fn left_in(root: &Path, line: &str) -> Option<u64> {
-    let (folder, limit, used, group) = match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => ("", "memory.max", "memory.current", group),
-        ("memory", group) => ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", group),
+/// The least that its machine, or any control group that it is in, has in all.
+pub(crate) fn all_memory() -> Option<u64> {
+    pools().iter().map(|it| it.all).min()
+}
+
+/// The least that any of those has left. It is zero if the system does not tell.
+pub(super) fn memory() -> u64 {
+    pools().iter().map(|it| it.left).min().unwrap_or(0)
+}
+
+/// How much more may be locked, so that each of those still has as much left as is locked in it.
+pub(super) fn memory_to_lock() -> u64 {
+    pools().iter().map(|it| it.left.saturating_sub(it.locked) / 2).min().unwrap_or(0)
+}
+
+fn pools() -> Vec<Pool> {
+    let read = |path| fs::read_to_string(path).unwrap_or_default();
+    let (figures, groups) = (read("/proc/meminfo"), read("/proc/self/cgroup"));
+    let bytes = |name| figure(&figures, name).map(|kib| kib << 10);
+    let machine = bytes("MemTotal:").map(|all| Pool {
+        all,
+        left: bytes("MemAvailable:").unwrap_or(0),
+        locked: bytes("Mlocked:").unwrap_or(0),
+    });
+    let groups = groups.lines().flat_map(|it| limited_groups(Path::new("/sys/fs/cgroup"), it));
+    groups.flatten().chain(machine).collect()
+}
+
+/// The group on this `line` of `/proc/self/cgroup` and those above it, as far as they have limits.
+fn limited_groups(root: &Path, line: &str) -> Option<Vec<Pool>> {
+    let (folder, limit, used, prefix, group) = match line.split_once(':')?.1.split_once(":/")? {
+        ("", group) => ("", "memory.max", "memory.current", "", group),
+        ("memory", group) => {
+            ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_", group)
+        }
         _ => return None,
     };
-    let left = |group: &Path| {
-        let read =
-            |name| number(&fs::read_to_string(root.join(folder).join(group).join(name)).ok()?);
-        Some(read(limit)?.saturating_sub(read(used)?))
+    let pool = |group: &Path| {
+        let read = |name| fs::read_to_string(root.join(folder).join(group).join(name)).ok();
+        let number = |name| read(name)?.trim().parse::<u64>().ok();
+        let (all, used, figures) = (number(limit)?, number(used)?, read("memory.stat"));
+        let bytes = |name| figure(figures.as_ref()?, &format!("{prefix}{name}"));
+        let of_files: u64 = ["active_file", "inactive_file"].into_iter().filter_map(bytes).sum();
+        let left = all.saturating_sub(used.saturating_sub(of_files));
+        Some(Pool { all, left, locked: bytes("unevictable").unwrap_or(0) })
     };
-    Path::new(group).ancestors().filter_map(left).min()
+    Some(Path::new(group).ancestors().filter_map(pool).collect())
 }
 
-fn number(text: &str) -> Option<u64> {
-    text.split_whitespace().next()?.parse().ok()
+/// The number after `name`, on the line that begins with that.
+fn figure(text: &str, name: &str) -> Option<u64> {
+    let mut lines = text.lines().map(str::split_whitespace);
+    lines.find_map(|mut words| (words.next()? == name).then(|| words.next()?.parse().ok())?)
 }
 
 #[test]
-fn the_tightest_group_above_a_process_counts() {
+fn every_group_above_a_process_counts_and_pages_of_files_are_left_to_take() {
     let root = tempfile::tempdir().unwrap();
     for (group, limit) in [("", "90\n"), ("job", "50\n"), ("job/step", "max\n")] {
         let folder = root.path().join(group);
@@ -40,7 +76,11 @@ fn the_tightest_group_above_a_process_counts() {
         fs::write(folder.join("memory.max"), limit).unwrap();
         fs::write(folder.join("memory.current"), "20\n").unwrap();
     }
-    assert_eq!(left_in(root.path(), "0::/job/step"), Some(30));
-    assert_eq!(left_in(root.path(), "0::/"), Some(70));
-    assert_eq!(left_in(root.path(), "3:cpu:/job"), None);
+    let figures = "inactive_file 4\nactive_file 1\nunevictable 2\n";
+    fs::write(root.path().join("job/memory.stat"), figures).unwrap();
+    let top = || Pool { all: 90, left: 70, locked: 0 };
+    let job = Pool { all: 50, left: 35, locked: 2 };
+    assert_eq!(limited_groups(root.path(), "0::/job/step"), Some(vec![job, top()]));
+    assert_eq!(limited_groups(root.path(), "0::/"), Some(vec![top()]));
+    assert_eq!(limited_groups(root.path(), "3:cpu:/job"), None);
 }

@@ -4,6 +4,9 @@
 //! mapped a second time when it is checked, in a **witness** that no reader touches. The kernel takes a page
 //! that it drops out of every mapping, and puts it back only in the one that asks for it. A chunk of which
 //! the witness has every page is thus still the very memory that was checked, and any other is checked anew.
+//!
+//! That is done once a copy is [locked](super::lock), before its reader sees it. One that is too large for that
+//! can only be checked afterwards, which misses a page that was wrong only for a while.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -24,13 +27,16 @@ pub(super) struct Witness {
     manifest: Option<Arc<Manifest>>,
     /// Whether the last check of all of it ended with some of it out of memory again.
     outgrows_memory: bool,
+    /// Whether it has mapped pages only while the copy was locked. At any other time a fault may have swept in
+    /// a neighbour that had just come back.
+    is_exact: bool,
 }
 
 /// What a reader may have seen of a copy.
-#[derive(Clone)]
-pub(crate) enum Sight {
-    /// These bytes, just now.
-    Bytes(Range<usize>),
+#[derive(Clone, Copy)]
+pub(super) enum Sight {
+    /// All of it.
+    All,
     /// Any, during so long.
     Mapped(Duration),
 }
@@ -43,7 +49,7 @@ const FASTEST_DISK: f64 = 2e9;
 impl Witness {
     pub fn new(file: &File) -> io::Result<Witness> {
         let memory = MmapOptions::new().map_raw_read_only(file)?;
-        Ok(Witness { memory, manifest: None, outgrows_memory: false })
+        Ok(Witness { memory, manifest: None, outgrows_memory: false, is_exact: false })
     }
 
     /// Checks all of a `file` that has just been filled.
@@ -54,44 +60,56 @@ impl Witness {
         Ok(())
     }
 
-    /// Fails if what a reader has `seen` may not have been the bytes of `table`.
-    pub fn check(
+    /// The hashes of the chunks of `table`. To work those out checks all of the `file`.
+    pub fn manifest(
         &mut self,
         file: &File,
         (table, digest): (TableId, Digest),
-        seen: Sight,
-    ) -> io::Result<()> {
-        let Some(manifest) = self.manifest.clone() else {
+    ) -> io::Result<Arc<Manifest>> {
+        if self.manifest.is_none() {
             let hashes =
                 self.chunks().map(|index| Ok(*blake3::hash(&self.read(file, index)?).as_bytes()));
             let manifest = Manifest::try_from((digest.len, hashes.collect::<io::Result<_>>()?));
             self.manifest = manifest.ok().filter(|it| it.digest(table) == digest).map(Arc::new);
-            return self.manifest.as_ref().map(drop).ok_or_else(changed);
+        }
+        self.manifest.clone().ok_or_else(changed)
+    }
+
+    /// Fails unless all pages of a `file` that is locked in memory are those of the table.
+    pub fn check_locked(&mut self, file: &File, of: (TableId, Digest)) -> io::Result<()> {
+        let due = match (&self.manifest, self.is_exact) {
+            (None, _) => Vec::new(),
+            (Some(_), true) => self.dropped(self.chunks()),
+            (Some(_), false) => self.chunks().collect(),
         };
-        // A fault maps the neighbours of its page too, as far as the largest page reaches.
-        let reach = (2 << 20) / CHUNK_BYTES;
-        let (wanted, nearby) = match &seen {
-            Sight::Bytes(bytes) => {
-                let (first, end) = (bytes.start / CHUNK_BYTES, bytes.end.div_ceil(CHUNK_BYTES));
-                (first..end, first.saturating_sub(reach)..self.chunks().end.min(end + reach))
-            }
-            Sight::Mapped(_) => (self.chunks(), self.chunks()),
+        let manifest = self.manifest(file, of)?;
+        due.into_iter().try_for_each(|index| self.check_chunk(file, &manifest, index))?;
+        (self.is_exact, self.outgrows_memory) = (true, false);
+        Ok(())
+    }
+
+    /// Fails if what a reader has `seen` may not have been the bytes of the table.
+    pub fn check(&mut self, file: &File, of: (TableId, Digest), seen: Sight) -> io::Result<()> {
+        let Some(manifest) = self.manifest.clone() else {
+            return self.manifest(file, of).map(drop);
         };
-        let dropped = self.dropped(nearby.clone());
+        let dropped = self.dropped(self.chunks());
         let is_thorough = match seen {
-            Sight::Bytes(_) => true,
+            Sight::All => true,
             Sight::Mapped(time) => {
                 !self.outgrows_memory
                     || (dropped.len() * CHUNK_BYTES) as f64 <= time.as_secs_f64() * FASTEST_DISK
             }
         };
-        let (due, left): (Vec<_>, Vec<_>) = (dropped.into_iter())
-            .partition(|&it| wanted.contains(&it) && (is_thorough || self.is_in_memory(it)));
+        let (due, left): (Vec<_>, Vec<_>) =
+            (dropped.into_iter()).partition(|&it| is_thorough || self.is_in_memory(it));
+        self.is_exact &= due.is_empty();
         due.iter().try_for_each(|&index| self.check_chunk(file, &manifest, index))?;
-        let still = if due.is_empty() { left.clone() } else { self.dropped(nearby) };
-        if is_thorough && wanted == self.chunks() {
+        let still = if due.is_empty() { left.clone() } else { self.dropped(self.chunks()) };
+        if is_thorough {
             self.outgrows_memory = !still.is_empty();
         }
+        // A fault maps the neighbours of its page too.
         let mut swept_in = left.into_iter().filter(|index| still.binary_search(index).is_err());
         swept_in.try_for_each(|index| compare(&manifest, index, &self.bytes(file, index)?))
     }
@@ -175,23 +193,19 @@ fn a_page_that_comes_back_changed_is_noticed_by_whoever_may_have_seen_it() {
         (TableId::new(allback_protocol::BankId::FIRST, 0), vec![7; 40 * CHUNK_BYTES + 5]);
     let manifest = Arc::new(Manifest::of(&bytes));
     let (of, at) = ((table, manifest.digest(table)), 20 * CHUNK_BYTES);
-    for (seen, is_noticed) in [
-        (Sight::Bytes(0..1), false),
-        (Sight::Bytes(at..at + 1), true),
-        (Sight::Mapped(Duration::ZERO), true),
-    ] {
+    for seen in [Sight::All, Sight::Mapped(Duration::ZERO)] {
         let file = tempfile::tempfile().unwrap();
         file.write_all_at(&bytes, 0).unwrap();
         let (mut filler, mut adopter) =
             (Witness::new(&file).unwrap(), Witness::new(&file).unwrap());
         filler.check_new(&file, &manifest).unwrap();
-        filler.check(&file, of, seen.clone()).unwrap();
+        filler.check(&file, of, seen).unwrap();
         // As the kernel does when it drops a page.
         let dont_need = memmap2::UncheckedAdvice::DontNeed;
         // SAFETY: nothing refers to the witness's bytes.
         unsafe { filler.memory.unchecked_advise_range(dont_need, at, 1).unwrap() };
         file.write_all_at(&[8], at as u64).unwrap();
-        assert_eq!(filler.check(&file, of, seen.clone()).is_err(), is_noticed);
+        assert!(filler.check(&file, of, seen).is_err());
         assert!(adopter.check(&file, of, seen).is_err());
     }
 }

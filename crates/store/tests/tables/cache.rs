@@ -299,18 +299,22 @@ async fn a_reader_outside_any_run_maps_no_bytes_that_a_disk_has_changed_meanwhil
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
     let path = table.map(&nodes[0].store).await.unwrap().path().unwrap();
-    // As when the kernel drops its pages and the disk gives back others: its stamp and lease stay.
-    let stamp = fs::metadata(&path).unwrap().modified().unwrap();
+    change_unnoticed(&path, |file| file.set_len(0).and_then(|()| file.set_len(MB as u64)).unwrap());
+    table.read(&nodes[0]).await;
+}
+
+/// As when the kernel drops a file's pages and the disk gives back others: its stamp and lease stay.
+fn change_unnoticed(path: &Path, change: impl FnOnce(&fs::File)) {
+    let stamp = fs::metadata(path).unwrap().modified().unwrap();
     let descriptor = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
     // SAFETY: the call touches no memory.
     let lease = |kind: i32| unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, kind) };
     lease(libc::F_UNLCK);
-    let file = force_open(&path).unwrap();
-    file.set_len(0).and_then(|()| file.set_len(MB as u64)).unwrap();
+    let file = force_open(path).unwrap();
+    change(&file);
     file.set_modified(stamp).unwrap();
     drop(file);
     lease(libc::F_RDLCK);
-    table.read(&nodes[0]).await;
 }
 
 #[tokio::test]
@@ -328,4 +332,58 @@ async fn a_client_holds_no_mapping_of_a_disk_while_its_machine_has_memory_to_spa
     }
     drop(held);
     within(10, "it is within its budget again", || client.store.usage().memory_bytes == 0).await;
+}
+
+/// Has the kernel drop what it can of a mapped copy, as when memory is short, and says whether all of it stayed.
+fn stays_in_memory(bytes: *const [u8], path: &Path) -> bool {
+    let file = fs::File::open(path).unwrap();
+    file.sync_all().unwrap();
+    let name = fs::read_link(path).unwrap();
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    for line in maps.lines().filter(|line| line.ends_with(name.to_str().unwrap())) {
+        let (start, end) = line.split_once(' ').unwrap().0.split_once('-').unwrap();
+        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).unwrap());
+        // SAFETY: the pages of a shared mapping come back when they are touched.
+        unsafe { libc::madvise(start as _, end - start, libc::MADV_DONTNEED) };
+    }
+    let mut pages = vec![0; bytes.len().div_ceil(rustix::param::page_size())];
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    // SAFETY: the cache still maps the copy, and there is a byte for each of its pages.
+    assert_eq!(unsafe { libc::mincore(bytes as _, bytes.len(), pages.as_mut_ptr()) }, 0);
+    pages.iter().all(|page| page & 1 != 0)
+}
+
+#[tokio::test]
+async fn no_page_of_a_mapped_copy_is_read_from_the_disk_again() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB]).await;
+    let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
+    let first = table.map(&nodes[0].store).await.unwrap();
+    let second = table.map(&nodes[0].store).await.unwrap();
+    let (bytes, path) = (&raw const *first, first.path().unwrap());
+    drop(first);
+    assert!(stays_in_memory(bytes, &path));
+    drop(second);
+    stays_in_memory(bytes, &path);
+    let again = table.map(&nodes[0].store).await.unwrap();
+    assert!(stays_in_memory(bytes, &path) && *again == *table.bytes);
+}
+
+#[tokio::test]
+async fn a_partial_read_of_a_copy_on_disk_is_checked_though_no_page_has_left_memory() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB]).await;
+    let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
+    let path = table.map(&nodes[0].store).await.unwrap().path().unwrap();
+    let read = async |range: std::ops::Range<u64>| {
+        let bytes =
+            nodes[0].store.read(&Reader::default(), table.id, MB as u64, range.clone()).await;
+        assert!(bytes.unwrap() == table.bytes[range.start as usize..range.end as usize]);
+    };
+    for range in [0..0, 3..9, CHUNK - 1..2 * CHUNK + 1, CHUNK..MB as u64] {
+        read(range).await;
+    }
+    assert_eq!(fetched(&nodes), MB);
+    change_unnoticed(&path, |mut file| file.write_all(&[!table.bytes[0]]).unwrap());
+    read(0..9).await;
 }
