@@ -214,6 +214,24 @@ pub enum FromBank<'a> {
     Revoked(Vec<Credential>),
     /// Where the first bank's replicas are. It follows each welcome, and again whenever they move.
     FirstBank(Vec<Address>),
+    /// Which jobs' runs are to keep their results until they end. Each link begins with none.
+    Crowded(Crowding),
+}
+
+/// The jobs of which the first bank has so many results, from runs that have not ended, that it wants no more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crowding {
+    /// Those that have too many by themselves.
+    pub jobs: Vec<JobId>,
+    /// Whether all together have.
+    pub is_of_all: bool,
+}
+
+impl Crowding {
+    /// Whether `job` is one of them.
+    pub fn covers(&self, job: JobId) -> bool {
+        self.is_of_all || self.jobs.contains(&job)
+    }
 }
 
 /// Who is calling, and whom they expect.

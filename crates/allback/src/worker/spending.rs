@@ -20,6 +20,9 @@ pub(super) struct Spending {
     pub open_scopes: u16,
     /// Whether it has a time limit.
     pub has_limit: bool,
+    /// Whether it has found no room for results ahead. It then sends no more, since all that it has
+    /// gathered would go at once when there is a little.
+    pub keeps_results: bool,
     results_bytes: u32,
     /// How many of those it has sent ahead.
     sent_bytes: u32,
@@ -43,7 +46,8 @@ impl Spending {
     /// Whether it is time to send results ahead. If so, they count as sent.
     pub fn take_results_to_send(&mut self) -> bool {
         let unsent = self.results_bytes.saturating_sub(self.sent_bytes);
-        let is_time = should_send_ahead(unsent as usize, self.sent_bytes as usize);
+        let is_time =
+            !self.keeps_results && should_send_ahead(unsent as usize, self.sent_bytes as usize);
         if is_time {
             self.sent_bytes = self.results_bytes;
         }

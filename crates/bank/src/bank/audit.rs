@@ -101,6 +101,7 @@ impl Bank {
             ("lemmas", self.lemmas.remembered()),
             ("contents of tables", self.contents.iter().len()),
             ("remote calls", identities().map(|identity| identity.remote_calls.len()).sum()),
+            ("crowded jobs", usize::from(self.early_results.crowding != Default::default())),
             ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]

@@ -12,7 +12,7 @@ use allback_credit::{Balance, Credit, Recount, Return, Share};
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::{Claim, Epoch};
-use allback_protocol::message::{Lane, PerLane, Prefix};
+use allback_protocol::message::{Crowding, Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub(super) enum Item {
     /// From a retiring bank: a share that it was holding back.
     HeldBack(Share),
     RemovalMessage(Box<RemovalMessage>),
+    /// From the first bank: the jobs for whose [early results](super::early_results) it has no room.
+    Crowded(Crowding),
 }
 
 impl Item {
@@ -93,7 +95,7 @@ impl Item {
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
-            Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => Vec::new(),
+            Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => Vec::new(),
         }
     }
 

@@ -6,12 +6,17 @@
 //!
 //! Such results wait here, with their shares, for a last report that says whether the run counts. That
 //! one holds a share too, so a job cannot be done if it is lost with its bank.
+//!
+//! Runs that will never count may fill the room here. Others cannot wait for that, since those may be waiting
+//! for them. So at half of the room the workers are told, and a run keeps the rest of its results until it ends.
+//! The other half takes what is under way, and the last results of the runs that count.
 
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{JOB_ALLOWANCE_BYTES, Limit};
-use allback_protocol::{BankId, TaskId, WorkerId};
+use allback_protocol::message::Crowding;
+use allback_protocol::{BankId, JobId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::deferred::Deferred;
@@ -37,8 +42,10 @@ pub(crate) enum Early {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct EarlyResults {
+pub(crate) struct EarlyResults {
     by_run: BTreeMap<RunId, OfRun>,
+    /// As the first bank has last announced it.
+    pub crowding: Crowding,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -52,7 +59,13 @@ impl EarlyResults {
     ///
     /// What fills a limit may be of other runs, which will never count. So a run may always have an equal
     /// part of what could count. Those parts shrink as runs come, so together they stay small.
-    pub fn add(&mut self, run: RunId, mut report: TaskReport, rules: &Rules, ledger: &mut Ledger) {
+    pub(super) fn add(
+        &mut self,
+        run: RunId,
+        mut report: TaskReport,
+        rules: &Rules,
+        ledger: &mut Ledger,
+    ) {
         let runs_of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
         let of_job: usize = runs_of_job.clone().map(|it| it.bytes).sum();
         let own = self.by_run.get(&run).map_or(0, |it| it.bytes) + report.results_bytes();
@@ -73,14 +86,33 @@ impl EarlyResults {
         of_run.reports.push(report);
     }
 
+    /// Works out the crowding anew, and gives it if it has changed.
+    pub fn review(&mut self, rules: &Rules) -> Option<Crowding> {
+        let mut by_job = BTreeMap::<Option<JobId>, usize>::new();
+        self.by_run
+            .values()
+            .for_each(|it| *by_job.entry(it.reports[0].job).or_default() += it.bytes);
+        by_job
+            .retain(|_, bytes| *bytes > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB / 2));
+        let crowding = Crowding {
+            jobs: by_job.into_keys().flatten().collect(),
+            is_of_all: self.bytes() > rules.jobs_bytes.saturating_mul(LIMITS_FOR_ALL / 2),
+        };
+        (std::mem::replace(&mut self.crowding, crowding.clone()) != crowding).then_some(crowding)
+    }
+
     /// Gives the items that file the results of `run` in order, or undo them.
-    pub fn end(&mut self, run: RunId, counts: bool) -> impl Iterator<Item = Deferred> + use<> {
+    pub(super) fn end(
+        &mut self,
+        run: RunId,
+        counts: bool,
+    ) -> impl Iterator<Item = Deferred> + use<> {
         let reports = self.by_run.remove(&run).unwrap_or_default().reports;
         reports.into_iter().map(if counts { Deferred::Send } else { Deferred::Undo })
     }
 
     /// Undoes the runs of a bank from which nothing more will come.
-    pub fn part_from(&mut self, bank: BankId) -> impl Iterator<Item = Deferred> {
+    pub(super) fn part_from(&mut self, bank: BankId) -> impl Iterator<Item = Deferred> {
         let lost = self.by_run.extract_if(.., move |(worker, _), _| worker.bank == bank);
         lost.flat_map(|(_, of_run)| of_run.reports).map(Deferred::Undo)
     }

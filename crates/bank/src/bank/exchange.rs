@@ -43,6 +43,10 @@ impl Bank {
                 self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
             }
             self.tell_throttled(bank);
+            let crowding = self.early_results.crowding.clone();
+            if self.id == BankId::FIRST && crowding != Default::default() {
+                self.channels.with(bank).push(Lane::Credit, &Item::Crowded(crowding));
+            }
             if let Some(news) = self.epochs.news(&self.directory) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
             }
@@ -95,6 +99,7 @@ impl Bank {
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
             Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
+            Item::Crowded(crowding) => self.early_results.crowding = crowding,
             Item::Epochs(news) => self.epochs.handle_news(from, news),
             Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
             Item::TaskReport(report) => self.send_home(*report),

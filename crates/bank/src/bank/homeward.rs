@@ -83,6 +83,16 @@ impl Bank {
                 report.discard(&mut self.ledger);
             }
         }
+        self.announce_crowding();
+    }
+
+    /// Tells the other banks if there is no more room for a job's early results, or is again.
+    pub(super) fn announce_crowding(&mut self) {
+        if self.id == BankId::FIRST
+            && let Some(crowding) = self.early_results.review(&self.rules)
+        {
+            self.broadcast(&Item::Crowded(crowding));
+        }
     }
 
     /// Files a report's contents, and only then takes its share back.

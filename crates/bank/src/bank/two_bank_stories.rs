@@ -159,6 +159,31 @@ fn results_that_another_banks_worker_has_sent_ahead_are_explained() {
 }
 
 #[test]
+fn every_bank_hears_when_a_jobs_early_results_fill_half_of_their_room_and_when_they_are_gone() {
+    let [mut first, mut second] = two_banks();
+    first.rules.job_results_bytes = 1000;
+    let (job, other) = (start(&mut first, &mut second, "job"), submit(&mut first, "other"));
+    let parent = second.identities.live[&identity(&second)].tasks.ids()[0];
+    let mut is_crowded_after = |made: Commit| {
+        commit(&mut second, made);
+        first.apply(&batch(&mut second, &first));
+        catch_up(&mut first, &mut second);
+        assert_eq!(first.early_results.crowding, second.early_results.crowding);
+        assert!(!second.early_results.crowding.covers(other));
+        second.early_results.crowding.covers(job)
+    };
+    let part = || {
+        let outputs =
+            vec![Output { tables: Default::default(), payload: vec![0; 1500], bound: None }];
+        let (account, children) = (job, Vec::new());
+        let part = Part { parent, account, children, outputs, goes_ahead: true, cancels: false };
+        Commit { staged: vec![part], ..Commit::default() }
+    };
+    let commits = [part(), part(), Commit { finished: vec![parent], ..Commit::default() }];
+    assert_eq!(commits.map(&mut is_crowded_after), [false, true, false]);
+}
+
+#[test]
 fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
     let [mut first, mut second] = two_banks();
     let cancel = |bank: &mut Bank| {

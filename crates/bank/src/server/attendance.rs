@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::FromBank;
+use allback_protocol::message::{Crowding, FromBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
@@ -44,6 +44,8 @@ pub(super) struct WorkerLink {
     pub watcher: Watcher,
     /// The jobs that it was last told to start no tasks of.
     pub throttled: Vec<JobId>,
+    /// Those that it was last told to send no results ahead for.
+    pub crowding: Crowding,
     /// The prompts of its remote calls that it has been told of.
     pub prompts: u64,
     /// What it has been told of the feeds. One that takes loans first says how far it has heard.

@@ -43,6 +43,7 @@ impl Leader {
             pace: Pace::default(),
             watcher: Default::default(),
             throttled: Vec::new(),
+            crowding: Default::default(),
             prompts: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
@@ -259,6 +260,10 @@ impl Leader {
                     if !bank.throttle.jobs().eq(line.throttled.iter().copied()) {
                         line.throttled = bank.throttle.jobs().collect();
                         links.send(line.link, &FromBank::Throttled(line.throttled.clone()));
+                    }
+                    if line.crowding != bank.early_results.crowding {
+                        line.crowding = bank.early_results.crowding.clone();
+                        links.send(line.link, &FromBank::Crowded(line.crowding.clone()));
                     }
                     if has_receipt {
                         line.send_receipt(

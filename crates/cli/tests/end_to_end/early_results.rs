@@ -31,6 +31,9 @@ pub enum Emitter {
     Sum(String),
     /// Opens a scope, and never stops filling it.
     Filling,
+    /// Emits 220 MB and spawns its successor, up to five. Their runs go over their limits only once the sixth,
+    /// which counts, has emitted 60 MB and made this file.
+    Bulky(u64, PathBuf),
 }
 
 impl Task for Emitter {
@@ -69,6 +72,20 @@ impl Task for Emitter {
             Emitter::Spawning(then) => {
                 (0..200).try_for_each(|_| cx.spawn(&Emitter::Child("x".repeat(100_000))))?;
                 then.run(cx)?
+            }
+            Emitter::Bulky(5, file) => {
+                (0..120).try_for_each(|_| cx.emit(&"x".repeat(500_000)))?;
+                File::create(file)?;
+            }
+            Emitter::Bulky(before, file) => {
+                (0..440).try_for_each(|_| cx.emit(&"x".repeat(500_000)))?;
+                cx.spawn(&Emitter::Bulky(before + 1, file.clone()))?;
+                cx.flush(0)?;
+                while !file.exists() && !cx.is_cancelled() {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                cx.limit(Duration::from_secs(3600), &Emitter::Child(String::new()))?;
+                cx.exceed_limit();
             }
             Emitter::Child(_) => cx.add("children", 1),
             Emitter::Scoping => {
@@ -130,6 +147,15 @@ fn results_that_went_ahead_count_once_and_in_order_or_not_at_all() {
             assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..results), "{name}");
         }
     }
+}
+
+#[test]
+fn runs_that_never_count_leave_room_for_one_that_emits_much() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 1 --slots 8");
+    let job = up.client().submit("bulky", &Emitter::Bulky(0, turn.path("emitted"))).unwrap();
+    let status = done(&job);
+    assert_eq!((status.results, status.counters["children"]), (120, 5));
 }
 
 #[test]

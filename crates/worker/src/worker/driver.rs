@@ -27,6 +27,7 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
                 self.tasks.set_throttled(Vec::new());
+                self.crowding = Default::default();
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
@@ -73,6 +74,7 @@ impl Worker {
             Some(FromBank::ShedSuspects) if self.tasks.running() > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
+            Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
             Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);

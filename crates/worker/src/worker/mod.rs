@@ -22,7 +22,7 @@ use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Cleared;
-use allback_protocol::message::Profile;
+use allback_protocol::message::{Crowding, Profile};
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
@@ -69,6 +69,7 @@ pub struct Worker {
     bounds: Arc<Bounds>,
     reserved_ids: ReservedIds,
     backoff: Backoff,
+    crowding: Crowding,
     /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
     overdue_homes: BTreeSet<BankId>,
     /// As in [`WorkerConfig::unsaved_bytes`].
@@ -189,6 +190,7 @@ impl Worker {
             watch: Watch::default(),
             bounds: Arc::default(),
             reserved_ids: ReservedIds::default(),
+            crowding: Crowding::default(),
             overdue_homes: BTreeSet::new(),
             unsaved_bytes,
             short_of_room_until: Time::ZERO,

@@ -184,6 +184,12 @@ impl Worker {
         self.stage_during(run, children, Vec::new(), |ticket| Then::Flush(name, ticket), now)
     }
 
+    /// Whether the job's home has room for results that are [sent ahead](Worker::send_ahead). If not, a run
+    /// must keep them until it ends, or they might be dropped and fail its job.
+    pub fn has_room_ahead(&self, job: allback_protocol::JobId) -> bool {
+        !self.crowding.covers(job)
+    }
+
     /// Has the bank take these children and results now, so that little is left to send when the run ends.
     /// They count only if it finishes with effects that say so, and it must be no part of a burst.
     ///

@@ -255,6 +255,7 @@ impl Bank {
             self.removals.retirees.remove(Stage::Vacated, bank);
             self.goals.part_from(bank);
             self.deferred.add(self.early_results.part_from(bank));
+            self.announce_crowding();
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
@@ -295,7 +296,7 @@ impl Bank {
         for (lane, item) in items {
             match item {
                 // The successor has had its own.
-                Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
+                Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => {}
                 Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
                 Item::Shared(it) if matches!(*it, GraphMessage::Throttle(_)) => {}
