@@ -34,10 +34,13 @@ pub(crate) fn in_prover(
         };
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_))) => match process.end_task() {
-                Ok(is_fit) => (result, is_fit.then_some(process)),
-                Err(breach) => (result.and(Err(breach)), None),
-            },
+            result @ (Ok(()) | Err(Error::Reported(_))) => {
+                cx.stop_the_clock();
+                match process.end_task() {
+                    Ok(is_fit) => (result, is_fit.then_some(process)),
+                    Err(breach) => (result.and(Err(breach)), None),
+                }
+            }
             result @ Err(Error::UnknownType(_)) => (result, Some(process)),
             // It ended between two tasks, which is no fault of this one.
             Err(Error::Ended { was_idle: true, .. } | Error::Restless) if !is_new => continue,

@@ -531,6 +531,18 @@ fn a_line_from_an_orphan_counts_for_no_other_task() {
 }
 
 #[test]
+fn a_provers_limit_ends_at_its_done() {
+    const TIDY: &str = r#"echo allback 1 prove give-up
+while read -r _ type _; do
+    [ $type = prove ] && printf 'limit 0.7 give-up :\nadd proved 1\ndone\n' && sleep 600
+    echo done
+done"#;
+    let turn = Turn::take();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", TIDY]);
+    assert_eq!(done(&submit(&up.client(), "prove", "0")).counters.get("proved"), Some(&1));
+}
+
+#[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
