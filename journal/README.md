@@ -195,6 +195,7 @@ Each says what happened, what found it, and what fixed it.
 - [Small ones in Python and provers](bugs/small-ones-in-python.md).
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).
 - [A prover that said `done` within its limit was replaced all the same](bugs/limit-ran-on-after-done.md).
+- [Calls from async code hung for ever](bugs/calls-from-async-code.md).
 - [What a prover had started outlived its worker](bugs/prover-children.md).
 - [Showing a task's arguments or error stopped its worker](bugs/user-code-beside-the-lease.md).
 - [A spare gave one zone a majority of the seats](bugs/spare-made-a-majority.md).

@@ -58,7 +58,9 @@ impl TableWriter {
     }
 
     fn wait(&mut self) -> Option<io::Result<Spooled>> {
-        Some(pollster::block_on(self.spooling.take()?).unwrap_or_else(|stop| Err(stop.into())))
+        // The caller may be in a task of its own Tokio runtime, whose budget would run out for good.
+        let spooling = tokio::task::unconstrained(self.spooling.take()?);
+        Some(pollster::block_on(spooling).unwrap_or_else(|stop| Err(stop.into())))
     }
 }
 

@@ -22,7 +22,7 @@ impl Background {
     }
 
     pub fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
-        let result = pollster::block_on(self.runtime.spawn(work));
+        let result = crate::blocking::wait(self.runtime.spawn(work));
         result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }

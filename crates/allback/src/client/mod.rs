@@ -331,7 +331,7 @@ impl Client {
     }
 
     fn ask(&self, query: Query) -> Result<Answer, Error> {
-        pollster::block_on(self.0.first_bank.try_ask(query))
+        crate::blocking::wait(self.0.first_bank.try_ask(query))
     }
 }
 

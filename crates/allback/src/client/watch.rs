@@ -162,7 +162,7 @@ impl Client {
             asked.push((id, self.0.background.runtime.spawn(in_time)));
         }
         let wait =
-            |(id, answer): (_, JoinHandle<_>)| (id, pollster::block_on(answer).ok().flatten());
+            |(id, answer): (_, JoinHandle<_>)| (id, crate::blocking::wait(answer).ok().flatten());
         Ok(asked.into_iter().map(wait).collect())
     }
 

@@ -294,3 +294,25 @@ fn tasks_leave_a_worker_that_hears_its_bank_but_cannot_reach_the_tables() {
     let status = job.wait_timeout(Duration::from_secs(30)).unwrap();
     assert_eq!(status.verdict, Some(Verdict::Done));
 }
+
+#[test]
+fn calls_work_from_async_code() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let (client, (sender, ended)) = (up.client(), std::sync::mpsc::channel());
+    let calls = async move {
+        // Tokio lets a task use its channels 128 times before it must yield.
+        for _ in 0..130 {
+            client.jobs().unwrap();
+        }
+        done(&client.submit("job", &Do::Count).unwrap());
+        client.status().unwrap();
+        let mut writer = client.writer().unwrap();
+        (0..32).for_each(|_| std::io::Write::write_all(&mut writer, &[7; 1 << 20]).unwrap());
+        assert_eq!(client.read(&client.put(writer).unwrap(), 5..6).unwrap()[..], [7]);
+        sender.send(()).unwrap();
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    std::thread::spawn(move || runtime.block_on(calls));
+    ended.recv_timeout(std::time::Duration::from_secs(120)).expect("a call hangs");
+}

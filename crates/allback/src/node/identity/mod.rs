@@ -420,7 +420,7 @@ impl Identity {
     fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut ended, is_task) = (self.ended.subscribe(), self.pool.is_some());
         self.with(|state, _| is_task.then(|| state.worker.step_aside()));
-        let result = pollster::block_on(async {
+        let result = crate::blocking::wait(async {
             tokio::select! {
                 biased;
                 result = work => Ok(result),
