@@ -10,6 +10,7 @@
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -33,6 +34,8 @@ use crate::{Error, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
+/// How often a task whose prover is silent looks whether all of its pipeline is still there.
+const SILENCE: Duration = Duration::from_millis(500);
 /// How long a prover that has closed its output may take to exit and to finish its last words.
 const DYING: Duration = Duration::from_millis(500);
 /// How long a program's file may be busy.
@@ -367,6 +370,7 @@ impl Process {
         is_cancelled: IsCancelled,
         mut attempt: impl FnMut(&mut BufReader<UnixStream>) -> io::Result<usize>,
     ) -> Result<usize, Error> {
+        let mut silent_since = Instant::now();
         loop {
             self.look(is_cancelled)?;
             match attempt(&mut self.socket).map_err(|error| error.kind()) {
@@ -375,9 +379,24 @@ impl Process {
                 Err(ErrorKind::Interrupted) => {}
                 // Its own children may hold the socket open.
                 Err(ErrorKind::WouldBlock) if self.has_exited() => return Err(self.ended(false)),
-                Err(ErrorKind::WouldBlock) => {}
+                Err(ErrorKind::WouldBlock) if silent_since.elapsed() < SILENCE => {}
+                Err(ErrorKind::WouldBlock) => {
+                    silent_since = Instant::now();
+                    self.end_if_broken();
+                }
                 Err(_) => return Err(self.ended(!self.has_spoken)),
             }
+        }
+    }
+
+    /// Ends the input of a pipeline that has lost a stage. The others then end too, and its shell says how.
+    fn end_if_broken(&self) {
+        // In this order, as in `awaits_task`.
+        if self.has_read_all()
+            && rest::has_lost_a_stage(self.child.id(), &self.line)
+            && self.ensure_silence().is_ok()
+        {
+            _ = self.socket.get_ref().shutdown(Shutdown::Write);
         }
     }
 

@@ -51,6 +51,27 @@ pub(crate) fn state(prover: u32, line: &Channel, orphans: &mut Orphans) -> State
     if let Some(orphan) = orphans.speaker(prover, line) {
         return State::HasLeft(orphan);
     }
+    confirm(first, prover, line)
+}
+
+/// Whether a stage of the prover's pipeline has ended, and the others only wait for the worker.
+///
+/// A filter before that stage learns of its end only when it next writes, and the shell waits for the filter.
+pub(crate) fn has_lost_a_stage(prover: u32, line: &Channel) -> bool {
+    let family: Vec<_> = family::of(prover).into_iter().flat_map(open_files).collect();
+    let is_read =
+        |pipe: &Channel| family.iter().flatten().any(|it| !it.is_written && it.channel == *pipe);
+    let writes_in_vain = |files: &Vec<OpenFile>| {
+        let pipe = |number| {
+            files.iter().find(|it| it.number == number && it.is_written).map(|it| &it.channel)
+        };
+        // It is the worker that reads standard error.
+        pipe(1).is_some_and(|output| !is_read(output) && pipe(2) != Some(output))
+    };
+    family.iter().any(writes_in_vain) && confirm(look(prover, line), prover, line) == State::AtRest
+}
+
+fn confirm(first: io::Result<(State, Vec<Thread>)>, prover: u32, line: &Channel) -> State {
     match first {
         // Threads are looked at in turn, so that shows one moment only if none has run since.
         Ok((state, seen)) if look(prover, line).is_ok_and(|again| again.1 == seen) => state,

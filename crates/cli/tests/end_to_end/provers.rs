@@ -543,6 +543,21 @@ done"#;
 }
 
 #[test]
+fn a_prover_that_dies_behind_a_filter_is_noticed() {
+    let turn = Turn::take();
+    for (n, pipeline) in ["tee /dev/null | PROVER", "cat | cat | PROVER | cat"].iter().enumerate() {
+        let notes = turn.path(&format!("notes{n}"));
+        fs::create_dir(&notes).unwrap();
+        let command = pipeline.replace("PROVER", r#"sh "$0" "$1""#);
+        let words = ["sh", "-c", &command, AWKWARD, notes.to_str().unwrap()];
+        let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+        let client = up.client();
+        assert_eq!(done(&submit(&client, "crash-once", "0")).counters["runs"], 1);
+        assert!(failure(&submit(&client, "crash", "0")).contains("about to crash"));
+    }
+}
+
+#[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
