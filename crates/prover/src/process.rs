@@ -410,7 +410,7 @@ impl Process {
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
-        let exceeded = self.memory.filter(|&most| memory::of_family(self.child.id()) > most);
+        let exceeded = self.memory.filter(|&most| memory::family_exceeds(self.child.id(), most));
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
     }
 

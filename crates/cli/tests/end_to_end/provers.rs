@@ -557,6 +557,37 @@ fn a_prover_that_dies_behind_a_filter_is_noticed() {
     }
 }
 
+/// It has 60 MiB. Its children share those, or each has as much of its own, or shares them until it has started.
+const FORKER: &str = r#"
+import os, sys, time
+print("allback 1 share own start", flush=True)
+problem = b"x" * (60 << 20)
+for line in sys.stdin:
+    for n in range(2):
+        if "start" in line:
+            fifo = f"{sys.argv[1]}/fifo{os.getpid()}-{n}"
+            os.mkfifo(fifo)
+            os.system(f"(sleep 0.3; : >{fifo}) &")
+            os.posix_spawnp("true", ["true"], os.environ, file_actions=[(os.POSIX_SPAWN_OPEN, 0, fifo, 0, 0)])
+        elif not os.fork():
+            more = problem.upper() if "own" in line else None
+            time.sleep(600 if more else 0.5)
+            os._exit(0)
+    os.wait(), os.wait()
+    print("done", flush=True)
+"#;
+
+#[test]
+fn memory_that_a_provers_processes_share_counts_once() {
+    let (turn, flags) =
+        (Turn::take(), "--workers 1 --banks 1 --slots 1 ALLBACK_PROVER_MEMORY=100MiB");
+    let up = up(&turn, flags, &["python3", "-c", FORKER, turn.path("").to_str().unwrap()]);
+    let client = up.client();
+    done(&submit(&client, "share", "0"));
+    done(&submit(&client, "start", "0"));
+    assert!(failure(&submit(&client, "own", "0")).contains("over the limit of 100 MiB of memory"));
+}
+
 #[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();
