@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::time::Duration;
 
-use allback::limits::MAX_NAME_BYTES;
+use allback::limits::{Limit, MAX_NAME_BYTES, MAX_RESULT_LEVELS};
 use allback::{Place, Role, Score};
 
 #[derive(Debug, PartialEq)]
@@ -279,8 +279,15 @@ fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
 }
 
 fn json(text: &[u8]) -> Result<ciborium::Value, Problem> {
+    if levels(text) > MAX_RESULT_LEVELS {
+        return Err(format!("that would be {}", Limit::ResultLevels));
+    }
+    let mut reader = serde_json::Deserializer::from_slice(text);
+    // Its own limit is half of ours.
+    reader.disable_recursion_limit();
     let value =
-        serde_json::from_slice(text).map_err(|error| format!("a result must be JSON: {error}"))?;
+        serde::Deserialize::deserialize(&mut reader).and_then(|value| reader.end().map(|()| value));
+    let value = value.map_err(|error| format!("a result must be JSON: {error}"))?;
     // Serde has rounded any that is too large to a float.
     let fits = |word: &str| word.parse::<u64>().is_ok() || word.parse::<i64>().is_ok();
     let mut integers = bare_words(text).filter(|word| is_integer(word));
@@ -292,12 +299,31 @@ fn json(text: &[u8]) -> Result<ciborium::Value, Problem> {
 
 /// The numbers and keywords in sound JSON.
 fn bare_words(json: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let (mut is_quoted, mut is_escaped) = (false, false);
+    let mut is_quoted = quoting();
     json.split(move |&byte| {
+        is_quoted(byte) || !(byte.is_ascii_alphanumeric() || b"+-.".contains(&byte))
+    })
+}
+
+/// How many arrays and objects it has one in the other.
+fn levels(json: &[u8]) -> usize {
+    let (mut is_quoted, mut level) = (quoting(), 0_usize);
+    let level_after = |byte: &u8| {
+        level =
+            (level + usize::from(b"[{".contains(byte))).saturating_sub(b"]}".contains(byte).into());
+        level
+    };
+    json.iter().filter(|&&byte| !is_quoted(byte)).map(level_after).max().unwrap_or(0)
+}
+
+/// Is given each byte of some JSON in turn, and says whether that is in a string.
+fn quoting() -> impl FnMut(u8) -> bool {
+    let (mut is_quoted, mut is_escaped) = (false, false);
+    move |byte| {
         is_quoted ^= byte == b'"' && !is_escaped;
         is_escaped = byte == b'\\' && !is_escaped;
-        is_quoted || !(byte.is_ascii_alphanumeric() || b"+-.".contains(&byte))
-    })
+        is_quoted
+    }
 }
 
 fn is_integer(word: &[u8]) -> bool {
@@ -308,6 +334,16 @@ fn is_integer(word: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_result_may_be_as_deep_as_in_any_language() {
+        let nested = |levels| format!(r#"{}"\"[{{"{}"#, "[".repeat(levels), "]".repeat(levels));
+        json(nested(MAX_RESULT_LEVELS).as_bytes()).unwrap();
+        for levels in [MAX_RESULT_LEVELS + 1, 1_000_000] {
+            assert!(json(nested(levels).as_bytes()).unwrap_err().contains("over the limit"));
+        }
+        assert!(json(b"[] 1").is_err());
+    }
 
     #[test]
     fn arguments_are_passed_on_untouched() {

@@ -7,6 +7,7 @@
 //! That shows nothing if a thread or a filter reads ahead for it. So it gets another task only if it is seen to be
 //! at [`rest`], or if it says `begin` before it speaks of each task. Neither helps if it has left [`Orphans`].
 
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
@@ -22,7 +23,8 @@ use std::time::{Duration, Instant};
 
 use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
-use rustix::net::{RecvFlags, recv};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use crate::files::Channel;
 use crate::leash::{Groups, Leash};
@@ -47,6 +49,8 @@ const GLANCE: Duration = Duration::from_micros(100);
 /// How every task's line starts, in its two parts.
 const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
 const PIECE_BYTES: u64 = 256 << 10;
+/// A prover that has yet to take more answers than this is not heard until it does.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
 const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 
@@ -71,6 +75,8 @@ pub(crate) struct Process {
     _leash: Leash,
     groups: Groups,
     orphans: Orphans,
+    /// What it has been told, and the socket has had no room for.
+    unsent: VecDeque<u8>,
     /// Has an event whenever the prover has read or written something.
     stirrings: OwnedFd,
     /// Whether it has been sent the first byte of its next task.
@@ -163,6 +169,9 @@ impl Process {
     /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
     /// [`Process::give_task`] does. Says whether it may be offered another task.
     pub fn end_task(&mut self) -> Result<bool, Error> {
+        if !self.unsent.is_empty() {
+            return Ok(false);
+        }
         self.prompt();
         let began = Instant::now();
         while began.elapsed() < TIDYING && !self.has_exited() {
@@ -227,8 +236,7 @@ impl Process {
             if is_ready || left.is_zero() {
                 return Ok(is_ready);
             }
-            let mut events = [MaybeUninit::<epoll::Event>::uninit()];
-            _ = epoll::wait(&self.stirrings, &mut events, left.try_into().ok().as_ref());
+            self.await_stirring(left);
         }
     }
 
@@ -254,15 +262,40 @@ impl Process {
         unread <= 1
     }
 
-    /// Writes one line.
+    /// Writes one line, or as much of it as can be written before the prover has been heard.
     pub fn say(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
-        let mut line = parts.concat();
-        line.push(b'\n');
-        let mut rest = &line[..];
-        while !rest.is_empty() {
-            rest = &rest[self.patiently(is_cancelled, |socket| socket.get_mut().write(rest))?..];
+        self.unsent.reserve(parts.iter().map(|part| part.len()).sum::<usize>() + 1);
+        parts.iter().for_each(|part| self.unsent.extend(*part));
+        self.unsent.push_back(b'\n');
+        self.send_unsent(is_cancelled)
+    }
+
+    /// Waits for it to take its answers, unless it has more to say: it may read none until it has said that.
+    fn send_unsent(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
+        while !self.unsent.is_empty() {
+            self.look(is_cancelled)?;
+            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+            match send(self.socket.get_ref(), self.unsent.as_slices().0, flags) {
+                Ok(sent) => _ = self.unsent.drain(..sent),
+                Err(Errno::INTR) => {}
+                Err(Errno::AGAIN)
+                    if self.unsent.len() <= MAX_UNSENT_BYTES && self.ensure_silence().is_err() =>
+                {
+                    return Ok(());
+                }
+                // Its own children may hold the socket open.
+                Err(Errno::AGAIN) if self.has_exited() => return Err(self.ended(false)),
+                Err(Errno::AGAIN) => self.await_stirring(POLL),
+                Err(_) => return Err(self.ended(!self.has_spoken)),
+            }
         }
+        self.unsent.shrink_to(PIECE_BYTES as usize);
         Ok(())
+    }
+
+    fn await_stirring(&self, most: Duration) {
+        let mut events = [MaybeUninit::<epoll::Event>::uninit()];
+        _ = epoll::wait(&self.stirrings, &mut events, most.try_into().ok().as_ref());
     }
 
     /// Reads one line, without its end.
@@ -343,6 +376,7 @@ impl Process {
         Ok(Process {
             child,
             socket,
+            unsent: VecDeque::new(),
             _leash: leash,
             groups: Groups::default(),
             orphans: Orphans::default(),
@@ -364,7 +398,7 @@ impl Process {
         })
     }
 
-    /// Repeats a read or write until it has moved some bytes, and says how many.
+    /// Repeats a read until it has moved some bytes, and says how many.
     fn patiently(
         &mut self,
         is_cancelled: IsCancelled,
@@ -373,6 +407,7 @@ impl Process {
         let mut silent_since = Instant::now();
         loop {
             self.look(is_cancelled)?;
+            self.send_unsent(is_cancelled)?;
             match attempt(&mut self.socket).map_err(|error| error.kind()) {
                 Ok(0) => return Err(self.ended(false)),
                 Ok(bytes) => return Ok(bytes),

@@ -30,6 +30,7 @@ const PEM_BYTES: u64 = 1 << 16;
 #[derive(Serialize, Deserialize)]
 pub struct Program {
     pub(crate) start: Start,
+    /// A name that ends in a slash stands for a folder without files.
     files: BTreeMap<PathBuf, File>,
     #[serde(skip)]
     bytes: u64,
@@ -124,6 +125,9 @@ impl Program {
     pub(crate) fn unpack(&self, folder: &Path) -> io::Result<()> {
         self.files.iter().try_for_each(|(name, File { is_executable, bytes })| {
             let (path, mode) = (folder.join(name), if *is_executable { 0o700 } else { 0o600 });
+            if is_folder(name) {
+                return fs::create_dir_all(path);
+            }
             fs::create_dir_all(path.parent().unwrap_or(folder))?;
             OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)
         })
@@ -145,7 +149,11 @@ impl Program {
                 || is_secret(&path);
             if is_left_out || !is_wanted(&path) {
             } else if path.is_dir() {
-                self.add_entries(&path, &name.join(own_name), |_| true)?;
+                let (name, before) = (name.join(own_name), self.files.len());
+                self.add_entries(&path, &name, |_| true)?;
+                if self.files.len() == before {
+                    self.add_file(name.join(""), Vec::new());
+                }
             } else if path.is_file() {
                 self.add_path(&path, &name.join(own_name))?;
             }
@@ -192,6 +200,10 @@ pub(crate) fn task(
 ) -> DynamicTask {
     tables.push(program.clone());
     DynamicTask { name, shape: DynamicTask::SHIPPED.into(), arguments, tables, priority: 0 }
+}
+
+fn is_folder(name: &Path) -> bool {
+    name.as_os_str().as_encoded_bytes().ends_with(b"/")
 }
 
 /// Whether it is the folder of a local cluster. The user's own data may have a `layout.json` too.
@@ -247,7 +259,20 @@ mod tests {
     }
 
     fn shipped(folder: &Path) -> Vec<String> {
-        Program::at(folder).unwrap().files.keys().map(|name| name.display().to_string()).collect()
+        let names = Program::at(folder).unwrap().files.into_keys().filter(|name| !is_folder(name));
+        names.map(|name| name.display().to_string()).collect()
+    }
+
+    #[test]
+    fn a_folder_without_files_arrives() {
+        let (folder, there) =
+            (folder_with(&[("run.sh", ""), ("logs/.keep", "")]), folder_with(&[]));
+        fs::create_dir_all(folder.path().join("out/proofs")).unwrap();
+        let bytes = postcard::to_stdvec(&Program::at(folder.path()).unwrap()).unwrap();
+        Program::decode(&bytes).unwrap().unpack(there.path()).unwrap();
+        for name in ["logs", "out/proofs"] {
+            assert_eq!(fs::read_dir(there.path().join(name)).unwrap().count(), 0);
+        }
     }
 
     #[test]

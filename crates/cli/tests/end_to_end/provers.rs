@@ -589,6 +589,25 @@ fn memory_that_a_provers_processes_share_counts_once() {
 }
 
 #[test]
+fn a_prover_may_ask_many_questions_before_it_reads_an_answer() {
+    const ASKER: &str = r#"
+import sys
+print("allback 1 ask", flush=True)
+while sys.stdin.readline():
+    print("put 1000", "x" * 1000 + "read 0 0 1000\n" * 3000 + "about 0\n" * 100000, sep="\n", end="", flush=True)
+    answers = [sys.stdin.readline() for _ in range(106001)]
+    print("add right", int(answers[1:6001] == ["bytes 1000\n", "x" * 1000 + "\n"] * 3000 and len({*answers[6001:]}) == 1))
+    print("done", flush=True)
+"#;
+    let turn = Turn::take();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", ASKER]);
+    let client = up.client();
+    for _ in 0..2 {
+        assert_eq!(done(&submit(&client, "ask", "0")).counters["right"], 1);
+    }
+}
+
+#[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
