@@ -8,6 +8,6 @@
 
 **Fix.** Signals within a second of the first count as that one.
 
-**Test.** `come_and_go::a_worker_drains_on_sigterm`, which now sends two.
+**Test.** `come_and_go::a_worker_drains_on_sigterm`, which now sends two, and `a_later_second_signal_cuts_a_drain_short`.
 
 **Cost.** A second Ctrl-C ends the drain only if it comes a second after the first.

@@ -50,6 +50,25 @@ fn a_worker_drains_on_sigterm() {
 }
 
 #[test]
+fn a_later_second_signal_cuts_a_drain_short() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 1 ALLBACK_DRAIN_TIMEOUT=1h";
+    let (up, gate) = (Up::with_test_tasks(&turn, flags), Gate::new(&turn, "gate"));
+    let waiting = up.client().submit("waiting", &Do::Wait(gate.clone())).unwrap();
+    let pid = gate.first_arrival();
+    within(20, "it has left without its task", || {
+        // Those of the first second are taken for echoes of the first.
+        // SAFETY: kill touches no memory.
+        unsafe { libc::kill(pid as i32, libc::SIGTERM) };
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        is_gone(pid)
+    });
+    gate.open();
+    done(&waiting);
+    assert_eq!(gate.arrived().len(), 2, "the task ran again");
+}
+
+#[test]
 fn a_bank_and_workers_are_added_while_a_job_runs() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 3 --slots 4");
