@@ -8,6 +8,6 @@
 
 **Fix.** The command also asks the first bank, and refuses a bank that trades with that.
 
-**Test.** `the_first_bank_says_with_whom_it_trades`, in `caller_stories.rs`, covers the question. The command was tried by hand in both scenes.
+**Test.** `the_first_bank_says_with_whom_it_trades`, in `caller_stories.rs`, covers the question. `slow_links::a_bank_that_only_the_operator_cannot_reach_is_not_written_off` covers the command.
 
 **Cost.** One more query. A bank whose disks hang can be written off only once its leader has stepped down, after 10 s.

@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -30,6 +32,46 @@ fn trickle(mut from: TcpStream, mut to: TcpStream) {
     let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
 }
 
+/// Passes connections on to `real`, slowly. Once it `is_shut`, it takes no new ones.
+fn relay(proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
+    thread::spawn(move || {
+        for near in proxy.incoming().flatten().filter(|_| !is_shut.load(Relaxed)) {
+            let Ok(far) = TcpStream::connect(&real) else { continue };
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(|| trickle(from, to));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_bank_that_only_the_operator_cannot_reach_is_not_written_off() {
+    let turn = Turn::take();
+    let (proxy, is_shut) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let (first, real, slow) =
+        (free_address(), free_address(), proxy.local_addr().unwrap().to_string());
+    relay(proxy, real.clone(), is_shut.clone());
+    let _banks = [(0, &first, &first), (1, &real, &slow)].map(|(bank, listen, known)| {
+        let dir = turn.path(&format!("bank{bank}"));
+        let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
+        assert_eq!(run(create.arg(&dir)).code, Some(0));
+        let args = format!(
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+        );
+        Process::start(allback(&args).arg(&dir))
+    });
+    // The first bank has the job, so it trades with the bank of the only worker.
+    let mut worker = allback(&format!("worker --join {first} --bank 1 --slots 1 -- sh -c"));
+    let _worker = Process::start(worker.arg(PROVER));
+    done(&connect(&first).submit_json("job", "leaf", "0").unwrap());
+
+    is_shut.store(true, Relaxed);
+    run(&mut allback(&format!("write-off bank 1 --join {first}")))
+        .assert_error("so it is not lost");
+}
+
 #[test]
 fn a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive() {
     let turn = Turn::take();
@@ -40,15 +82,7 @@ fn a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive() {
     assert_eq!(run(allback(&format!("bank create --peers {slow} --dir")).arg(&dir)).code, Some(0));
     let mut bank = allback(&format!("bank --listen {real} --advertise {slow} --dir"));
     let _bank = Process::start(bank.arg(&dir));
-    thread::spawn(move || {
-        for near in proxy.incoming().flatten() {
-            let Ok(far) = TcpStream::connect(&real) else { continue };
-            for (from, to) in [(&near, &far), (&far, &near)] {
-                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                thread::spawn(|| trickle(from, to));
-            }
-        }
-    });
+    relay(proxy, real, Arc::default());
     let mut worker = allback(&format!("worker --join {slow} --slots 1 -- sh -c"));
     let _worker = Process::start(worker.arg(PROVER));
 
