@@ -15,4 +15,4 @@ In a random AND/OR graph of 500,000 goals with cycles and priorities, no task ra
 - **Cost:** after a withdrawal that touches millions of goals and waits, the next is acted on only some seconds later, and goals that nobody wants may start meanwhile. A graph's state in a snapshot has changed.
 - **What is left:** no linear bound is known for the third case, which is that of the well-founded semantics of logic programs. A ring of over 65,000 goals and waits that comes loose costs a whole search,
   and so may one among thousands of goals that lose a wait at once. A graph at the limit can have a few hundred of the first kind.
-  And even linear work waits for memory at each step: on a busy machine, a random ring of a million goals still left 9.5 s without a task. That is a known issue.
+  And even linear work waits for memory at each step: on a busy machine, a random ring of a million goals still left 9.5 s without a task. [That is less now](rings-waited-for-memory.md).

@@ -3,7 +3,7 @@
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
 use std::collections::HashSet;
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::SystemTime;
 
 use allback::{Context, Role, Task, TaskError, Worker};
@@ -15,7 +15,7 @@ enum Late {
     After(String),
     /// Opens a scope that waits for this goal.
     Ask(Box<Late>),
-    /// One goal of a graph in which each waits for 150 others.
+    /// One goal of a graph in which each waits for the next, and for 130 later ones at random.
     Dense { at: u32, goals: u32 },
 }
 
@@ -30,6 +30,11 @@ fn now_ms() -> Result<u64, TaskError> {
 impl Task for Late {
     const NAME: &str = "late";
 
+    /// The goals that all others wait for run last.
+    fn priority(&self) -> i32 {
+        if let Late::Dense { at, .. } = self { -(*at as i32) } else { 0 }
+    }
+
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let after = Late::After(String::new());
         match self {
@@ -40,7 +45,11 @@ impl Task for Late {
             }
             Late::Ask(goal) => cx.scope(&after, |cx| wait(cx, Role::Plain, 0, *goal))?,
             Late::Dense { at, goals } => {
-                for at in (1..=150).map(|k| (at * 7 + k) % goals) {
+                let later = |k| {
+                    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((at, k));
+                    at + 1 + if k == 0 { 0 } else { hash as u32 % (goals - at) }
+                };
+                for at in (0..=130).filter(|_| at < goals).map(later) {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
                 }
             }

@@ -21,6 +21,8 @@ pub(super) struct Arena<T> {
     /// The first of these is filled first, so that later pages become empty and free their memory.
     with_room: BTreeSet<usize>,
     len: usize,
+    /// How many slots all pages have, whether in use or vacant.
+    slots: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,13 +33,22 @@ struct Page<T> {
 
 impl Key {
     fn new(page: usize, slot: usize) -> Key {
-        let number = u32::try_from(page * PAGE + slot + 1).ok().and_then(NonZeroU32::new);
+        Key::at(page * PAGE + slot)
+    }
+
+    /// The key that has this [index](Key::index).
+    pub fn at(index: usize) -> Key {
+        let number = u32::try_from(index + 1).ok().and_then(NonZeroU32::new);
         Key(number.expect("the limit on shared goals allows far fewer"))
     }
 
+    /// Its place in an array. Values lie in memory in about this order.
+    pub fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+
     fn split(self) -> (usize, usize) {
-        let index = self.0.get() as usize - 1;
-        (index / PAGE, index % PAGE)
+        (self.index() / PAGE, self.index() % PAGE)
     }
 }
 
@@ -51,13 +62,18 @@ impl<T> Page<T> {
 
 impl<T> Default for Arena<T> {
     fn default() -> Self {
-        Arena { pages: Vec::new(), with_room: BTreeSet::new(), len: 0 }
+        Arena { pages: Vec::new(), with_room: BTreeSet::new(), len: 0, slots: 0 }
     }
 }
 
 impl<T> Arena<T> {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// How many steps it takes to go through all values in the order of their keys.
+    pub fn span(&self) -> usize {
+        self.slots + self.pages.len()
     }
 
     pub fn insert(&mut self, value: T) -> Key {
@@ -70,6 +86,7 @@ impl<T> Arena<T> {
         let slot = page.vacant.pop().map_or(page.slots.len(), usize::from);
         if slot == page.slots.len() {
             page.slots.push(None);
+            self.slots += 1;
         }
         page.slots[slot] = Some(value);
         if page.len() == PAGE {
@@ -88,6 +105,7 @@ impl<T> Arena<T> {
         }
         page.vacant.push(slot as u16);
         if page.len() == 0 {
+            self.slots -= page.slots.len();
             *page = Page::EMPTY;
         }
         self.len -= 1;
@@ -156,4 +174,5 @@ fn it_keeps_what_a_map_would() {
     let values = Vec::from_iter(std::iter::from_fn(|| arena.remove_after(&mut last)));
     assert_eq!(values, Vec::from_iter(kept.iter().map(|&(_, value)| value)));
     assert!(arena.pages.iter().all(|page| page.slots.capacity() == 0));
+    assert_eq!(arena.span(), arena.pages.len());
 }

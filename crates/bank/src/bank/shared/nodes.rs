@@ -15,7 +15,7 @@ use crate::bank::gathered::Gathered;
 use crate::bank::task::Task;
 
 /// The most edges that are worth reading ahead at once.
-pub(super) const PREFETCHED_EDGES: usize = 256;
+const PREFETCHED_EDGES: usize = 256;
 
 pub(super) type NodeId = Key;
 pub(super) type EdgeId = Key;
@@ -79,13 +79,14 @@ pub(super) struct Interest {
 /// What the [search for rings](super::rings::RingSearch) knows of a node.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Visit {
-    /// The number of the last search that came to it, and where that put it on its stack.
+    /// The number of the last search that came to it.
     pub search: u64,
-    pub position: u32,
     /// The first edge that this search is not done with.
     pub next_edge: Option<EdgeId>,
     /// The number of the last pass during which it became a suspect.
     pub suspected_in: Option<u64>,
+    /// Only then can it have come loose from a group.
+    pub has_lost_an_edge: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -127,6 +128,13 @@ impl WaitNode {
     /// so it is never blocked, however long it is parked.
     pub fn is_blocked(&self) -> bool {
         self.open_parts == 0 && self.first(Way::Out).is_some()
+    }
+
+    /// One of its waits was inside a ring.
+    pub fn note_unresolved(&mut self, role: Role) {
+        self.closing.unresolved = self.closing.unresolved.saturating_add(1);
+        self.closing.is_provisional = true;
+        decide(self, role, false);
     }
 
     /// A copy of its results, and whether they are provisional.
@@ -182,15 +190,26 @@ impl Nodes {
         self.edges.get(id).is_some()
     }
 
+    #[inline]
     pub fn edge(&self, id: EdgeId) -> Edge {
         self.edges[id]
     }
 
-    /// Reads what following so many edges of a node will touch. In this loop the processor waits for
-    /// all of that memory at once, and otherwise it would for one edge after another.
-    pub fn prefetch_for_search(&self, first: Option<EdgeId>, count: usize) {
-        for edge in self.out_edges(first).take(count) {
-            std::hint::black_box(self[edge.to].visit.search);
+    pub fn edge_after(&self, id: Option<EdgeId>) -> Option<EdgeId> {
+        self.edges.key_after(id)
+    }
+
+    /// How many steps it takes to go through all edges with that.
+    pub fn edge_span(&self) -> usize {
+        self.edges.span()
+    }
+
+    /// Reads what the search will touch when it comes back to these nodes. In these loops the processor
+    /// waits for all of that memory at once, and otherwise it would for one node after another.
+    pub fn prefetch_for_search<const N: usize>(&self, ids: [NodeId; N]) {
+        let next_edges = ids.map(|id| self.get(id).filter(|it| it.is_blocked())?.visit.next_edge);
+        for edge in next_edges.into_iter().filter_map(|edge| self.edges.get(edge?)) {
+            std::hint::black_box(edge.to);
             #[cfg(test)]
             self.prefetched.set(self.prefetched.get() + 1);
         }
@@ -202,7 +221,7 @@ impl Nodes {
             let to = &self[edge.to];
             let beside =
                 [edge.previous, edge.next].map(|it| Some(self.edges[it[Way::In as usize]?].to));
-            std::hint::black_box((to.need.wanted_by, to.visit.search, to.first, beside));
+            std::hint::black_box((to.need.wanted_by, to.first, beside));
         }
     }
 
@@ -212,28 +231,55 @@ impl Nodes {
     }
 
     pub fn link(&mut self, from: NodeId, to: NodeId, role: Option<Role>, priority: i32) -> EdgeId {
-        let next = [self[from].first(Way::Out), self[to].first(Way::In)];
-        let id = self.edges.insert(Edge { from, to, role, priority, previous: [None; 2], next });
-        for (way, end) in [from, to].into_iter().enumerate() {
-            if let Some(next) = self[end].first[way].replace(id) {
-                self.edges[next].previous[way] = Some(id);
-            }
-        }
+        let (previous, next) = Default::default();
+        let id = self.edges.insert(Edge { from, to, role, priority, previous, next });
+        self.join_list(id, from, Way::Out);
+        self.join_list(id, to, Way::In);
         id
     }
 
     pub fn unlink(&mut self, id: EdgeId) -> Edge {
-        let edge = self.edges.remove(id);
-        for (way, end) in [edge.from, edge.to].into_iter().enumerate() {
-            match edge.previous[way] {
-                Some(previous) => self.edges[previous].next[way] = edge.next[way],
-                None => self[end].first[way] = edge.next[way],
-            }
-            if let Some(next) = edge.next[way] {
-                self.edges[next].previous[way] = edge.previous[way];
-            }
-        }
+        let edge = self.unlink_unlisted(id);
+        self.leave_list(edge, edge.to, Way::In);
         edge
+    }
+
+    /// Forgets which edges lead to a node. Each of those must be [listed again](Nodes::list_again) or
+    /// [removed](Nodes::unlink_unlisted) before anything else is done with the graph.
+    pub fn forget_waiters(&mut self, id: NodeId) {
+        self[id].first[Way::In as usize] = None;
+    }
+
+    pub fn list_again(&mut self, id: EdgeId) {
+        self.join_list(id, self.edges[id].to, Way::In);
+    }
+
+    #[inline]
+    pub fn unlink_unlisted(&mut self, id: EdgeId) -> Edge {
+        let edge = self.edges.remove(id);
+        self.leave_list(edge, edge.from, Way::Out);
+        edge
+    }
+
+    fn join_list(&mut self, id: EdgeId, end: NodeId, way: Way) {
+        let way = way as usize;
+        let (next, edge) = (self[end].first[way].replace(id), &mut self.edges[id]);
+        (edge.previous[way], edge.next[way]) = (None, next);
+        if let Some(next) = next {
+            self.edges[next].previous[way] = Some(id);
+        }
+    }
+
+    #[inline]
+    fn leave_list(&mut self, edge: Edge, end: NodeId, way: Way) {
+        let way = way as usize;
+        match edge.previous[way] {
+            Some(previous) => self.edges[previous].next[way] = edge.next[way],
+            None => self[end].first[way] = edge.next[way],
+        }
+        if let Some(next) = edge.next[way] {
+            self.edges[next].previous[way] = edge.previous[way];
+        }
     }
 
     /// Takes a node and an edge out of a graph that is ending. Its lists are of no use afterwards.
@@ -256,4 +302,11 @@ impl IndexMut<NodeId> for Nodes {
     fn index_mut(&mut self, id: NodeId) -> &mut WaitNode {
         &mut self.nodes[id]
     }
+}
+
+/// Cancels a node if the outcome of one wait decides it.
+pub(super) fn decide(node: &mut WaitNode, role: Role, has_results: bool) {
+    let is_refuted = role == Role::Premise && !has_results;
+    node.is_refuted |= is_refuted;
+    node.closing.was_cancelled |= is_refuted || role == Role::Alternative && has_results;
 }

@@ -78,6 +78,8 @@ impl Probes {
                 return Some((steps, Some(ring)));
             }
             Outcome::WayOut => {}
+            // While a graph grows every node becomes blocked. Long probes from those would outlast the search.
+            Outcome::TooShort if !nodes[id].visit.has_lost_an_edge => {}
             Outcome::TooShort => self.0.iter_mut().skip(at + 1).take(1).for_each(|it| it.push(id)),
         }
         Some((steps, None))

@@ -7,6 +7,7 @@ use allback_protocol::scope::Role;
 use allback_protocol::task::rank;
 use fastrand::Rng;
 
+use super::large_ring::{LargeRing, Progress};
 use super::needs::Needs;
 use super::nodes::{EdgeId, Interest, NodeId, Nodes, Owner, WaitNode, Way};
 use super::probes::Probes;
@@ -23,7 +24,9 @@ struct Trial {
     /// The first is the root.
     ids: Vec<NodeId>,
     rings_found: usize,
+    rings_swept: usize,
     is_probed: bool,
+    is_swept: bool,
 }
 
 impl Trial {
@@ -68,7 +71,7 @@ impl Trial {
                 self.ids.push(self.nodes.insert(WaitNode::new(Owner::Nobody, None, need)));
             }
             3..14 if other != self.ids[0] => {
-                self.rings.note_change(id, &self.nodes);
+                self.rings.note_change(id);
                 let priority = rank(FIRST_PRIORITY - f64::from(rng.u8(..5)));
                 self.needs.note_added(self.nodes.link(id, other, Some(Role::Plain), priority));
                 self.nodes[id].open_parts = (rng.u8(..8) == 0).into();
@@ -85,7 +88,7 @@ impl Trial {
                 for way in [Way::Out, Way::In] {
                     self.edges(id, way).into_iter().for_each(|edge| self.unlink(edge));
                 }
-                self.rings.note_change(id, &self.nodes);
+                self.rings.note_gone(id);
                 self.nodes.remove(self.ids.swap_remove(at));
             }
             _ => {}
@@ -101,7 +104,30 @@ impl Trial {
             self.tell(ring);
         }
         let (_, Some(ring)) = self.rings.advance(&mut self.nodes) else { return };
-        self.tell(ring);
+        let Some(mut large) = LargeRing::of(&ring, &self.nodes).filter(|_| self.is_swept) else {
+            return self.tell(ring.nodes);
+        };
+        let members = BTreeSet::from_iter(ring.nodes.iter().copied());
+        assert_eq!(self.closed_ring_of(ring.nodes[0]).as_ref(), Some(&members));
+        (self.rings_found, self.rings_swept) = (self.rings_found + 1, self.rings_swept + 1);
+        let (mut expected, mut reviewed) = (self.shape(), BTreeSet::new());
+        let told = BTreeSet::from_iter(members.iter().flat_map(|&id| self.edges(id, Way::Out)));
+        for (lists, unresolved) in &mut expected {
+            *unresolved += lists[Way::Out as usize].intersection(&told).count() as u32;
+            lists.iter_mut().for_each(|list| list.retain(|edge| !told.contains(edge)));
+        }
+        while let Some(progress) = large.advance(&mut self.nodes, &mut self.needs) {
+            if let Progress::Review(id) = progress {
+                assert!(reviewed.insert(id) && self.shape() == expected);
+            }
+        }
+        assert_eq!(reviewed, members);
+    }
+
+    /// Each node's lists of edges, and how many of its waits were unresolved.
+    fn shape(&self) -> Vec<([BTreeSet<EdgeId>; 2], u32)> {
+        let lists = |id| [Way::Out, Way::In].map(|way| BTreeSet::from_iter(self.edges(id, way)));
+        self.ids.iter().map(|&id| (lists(id), self.nodes[id].closing.unresolved)).collect()
     }
 
     fn tell(&mut self, ring: Vec<NodeId>) {
@@ -146,11 +172,11 @@ impl Trial {
 
 #[test]
 fn needs_and_rings_are_those_of_a_plain_search() {
-    let mut rings_found = 0;
-    for seed in 0..400 {
+    let (mut rings_found, mut rings_swept) = (0, 0);
+    for seed in 0..800 {
         let (rng, mut trial) = (&mut Rng::with_seed(seed), Trial::default());
         trial.ids.push(trial.nodes.insert(WaitNode::new(Owner::Job, None, Interest::of_root())));
-        trial.is_probed = seed % 3 == 0;
+        (trial.is_probed, trial.is_swept) = (seed % 3 == 0, seed >= 400);
         let (most_nodes, most_steps) = (rng.usize(3..20), rng.usize(2..30));
         for _ in 0..20 {
             for _ in 0..30 {
@@ -167,8 +193,9 @@ fn needs_and_rings_are_those_of_a_plain_search() {
             assert!(trial.ids.iter().all(|&id| trial.closed_ring_of(id).is_none()), "{seed}");
         }
         rings_found += trial.rings_found;
+        rings_swept += trial.rings_swept;
     }
-    assert!(rings_found > 5000, "{rings_found}");
+    assert!(rings_found > 10_000 && rings_swept > 2000, "{rings_found} and {rings_swept}");
 }
 
 /// An entry's budget counts steps, so each must be short.

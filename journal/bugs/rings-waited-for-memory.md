@@ -1,0 +1,33 @@
+# A huge ring still took over 5 s on a busy machine
+
+**How it showed.** No task ran for 5.9 to 8.2 s while a plain ring of 1.5 million goals was found and told, at a load of about 100 on 32 cores. A ring with 15 million waits took up to 8 s, and a million goals that wait
+for each other at random up to 10 s. That broke P5.
+
+**Found by** the black-box check, and the review of f82361c.
+
+**Cause.** The work was linear, but nearly every step of it waited for memory, one miss after another.
+
+1. For each wait the search read the goal that it leads to, and then its own stack.
+2. To remove a wait touched that goal and two other waits, which may be anywhere.
+3. Each goal that then finished was written to the lemmas before the continuation could start. For a plain ring that was half of the time.
+
+**Fix.**
+
+1. The search keeps four bytes for each goal in an array of its own, follows up to eight waits in a step, and reads ahead on its way back. Only a goal that has lost a wait gets a long probe.
+2. A ring that has a sixteenth of its graph's waits is told in one pass over those, in the order of their memory.
+3. A goal without results becomes a lemma when the graph takes its next step or is idle, and never if the job ends first. A job that keeps its lemmas still writes each at once.
+
+With real processes in the tests' build, at a load of 40 to 55 on 32 cores:
+
+| | before | after |
+|---|---|---|
+| 1.5 million goals with 3 waits each | 2.3 s | 1.0 s |
+| 115,000 goals with 150 waits each | 8.0 s | 1.6 s |
+| a million goals with 5 waits each, at random | 9.1 and 10.1 s | 2.5 to 4.0 s, at a load of up to 80 |
+
+**Tests.** `a_plain_ring_takes_a_fifth_of_that_however_many_waits_its_goals_have` counts entries, and `a_goal_is_not_expanded_again_however_soon_after_its_ring_it_is_asked_for` checks the third part. Both are in
+`crates/bank/src/bank/shared/stories.rs`. `needs_and_rings_are_those_of_a_plain_search` holds both ways of telling against a plain search.
+
+**Cost.** A graph's state in a snapshot has changed. An entry tells up to a million waits, which takes about 50 ms on a busy machine.
+
+**What is left.** The search of a random ring still waits for memory two or three times for each goal. Waits that are answered, and not told, are removed one by one: that is a known issue.
