@@ -73,7 +73,7 @@ The cost is a round trip to the bank for each of those. At first a run left its 
 
 ## What is left
 
-- **Some bytes can always be on their way:** 8 MiB in a channel, and what each run holds at its end. That is 64 KiB of results, or a fifth of them up to 512 KiB, or up to 4 MiB if they are for a scope. So a link must carry
-  some 3 MB/s, and more if very many such runs end together. At 0.5 MB/s [a verdict was 10 s late](../known/banks/slow_link_between_banks.sh).
+- **Some bytes can always be on their way.** For a job's results that is now [about two seconds' worth](bugs/results-on-a-slow-link.md). But it is 8 MiB [after an outage](../known/banks/slow_link_after_an_outage.sh),
+  and up to 4 MiB for each run whose results are for a scope.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.
 - **News of jobs** for a bank that is down still piles up, at some tens of bytes a job. [That of scopes](bugs/cancellations-piled-up.md) does not.

@@ -152,6 +152,8 @@ pub enum FromBank<'a> {
         pace_us: u32,
         /// How many of every hundred slots in the cluster have no task. It is a hint.
         idle_percent: u8,
+        /// How many bytes of its jobs' results the worker may gather, by what their way home has lately carried.
+        room: u32,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },

@@ -41,6 +41,8 @@ pub(crate) struct Changes {
     pub to_hold_back: VecDeque<Handle>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
+    /// How much of that is results for jobs.
+    pub results_bytes: usize,
     /// How many of those that were born are alive, and how many were sent or claimed.
     pub spawns: usize,
     /// Whether it may let a scope end, or cancels something.
@@ -158,7 +160,8 @@ impl Changes {
 
     /// Takes over what a speculation has done. Its live tasks are the caller's to move.
     pub fn absorb(&mut self, speculation: Changes) {
-        let Changes { sent, claimed, reports, erred, held_back, .. } = speculation;
+        let Changes { sent, claimed, reports, erred, held_back, results_bytes, .. } = speculation;
+        self.results_bytes += results_bytes;
         sent.into_iter().for_each(|task| self.send(task));
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         reports.into_values().for_each(|report| self.add_report(report));

@@ -131,3 +131,28 @@ fn one_task_that_was_handed_back_outlasts_all_its_waits_for_a_slow_home() {
     let _seat = story.worker.leave_slot_for(&second, WaitsFor::Home, 0, story.now);
     assert!(story.is_unseated_within(4, &second));
 }
+
+#[test]
+fn a_run_whose_results_get_its_job_throttled_waits_on_but_is_not_unseated() {
+    for is_seated in [false, true] {
+        let mut story = Story::new();
+        let run = story.start(false, 0);
+        let result = Emitted { tables: Default::default(), payload: vec![0; 100], bound: None };
+        let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result], story.now);
+        let _wait =
+            story.worker.leave_slot_for(&run, WaitsFor::Bank, (!is_seated).into(), story.now);
+        let goes_on = |story: &mut Story| {
+            let mut events = std::iter::from_fn(|| story.worker.poll_event());
+            events.any(|it| matches!(it, Event::Answered(of, Outcome::Ok) if of == ticket))
+        };
+        assert!(!story.is_unseated_within(1, &run));
+        story.tell(&FromBank::Throttled(vec![job()]));
+        let (position, pace_us, idle_percent, room, replies) = Default::default();
+        story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle_percent, room, replies });
+        assert!(!goes_on(&mut story));
+        assert!(!story.is_unseated_within(4, &run));
+        assert_eq!(goes_on(&mut story), is_seated);
+        story.tell(&FromBank::Throttled(Vec::new()));
+        assert_eq!(goes_on(&mut story), !is_seated);
+    }
+}

@@ -44,10 +44,10 @@ impl Spending {
     }
 
     /// Whether it is time to send results ahead. If so, they count as sent.
-    pub fn take_results_to_send(&mut self) -> bool {
+    pub fn take_results_to_send(&mut self, last: usize, room: impl FnOnce() -> usize) -> bool {
         let unsent = self.results_bytes.saturating_sub(self.sent_bytes);
-        let is_time =
-            !self.keeps_results && should_send_ahead(unsent as usize, self.sent_bytes as usize);
+        let is_time = !self.keeps_results
+            && should_send_ahead(unsent as usize, last, self.sent_bytes as usize, room);
         if is_time {
             self.sent_bytes = self.results_bytes;
         }

@@ -18,6 +18,7 @@ use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::backlog::Backlog;
 use super::cancelled::Cancelled;
 use super::deferred::Budget;
 use super::directory::Directory;
@@ -31,6 +32,8 @@ use super::task_report::TaskReport;
 
 /// A batch this large is sealed without waiting.
 pub(super) const BATCH_BYTES: usize = 512 << 10;
+/// So much is acknowledged and trimmed without waiting for a tick, or the wait would pass for a slow link.
+pub(crate) const BUSY_BYTES: usize = 64 << 10;
 /// A job's turn is about this part of the window.
 const TURNS_PER_WINDOW: usize = 64;
 
@@ -160,6 +163,9 @@ pub(crate) struct Outbox {
     unsealed: ByteBuf,
     /// What has no room in the window yet. Credit never waits here.
     queued: JobQueues,
+    /// The results in the window, and whatever else there had to wait for it. Other work does not count:
+    /// to hand a few megabytes of tasks to an idle bank must not stop their job here.
+    backlog: Backlog,
 }
 
 impl Channels {
@@ -328,8 +334,13 @@ impl Channels {
 
     /// The work that has no room in its window, channel by channel.
     pub(super) fn queued(&self) -> impl Iterator<Item = (BankId, &JobQueues)> {
+        self.work().map(|(bank, outbox)| (bank, &outbox.queued))
+    }
+
+    /// Each channel's lane for work.
+    pub(super) fn work(&self) -> impl Iterator<Item = (BankId, &Outbox)> {
         let channels = self.by_bank.iter().chain(&self.parked);
-        channels.map(|(&bank, channel)| (bank, &channel.outboxes[Lane::Work as usize].queued))
+        channels.map(|(&bank, channel)| (bank, &channel.outboxes[Lane::Work as usize]))
     }
 
     /// The size of all that this bank keeps for others.
@@ -428,6 +439,11 @@ impl Channel {
         !self.outboxes[Lane::Work as usize].queued.is_empty()
     }
 
+    /// Whether so much work is on its way that a trim may let some go, or a throttled job go on.
+    pub fn is_busy(&self) -> bool {
+        self.has_queued() || self.outboxes[Lane::Work as usize].sealed_bytes >= BUSY_BYTES
+    }
+
     pub fn outboxes(&self) -> &PerLane<Outbox> {
         &self.outboxes
     }
@@ -448,6 +464,7 @@ impl Channel {
                 outbox.trimmed = prefix;
                 trimmed_bytes += batch.len();
             }
+            outbox.backlog.trim(outbox.trimmed.batches);
             outbox.fill(window_bytes);
         }
         trimmed_bytes
@@ -470,6 +487,20 @@ impl Outbox {
         Some(&self.batches.get(seq.checked_sub(self.trimmed.batches + 1)? as usize)?.1)
     }
 
+    /// The size of what the throttle answers for.
+    pub(super) fn backlog_bytes(&self) -> usize {
+        self.backlog.bytes() + self.queued.bytes()
+    }
+
+    /// The same for each job that has any.
+    pub(super) fn backlog_by_job(&self) -> BTreeMap<JobId, usize> {
+        let mut by_job = self.backlog.by_job().clone();
+        for (job, bytes) in self.queued.bytes_by_job() {
+            *by_job.entry(job).or_default() += bytes;
+        }
+        by_job
+    }
+
     /// The items after batch `seq`, whether sealed, unsealed or queued.
     fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
         let batches = self.batches.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
@@ -481,7 +512,11 @@ impl Outbox {
 
     fn push(&mut self, item: &Item, window_bytes: usize) {
         if self.queued.is_empty() && self.has_room(window_bytes) {
+            let before = self.unsealed.len();
             codec::append(&mut self.unsealed, item);
+            if let (Item::TaskReport(_), Some(job)) = (item, item.job()) {
+                self.backlog.add(self.sealed() + 1, job, self.unsealed.len() - before);
+            }
             self.seal_if_full();
         } else {
             self.queued.push(item.job(), item.scope(), item, window_bytes / TURNS_PER_WINDOW);
@@ -491,8 +526,11 @@ impl Outbox {
     /// Lets queued items into the window. Afterwards none is queued, or else the window is full.
     fn fill(&mut self, window_bytes: usize) {
         while self.has_room(window_bytes)
-            && let Some(items) = self.queued.pop()
+            && let Some((job, items)) = self.queued.pop()
         {
+            if let Some(job) = job {
+                self.backlog.add(self.sealed() + 1, job, items.len());
+            }
             self.unsealed.extend_from_slice(&items);
             self.seal_if_full();
         }
@@ -527,6 +565,8 @@ impl Outbox {
             None => Some(std::mem::take(&mut self.unsealed)).filter(|batch| !batch.is_empty()),
         };
         self.fill(window_bytes);
+        // Batches that are parked have no lasting numbers, and are about to leave.
+        self.backlog = Backlog::default();
         oldest
     }
 

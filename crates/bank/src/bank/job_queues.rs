@@ -63,7 +63,7 @@ impl JobQueues {
     }
 
     /// Takes the oldest items of the job whose turn it is.
-    pub fn pop(&mut self) -> Option<ByteBuf> {
+    pub fn pop(&mut self) -> Option<(Option<JobId>, ByteBuf)> {
         let later = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *later.chain(&self.queues).next()?.0;
         let queue = self.queues.get_mut(&self.served).expect("it was just found");
@@ -73,7 +73,7 @@ impl JobQueues {
         if queue.turns.is_empty() {
             self.queues.remove(&self.served);
         }
-        Some(turn)
+        Some((self.served, turn))
     }
 
     /// Has `sift` say what is left of each turn that names a cancelled job or scope, while `budget` lasts.
@@ -124,7 +124,7 @@ fn jobs_take_turns_and_each_keeps_its_order() {
     (1..=5_u8).for_each(|item| queues.push(long, None, &item, 2));
     queues.push(short, None, &6_u8, 2);
     queues.push(None, None, &7_u8, 2);
-    let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(ByteBuf::into_vec).collect();
+    let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(|it| it.1.into_vec()).collect();
     assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
     assert_eq!(queues.bytes(), 0);
 }

@@ -4,7 +4,7 @@
 //! stop every job on a worker. Instead a **throttled** job's tasks wait in the ready queue, where they
 //! make nothing new. Runs that have begun go on and are committed as usual, but wait if they emit much.
 //!
-//! The limit of a channel is what it has lately carried in half a second. A fixed one would let a slow link
+//! The limit of a channel is what it has carried in the last second. A fixed one would let a slow link
 //! fall many seconds behind, and a job's verdict waits for all that the job has on its way.
 //!
 //! This cannot deadlock: a channel empties without any task running.
@@ -14,10 +14,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
+use super::Bank;
 use super::channel::Channels;
+use super::directory::Directory;
 
-/// A channel's limit is at least one window, and at most so many.
+/// The limit of a channel that has carried less. Its link may be slow, or merely idle.
+const MIN_BYTES: usize = 256 << 10;
+/// That of one to a bank which is out of reach, in windows. Jobs that send little go on through an outage.
+const OUTAGE_WINDOWS: usize = 2;
+/// No limit is more than so many windows.
 const MAX_WINDOWS: usize = 8;
+/// The workers together may have this part of the limit on their way to this bank, unseen by the throttle.
+const WORKERS_PART: usize = 4;
 const PERIOD_MS: u64 = 500;
 
 /// The jobs that start no tasks at this bank for now.
@@ -47,21 +55,39 @@ impl Throttle {
     /// In a channel that is over its limit, throttles each job that has more than an equal part of that.
     /// A job goes on at half of its part, since each stop has the workers hand back its tasks.
     /// Those that fill their [graphs of waits](super::shared) are throttled too.
-    pub(super) fn review(&mut self, channels: &Channels, by_graphs: &[JobId], unix_ms: u64) {
+    pub(super) fn review(
+        &mut self,
+        channels: &Channels,
+        directory: &Directory,
+        by_graphs: &[JobId],
+        unix_ms: u64,
+    ) {
         self.age(unix_ms / PERIOD_MS);
-        let (window, mut jobs) =
-            (channels.window_bytes(), BTreeSet::from_iter(by_graphs.iter().copied()));
-        for (bank, queued) in channels.queued().filter(|(_, queued)| queued.bytes() > window / 2) {
-            let carried = self.carried.get(&bank).map_or(0, |&[now, before]| now.max(before));
-            let limit = carried.clamp(window, window.saturating_mul(MAX_WINDOWS));
-            let part = limit / queued.bytes_by_job().count().max(1);
+        let mut jobs = BTreeSet::from_iter(by_graphs.iter().copied());
+        for (bank, outbox) in channels.work().filter(|(_, it)| it.backlog_bytes() > 0) {
+            let (total, limit) = (outbox.backlog_bytes(), self.limit(bank, channels, directory));
+            if total <= limit / 2 {
+                continue;
+            }
+            let by_job = outbox.backlog_by_job();
+            let part = limit / by_job.len().max(1);
             let has_too_much = |&(job, bytes): &(JobId, usize)| match self.holds(job) {
-                true => bytes > part / 2 && queued.bytes() > limit / 2,
-                false => bytes > part && queued.bytes() > limit,
+                true => bytes > part / 2,
+                false => bytes > part && total > limit,
             };
-            jobs.extend(queued.bytes_by_job().filter(has_too_much).map(|(job, _)| job));
+            jobs.extend(by_job.into_iter().filter(has_too_much).map(|(job, _)| job));
         }
         self.jobs = jobs;
+    }
+
+    fn limit(&self, bank: BankId, channels: &Channels, directory: &Directory) -> usize {
+        let window = channels.window_bytes();
+        let least = match directory.get(bank).is_some_and(|route| route.reachable) {
+            true => window.min(MIN_BYTES),
+            false => window.saturating_mul(OUTAGE_WINDOWS),
+        };
+        let carried = self.carried.get(&bank).map_or(0, |&[now, before]| now + before);
+        carried.clamp(least, window.saturating_mul(MAX_WINDOWS))
     }
 
     /// A clock that jumps only makes a link look slow for a moment.
@@ -73,5 +99,17 @@ impl Throttle {
                 period == last + 1 && carried[1] > 0
             });
         }
+    }
+}
+
+impl Bank {
+    /// How many bytes of its jobs' results each worker may keep for its next commit, and again in its runs.
+    /// The throttle acts only once they are here, and by then their tasks have ended.
+    pub(crate) fn room_for_results(&self) -> u32 {
+        if self.id == BankId::FIRST {
+            return u32::MAX;
+        }
+        let limit = self.throttle.limit(BankId::FIRST, &self.channels, &self.directory);
+        (limit / WORKERS_PART / self.identities.live.len().max(1)).try_into().unwrap_or(u32::MAX)
     }
 }

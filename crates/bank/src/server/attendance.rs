@@ -12,6 +12,7 @@ use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 use super::cancellations::Watcher;
 use super::links::Links;
 use super::news::Follower;
+use crate::Bank;
 use crate::bank::identities::Identity;
 
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
@@ -74,14 +75,16 @@ impl WorkerLink {
     pub fn send_receipt(
         &mut self,
         links: &mut Links,
-        position: u64,
+        bank: &Bank,
         pace_us: u32,
         idle_percent: u8,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, idle_percent, replies });
+        let (position, room) = (bank.position, bank.room_for_results());
+        let receipt = FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies };
+        links.send(self.link, &receipt);
     }
 
     pub fn send_deliveries(

@@ -15,7 +15,7 @@ use crate::bank::channel::Channel;
 use crate::bank::directory::Directory;
 
 /// No more is sent in a lane while this much is unacknowledged.
-pub(super) const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_BYTES: usize = 4 << 20;
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
 pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 

@@ -9,11 +9,9 @@ use allback_protocol::wait::Need;
 use super::ServerState;
 use super::leader::{Leader, unknown_batches};
 use super::links::Links;
-use super::peer::{Incoming, Peer, WINDOW_BYTES};
+use super::peer::{Incoming, Peer};
+use crate::bank::channel::BUSY_BYTES;
 use crate::command::Command;
-
-/// Batches are acknowledged once a tick, or after this much.
-const ACK_BYTES: usize = WINDOW_BYTES / 4;
 
 impl Leader {
     pub fn connect_peer(&mut self, state: &mut ServerState, bank: BankId, link: LinkId, now: Time) {
@@ -115,8 +113,8 @@ impl Leader {
                 peer.handle_received(channel, batches);
                 if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
                     peer.send_batches(&bank.directory, channel, now);
-                    // Only a trim makes room for what is queued, so it must not wait for the tick.
-                    if channel.has_queued() {
+                    // Only a trim makes room for more, so it must not wait for the tick.
+                    if channel.is_busy() {
                         self.proposals.push(&Command::Trim { to: id, batches });
                     }
                 }
@@ -135,7 +133,7 @@ impl Leader {
         }
     }
 
-    /// Sends new batches, and acknowledges those that fill a window.
+    /// Sends new batches, and acknowledges those that are too large to wait for a tick.
     pub fn update_peers(&mut self, state: &mut ServerState, now: Time) {
         if self.doubts() {
             return;
@@ -145,7 +143,7 @@ impl Leader {
             if !state.bank.epochs.shuts_out(*id) {
                 peer.send_batches(&state.bank.directory, channel, now);
             }
-            if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
+            if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= BUSY_BYTES) {
                 let received = state.bank.channels.received(*id);
                 peer.acknowledge(received, state.bank.position, &mut state.links);
             }

@@ -268,7 +268,7 @@ impl Leader {
                     if has_receipt {
                         line.send_receipt(
                             links,
-                            bank.position,
+                            bank,
                             pace_us,
                             self.balance.idle_percent,
                             identity,

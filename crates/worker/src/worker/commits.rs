@@ -43,7 +43,7 @@ impl Worker {
             || self.demand_changed();
         has_any.then(|| News {
             has_caller,
-            is_pressing: changes.is_pressing(),
+            is_pressing: changes.is_pressing() || self.tasks.has_enough_results(),
             has_sent: changes.is_awaited(),
             has_finished: has_less || !changes.finished.is_empty(),
             has_members: changes.is_heeded,

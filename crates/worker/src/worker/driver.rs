@@ -47,12 +47,13 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
+            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
                     self.bank_stats.record_idle(idle_percent);
+                    self.tasks.set_room_for_results(room as usize);
                     self.handle_replies(replies);
                 }
             }
@@ -103,6 +104,7 @@ impl Worker {
             }
             _ => {}
         }
+        self.resume_senders();
     }
 
     /// Does what has fallen due, a commit above all. It is cheap to call early.
@@ -114,6 +116,7 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
+        self.resume_senders();
         let until = if self.lifecycle.is_working() { now } else { Time::MAX };
         self.backoff.hand_back(&mut self.tasks, until, now);
         let me = self.session.id().filter(|_| self.lifecycle.is_working());
@@ -228,7 +231,8 @@ impl Worker {
         for table in self.saves.handle_receipt() {
             self.tasks.tables.set_recorded(table, true);
         }
-        self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
+        let due = flushes.into_iter().filter(|&ticket| !self.waits.keeps_back(ticket));
+        self.events.extend(due.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         for (asked, reply) in answered {
             if asked.ticket == Ticket::OWN {
                 self.handle_own_reply(asked.request, reply);

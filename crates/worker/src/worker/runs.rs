@@ -201,7 +201,19 @@ impl Worker {
         emitted: Vec<Emitted>,
         now: Time,
     ) -> Ticket {
-        self.stage_during(run, children, emitted, |ticket| Then::Resume(ticket, None), now)
+        let has_results = !emitted.is_empty();
+        let then = |ticket| Then::Resume(ticket, None);
+        let ticket = self.stage_during(run, children, emitted, then, now);
+        if has_results {
+            self.waits.add_sender(run, ticket);
+        }
+        ticket
+    }
+
+    /// How many bytes of its job's results a run may keep until it ends.
+    pub fn room_for_each_run(&self) -> usize {
+        self.tasks.room_for_results()
+            / self.tasks.running().max(self.timing.slots()).max(1) as usize
     }
 
     /// The same for the last `children` of a scope whose continuation has gone ahead. The run must not

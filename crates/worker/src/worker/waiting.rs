@@ -13,9 +13,10 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::{TableId, TaskId};
 
-use super::Worker;
+use super::{Event, Outcome, Worker};
 
 use crate::tasks::State;
+use crate::ticket::Ticket;
 use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
 /// For how long a seated run may get nowhere, unless others of its job rest already. An election takes less.
@@ -38,6 +39,16 @@ pub(super) struct Waits {
     by_run: BTreeMap<usize, Wait>,
     /// Where the favoured run's task is held, unless that run has ended.
     favoured: Option<(usize, TaskId)>,
+    senders: Vec<Sender>,
+}
+
+/// A run that has sent results ahead. If those get its job throttled, it waits on until they have mostly
+/// left its bank. Otherwise any number of runs could each leave theirs there at the same moment, and end.
+struct Sender {
+    at: usize,
+    ticket: Ticket,
+    /// Whether the bank has them.
+    is_taken: bool,
 }
 
 struct Wait {
@@ -51,9 +62,31 @@ impl Waits {
     pub fn is_empty(&self) -> bool {
         self.by_run.is_empty()
     }
+
+    pub fn add_sender(&mut self, run: &Run, ticket: Ticket) {
+        self.senders.push(Sender { at: run.0, ticket, is_taken: false });
+    }
+
+    /// The bank has what `ticket` was for. Says whether its answer is left to [`Worker::resume_senders`].
+    pub fn keeps_back(&mut self, ticket: Ticket) -> bool {
+        let sender = self.senders.iter_mut().find(|it| it.ticket == ticket);
+        sender.map(|it| it.is_taken = true).is_some()
+    }
 }
 
 impl Worker {
+    /// Lets the senders go on whose job is not throttled, or that have been abandoned.
+    pub(super) fn resume_senders(&mut self) {
+        let is_due = |sender: &mut Sender| match self.tasks.get(sender.at) {
+            Some(task) if matches!(task.state, State::Running { .. }) => {
+                sender.is_taken && !self.tasks.is_throttled(task.call.label.job)
+            }
+            _ => true,
+        };
+        let due = self.waits.senders.extract_if(.., is_due).filter(|it| it.is_taken);
+        self.events.extend(due.map(|it| Event::Answered(it.ticket, Outcome::Ok)));
+    }
+
     /// Frees the slot of a run that begins to wait for bytes, unless `limit` runs are out already.
     pub fn leave_slot(&mut self, limit: u32, now: Time) -> Leave {
         self.slots.leave(limit, now)
@@ -99,7 +132,10 @@ impl Worker {
             let is_stuck = || match *what {
                 WaitsFor::Home => true,
                 WaitsFor::Table(table) => is_obstructed(table),
-                WaitsFor::Bank => self.tasks.is_held_up(at),
+                WaitsFor::Bank => {
+                    self.tasks.is_held_up(at)
+                        || self.waits.senders.iter().any(|it| it.at == at && it.is_taken)
+                }
             };
             if !(has_lease && (*keeps_slot || quarantine.is_on()) && is_stuck()) {
                 *since = now;
@@ -120,6 +156,13 @@ impl Worker {
             }
         }
         for (run, what) in overdue {
+            // Its results are on their way, and to run it again would only send them twice.
+            if let Some(sender) =
+                self.waits.senders.extract_if(.., |it| it.at == run.0 && it.is_taken).next()
+            {
+                self.events.push_back(Event::Answered(sender.ticket, Outcome::Ok));
+                continue;
+            }
             if !self.lifecycle.is_working() || self.is_abandoned(&run) {
                 continue;
             }

@@ -1,0 +1,28 @@
+# A verdict waited for megabytes of results on a slow link between banks
+
+**How it showed.** A hundred tasks emitted 50 KB each, behind a link of 0.5 MB/s to the first bank. The verdict came 10 s after the last of them.
+
+**Found by** its author, by reading.
+
+**Cause.** Three amounts were fixed, whatever the link carried. The throttle saw only what had no room in a window of 4 MiB, and allowed 4 MiB of that. A worker gathered up to 4 MiB for a commit before the throttle could see any. And each run kept 64 KiB until it ended.
+
+**Fix.** All three follow what the channel has carried in the last second.
+
+- The throttle counts the results in the window too, and its limit begins at 256 KiB.
+- Each receipt tells a worker its part of a quarter of that limit. With so many results in its next commit it starts no task, and a run sends ahead once it has more than its slot's part.
+- A run whose results get its job throttled waits on until that ends. Otherwise all slots could leave theirs at the same moment, and end.
+
+That job's verdict now comes after 0.5 to 1.1 s.
+
+**Not chosen:** a window that shrinks. Where slow disks make the round trip long, it would take a link for slow that is not, and drain the queues later than before.
+
+**Tests.** `a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link` in `sim/tests/channels.rs`, and `a_run_whose_results_get_its_job_throttled_…` in `crates/worker/tests/waits.rs`.
+
+**Cost.** A job that suddenly emits much is throttled for a few round trips, until the link has shown what it carries. At any bank but the first, a run that emits over 4 KiB may wait for a commit, and for as long as its job is throttled.
+Receipts and snapshots have another encoding.
+
+**What is left.**
+
+- While the first bank is out of reach, the limit is 8 MiB as before, so that jobs which emit little go on. On a slow link [that takes long](../../known/banks/slow_link_after_an_outage.sh) after the heal. Nobody knows beforehand what the link will carry then, and the same holds for one that suddenly slows.
+- Results for a scope or a shared goal count only together, and do not go ahead. A run may have 4 MiB of them.
+- One result may have 1 MiB, and each slot may keep 4 KiB.
