@@ -7,4 +7,12 @@ An offer to a bound is promised to every worker within 250 ms. In the simulator,
 - **Fix:** while work waits for room in the window, offers go in the lane for credit, which is sealed at once. The same offer now takes 123 ms.
 - **Regression test:** `an_offer_does_not_wait_behind_the_results_of_its_job` in `sim/tests/channels.rs`.
 - **Cost:** up to half a window of offers may be ahead of other credit. Beyond that they wait their turn as before.
-- **What is left:** an offer still follows the window of 4 MiB that is already on its link. That takes over 250 ms if a busy link carries under about 20 MB/s.
+
+## And behind what was on the link already
+
+An offer still followed the window of 4 MiB that had been given to its link: 1 s at 4 MB/s. Its author found that too.
+
+- **Fix:** work is sent in pieces of 16 KiB, as *bulk*, which any other frame overtakes until it is written to the socket. An offer takes the lane for credit as soon as 64 KiB of work are on their way. The same offer now takes 40 to 50 ms.
+- **Tests:** `an_offer_does_not_wait_behind_what_is_on_the_link_already` in `sim/tests/channels.rs`, and `plain_frames_overtake_bulk_…` in `crates/net/src/hub.rs`.
+- **Cost:** the receiver copies each batch once more, and the protocol has one more message.
+- **What is left:** an offer cannot overtake the 32 KiB that are being written, [what the kernel has](slow-link-hung-a-job.md#what-the-fix-broke), or what waits in the network's own queues.

@@ -35,6 +35,8 @@ pub(crate) struct Network {
     pub datagram_trouble: Option<u32>,
     /// How many bytes each link carries in a second, each way.
     pub bandwidth: Option<u32>,
+    /// The same for links between banks, if they differ.
+    pub bank_bandwidth: Option<u32>,
     /// By when they arrive, and then in the order of sending. Each has its sender.
     datagrams: BTreeMap<(Time, u64), (Machine, Inbox, Bytes)>,
     datagrams_sent: u64,
@@ -78,6 +80,8 @@ struct End {
     state: State,
     /// `None` is the end of the stream.
     arriving: VecDeque<(Time, Option<Bytes>)>,
+    /// How many of the last frames that were sent to it are bulk.
+    bulk: usize,
     is_due: bool,
     /// Doubles for as long as nothing gets through, so a link stays silent well after its cut heals.
     backoff: Duration,
@@ -106,6 +110,7 @@ impl Network {
             garble_rarity: None,
             datagram_trouble: None,
             bandwidth: None,
+            bank_bandwidth: None,
             datagrams: BTreeMap::new(),
             datagrams_sent: 0,
             ends: Vec::new(),
@@ -135,6 +140,13 @@ impl Network {
                         matches!(self.ends[end & !1].port, Port::Worker | Port::Reader);
                     let frame = if is_callers { self.garble(frame) } else { frame };
                     self.send(end, Some(frame), now);
+                }
+            }
+            LinkCommand::SendBulk(id, frame) => {
+                if let Some(&end) = self.hosts[machine].ends.get(&(port, id)) {
+                    let bulk = std::mem::take(&mut self.ends[end ^ 1].bulk);
+                    self.send(end, Some(frame), now);
+                    self.ends[end ^ 1].bulk = bulk + 1;
                 }
             }
             LinkCommand::Close(id) => {
@@ -272,6 +284,7 @@ impl Network {
     fn lose_suffix(&mut self, end: usize) {
         let arriving = &mut self.ends[end].arriving;
         arriving.truncate(self.rng.usize(..=arriving.len()));
+        self.ends[end].bulk = 0;
     }
 
     fn close(&mut self, end: usize, now: Time) {
@@ -287,13 +300,19 @@ impl Network {
         if self.ends[from ^ 1].state == State::Unanswered {
             delay *= 3;
         }
-        let arriving = &mut self.ends[from ^ 1].arriving;
+        let is_from_a_bank = self.ends[from & !1].port == Port::Server;
+        let bandwidth = self.bank_bandwidth.filter(|_| is_from_a_bank).or(self.bandwidth);
+        let End { arriving, bulk, .. } = &mut self.ends[from ^ 1];
+        // The first frame is on its way, and the end of the stream overtakes nothing.
+        *bulk = if frame.is_some() { arriving.len().saturating_sub(1).min(*bulk) } else { 0 };
+        let place = arriving.len() - *bulk;
         let mut at = now + Duration::from_nanos(delay);
-        if let Some((bandwidth, frame)) = self.bandwidth.zip(frame.as_ref()) {
-            let is_free_at = arriving.back().map_or(at, |&(last, _)| last.max(at));
-            at = is_free_at + Duration::from_secs(frame.len() as u64) / bandwidth;
+        if let Some((bandwidth, frame)) = bandwidth.zip(frame.as_ref()) {
+            let takes = Duration::from_secs(frame.len() as u64) / bandwidth;
+            at = arriving.range(..place).next_back().map_or(at, |&(last, _)| last.max(at)) + takes;
+            arriving.range_mut(place..).for_each(|(at, _)| *at += takes);
         }
-        arriving.push_back((at, frame));
+        arriving.insert(place, (at, frame));
         self.schedule(from ^ 1);
     }
 
@@ -325,6 +344,6 @@ impl Network {
 impl End {
     fn new(machine: Machine, port: Port, id: LinkId, state: State) -> End {
         let arriving = VecDeque::new();
-        End { machine, port, id, state, arriving, is_due: false, backoff: FIRST_BACKOFF }
+        End { machine, port, id, state, arriving, bulk: 0, is_due: false, backoff: FIRST_BACKOFF }
     }
 }

@@ -58,6 +58,8 @@ pub struct Shape {
     pub delay: Duration,
     /// How many bytes a link carries in a second, if there is a limit.
     pub bandwidth: Option<u32>,
+    /// The same for links between banks, if they differ.
+    pub bank_bandwidth: Option<u32>,
     /// How many bytes of tables each worker can save in a second, if there is a limit.
     pub save_rate: Option<u32>,
     /// How much may be unsaved after its put has returned, for each failure domain.
@@ -106,6 +108,7 @@ impl Default for Shape {
             keeps_tokens: false,
             delay: ms(1),
             bandwidth: None,
+            bank_bandwidth: None,
             save_rate: None,
             unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
@@ -154,6 +157,7 @@ impl Shape {
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
             window_bytes: [Rules::default().window_bytes, 300, 3000][(seed >> 16) as usize % 3],
             bandwidth: None,
+            bank_bandwidth: None,
             save_rate: None,
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],

@@ -99,6 +99,7 @@ impl World {
         };
         world.network.datagram_trouble = world.shape.datagram_trouble;
         world.network.bandwidth = world.shape.bandwidth;
+        world.network.bank_bandwidth = world.shape.bank_bandwidth;
         first.into_iter().for_each(|machine| world.start(machine));
         world
     }

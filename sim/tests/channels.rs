@@ -66,6 +66,28 @@ fn a_verdict_does_not_wait_for_the_results_of_many_runs() {
     });
 }
 
+/// Many short runs, some that end together, and one with large results.
+#[test]
+fn a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link() {
+    for (workers, runs, work, results, padding) in [
+        (2, 3000, 1, 1, 2000),
+        (2, 120, 1, 1, 50_000),
+        (24, 96, 3000, 1, 60_000),
+        (2, 4, 1, 3, 900_000),
+    ] {
+        let shape =
+            Shape { window_bytes: 4 << 20, workers: vec![Some(1); workers], ..narrow_shape() };
+        let mut world =
+            World::new(Shape { bandwidth: None, bank_bandwidth: Some(500_000), ..shape });
+        let emits = vec![Step::Emit { tables: 0, padding }; results];
+        let steps = Vec::from_iter([Step::Work(ms(work))].into_iter().chain(emits));
+        let children = Vec::from_iter((0..runs).map(|_| Step::spawn(world.task(steps.clone()))));
+        let root = world.task(children);
+        world.submit(Mission::new(root));
+        expect_prompt_verdicts(&mut world, ms(0), 1);
+    }
+}
+
 #[test]
 fn no_long_wait_follows_a_run_that_has_spawned_much() {
     let mut world = narrow_world();
@@ -249,6 +271,21 @@ fn an_offer_does_not_wait_behind_the_results_of_its_job() {
     let root = world.task(children);
     world.submit(Mission::new(root));
     world.run_until(|world| world.report().done == 1);
+    let took = world.report().worst_spread;
+    assert!((ms(1)..=ms(250)).contains(&took), "it took {took:?}");
+}
+
+/// One result after another keeps a window of the usual size on the link.
+#[test]
+fn an_offer_does_not_wait_behind_what_is_on_the_link_already() {
+    let shape = Shape { bandwidth: None, bank_bandwidth: Some(1_000_000), ..narrow_shape() };
+    let mut world = World::new(Shape { window_bytes: 4 << 20, ..shape });
+    let flood = world.task(vec![Step::Emit { tables: 0, padding: 900_000 }; 20]);
+    let offer = Step::Offer { is_max: false, cost: 1000, tables: 0 };
+    let look = Step::AwaitBound { is_max: false, cost: 1000 };
+    let offerer = world.task([Step::Work(ms(3000)), offer, look]);
+    [offerer, flood].into_iter().for_each(|root| world.submit(Mission::new(root)));
+    world.run_until(|world| world.is_done(offerer));
     let took = world.report().worst_spread;
     assert!((ms(1)..=ms(250)).contains(&took), "it took {took:?}");
 }

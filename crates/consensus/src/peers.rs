@@ -437,7 +437,7 @@ mod tests {
             peers.tick(now);
             while let Some(command) = peers.poll_link() {
                 match command {
-                    LinkCommand::Dial(..) => {}
+                    LinkCommand::Dial(..) | LinkCommand::SendBulk(..) => {}
                     LinkCommand::Send(link, hello) => unread.push_back((link, hello)),
                     LinkCommand::Close(_) => return Some(now),
                 }

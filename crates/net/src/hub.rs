@@ -1,6 +1,6 @@
 //! Many links, served by one thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,17 +54,21 @@ impl Hub {
                     Box::pin(async move { connect(&address, service, &security).await }),
                 );
             }
-            LinkCommand::Send(id, frame) => {
-                let Some(link) = self.links.get(&id) else { return };
-                let (role, bytes) = (link.peer.role, cost(&frame));
-                if link.unsent.fetch_add(bytes, Relaxed) < MAX_UNSENT_BYTES {
-                    let _ = link.frames.send(frame);
-                    self.weigh(role, bytes);
-                } else if self.give_up(id) {
-                    tracing::warn!("closing a link whose peer does not keep up");
-                }
-            }
+            LinkCommand::Send(id, frame) => self.send(id, Queued::Plain(frame)),
+            LinkCommand::SendBulk(id, frame) => self.send(id, Queued::Bulk(frame)),
             LinkCommand::Close(id) => drop(self.links.remove(&id)),
+        }
+    }
+
+    fn send(&mut self, id: LinkId, queued: Queued) {
+        let Some(link) = self.links.get(&id) else { return };
+        let (Queued::Plain(frame) | Queued::Bulk(frame)) = &queued;
+        let (role, bytes) = (link.peer.role, cost(frame));
+        if link.unsent.fetch_add(bytes, Relaxed) < MAX_UNSENT_BYTES {
+            let _ = link.frames.send(queued);
+            self.weigh(role, bytes);
+        } else if self.give_up(id) {
+            tracing::warn!("closing a link whose peer does not keep up");
         }
     }
 
@@ -160,7 +164,7 @@ impl Hub {
         let (frames, queue) = mpsc::unbounded_channel();
         let (_open, closed) = oneshot::channel::<()>();
         let unsent = Arc::new(AtomicUsize::new(0));
-        let (outbox, inbox) = (Outbox { queue, unsent: unsent.clone() }, self.inbox.clone());
+        let (outbox, inbox) = (Outbox::new(queue, unsent.clone()), self.inbox.clone());
         let task = tokio::spawn(async move {
             let run = async { carry(id, connecting.await?, outbox, &inbox).await };
             let linger = async {
@@ -215,6 +219,9 @@ const MAX_UNREAD_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Stands for the unsent bytes of a link that was closed for that reason.
 const GIVEN_UP: usize = usize::MAX / 2;
+const MAX_FRAMES_AT_ONCE: usize = 256;
+/// Nothing can overtake the bulk that is being written, so that is little.
+const BULK_AT_ONCE_BYTES: usize = 32 << 10;
 /// How often the core hears of a frame that is still arriving.
 const PROGRESS: Duration = Duration::from_millis(200);
 /// How long a link that the core closed may take to send the rest.
@@ -222,7 +229,7 @@ const LINGER: Duration = Duration::from_millis(500);
 
 /// The hub's end of a link. Dropping it closes the link.
 struct HubLink {
-    frames: mpsc::UnboundedSender<Bytes>,
+    frames: mpsc::UnboundedSender<Queued>,
     unsent: Arc<AtomicUsize>,
     /// How much it holds of an unfinished frame.
     arrived: usize,
@@ -233,9 +240,47 @@ struct HubLink {
     _open: oneshot::Sender<()>,
 }
 
+enum Queued {
+    Plain(Bytes),
+    Bulk(Bytes),
+}
+
 struct Outbox {
-    queue: mpsc::UnboundedReceiver<Bytes>,
+    queue: mpsc::UnboundedReceiver<Queued>,
+    bulk: VecDeque<Bytes>,
     unsent: Arc<AtomicUsize>,
+}
+
+impl Outbox {
+    fn new(queue: mpsc::UnboundedReceiver<Queued>, unsent: Arc<AtomicUsize>) -> Outbox {
+        Outbox { queue, bulk: VecDeque::new(), unsent }
+    }
+
+    /// Waits for the next frames to write. It gives none once the link is closed and all have been given.
+    async fn take(&mut self, frames: &mut Vec<Bytes>) {
+        let mut next = match self.bulk.is_empty() {
+            true => self.queue.recv().await,
+            false => self.queue.try_recv().ok(),
+        };
+        while let Some(queued) = next {
+            match queued {
+                Queued::Plain(frame) => frames.push(frame),
+                Queued::Bulk(frame) => self.bulk.push_back(frame),
+            }
+            // Bulk must not overtake the plain frames that are left in the queue.
+            if frames.len() == MAX_FRAMES_AT_ONCE {
+                return;
+            }
+            next = self.queue.try_recv().ok();
+        }
+        let mut bytes = 0;
+        while bytes < BULK_AT_ONCE_BYTES
+            && let Some(frame) = self.bulk.pop_front()
+        {
+            bytes += cost(&frame);
+            frames.push(frame);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -306,7 +351,11 @@ async fn carry(
     };
     let write = async {
         let mut frames = Vec::new();
-        while outbox.queue.recv_many(&mut frames, 256).await > 0 {
+        loop {
+            outbox.take(&mut frames).await;
+            if frames.is_empty() {
+                break;
+            }
             match outgoing.send(&frames).await {
                 Ok(()) => {}
                 Err(NetError::Io(_)) => break,
@@ -342,4 +391,23 @@ async fn a_replica_hears_of_a_frame_that_is_still_arriving() {
     hub.start(id, Credential::PLAIN_TEXT, std::future::pending());
     hub.links.get_mut(&id).unwrap().known = true;
     assert!(matches!(hub.accept(LinkReport::Progress(id, 1)), Some(LinkEvent::Progress(_))));
+}
+
+#[tokio::test]
+async fn plain_frames_overtake_bulk_and_bulk_overtakes_nothing() {
+    let (sender, queue) = mpsc::unbounded_channel();
+    let mut outbox = Outbox::new(queue, Arc::default());
+    let mut next = async || {
+        let mut frames = Vec::new();
+        outbox.take(&mut frames).await;
+        Vec::from_iter(frames.iter().map(|frame| frame[0]))
+    };
+    let plain = |name| sender.send(Queued::Plain(vec![name].into())).unwrap();
+    let bulk = |name| sender.send(Queued::Bulk(vec![name; BULK_AT_ONCE_BYTES].into())).unwrap();
+    (0..=MAX_FRAMES_AT_ONCE).for_each(|_| plain(0));
+    (1..=3).for_each(bulk);
+    assert_eq!([next().await, next().await], [vec![0; MAX_FRAMES_AT_ONCE], vec![0, 1]]);
+    plain(4);
+    drop(sender);
+    assert_eq!([next().await, next().await, next().await], [vec![4, 2], vec![3], vec![]]);
 }

@@ -88,8 +88,17 @@ impl Dialer {
 
     /// Sends to the leader. Without a link it is lost, as it may be with one.
     pub fn send(&mut self, message: &ToBank, now: Time) {
+        self.send_as(LinkCommand::Send, message, now);
+    }
+
+    /// The same for a message that [makes way](LinkCommand::SendBulk) for others.
+    pub fn send_bulk(&mut self, message: &ToBank, now: Time) {
+        self.send_as(LinkCommand::SendBulk, message, now);
+    }
+
+    fn send_as(&mut self, command: fn(LinkId, Bytes) -> LinkCommand, message: &ToBank, now: Time) {
         let Some(link) = self.leader else { return };
-        self.commands.push_back(LinkCommand::Send(link, codec::encode(message)));
+        self.commands.push_back(command(link, codec::encode(message)));
         if let Some(DialState::Open { sent_at, .. }) = self.state(link) {
             *sent_at = now;
         }

@@ -1,7 +1,7 @@
 //! How the I/O-free cores see the network and the clock.
 //!
 //! A **link** is one connection: it carries whole frames in order until it closes, and may lose any
-//! suffix of them. A core is fed [`LinkEvent`]s and asked for [`LinkCommand`]s, by real sockets or
+//! suffix of them. Only [bulk](LinkCommand::SendBulk) may be overtaken. A core is fed [`LinkEvent`]s and asked for [`LinkCommand`]s, by real sockets or
 //! by the simulator.
 
 use bytes::Bytes;
@@ -49,6 +49,8 @@ pub enum LinkCommand {
     Dial(LinkId, Address),
     /// Sends a frame.
     Send(LinkId, Bytes),
+    /// Sends a frame that makes way: until it sets out, later ones overtake it, unless they too are sent so.
+    SendBulk(LinkId, Bytes),
     /// Closes a link, after a brief attempt to send what is queued on it.
     Close(LinkId),
 }

@@ -111,6 +111,8 @@ pub enum ToBank<'a> {
         /// How much of each it takes, as tasks count in memory.
         bytes: u32,
     },
+    /// More of the bytes with which another bank's next batch of work begins. That has the last of them.
+    Piece(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What a bank sends to a caller.

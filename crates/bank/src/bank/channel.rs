@@ -412,12 +412,12 @@ impl Sender<'_> {
     }
 
     /// How many bytes of work may overtake the rest, in the lane for credit. They hold up all credit
-    /// behind them, so it is little, and none unless work waits for room in the window.
+    /// behind them, so it is little, and none unless there is much work to overtake.
     pub fn room_to_overtake(&self) -> usize {
         let credit = &self.channel.outboxes[Lane::Credit as usize];
         let room =
             (self.window_bytes / 2).saturating_sub(credit.sealed_bytes + credit.unsealed.len());
-        if self.channel.has_queued() { room } else { 0 }
+        if self.channel.is_busy() { room } else { 0 }
     }
 
     /// Whether work waits for room in the window.
@@ -439,9 +439,10 @@ impl Channel {
         !self.outboxes[Lane::Work as usize].queued.is_empty()
     }
 
-    /// Whether so much work is on its way that a trim may let some go, or a throttled job go on.
+    /// Whether so much work is on its way that the link may be full.
     pub fn is_busy(&self) -> bool {
-        self.has_queued() || self.outboxes[Lane::Work as usize].sealed_bytes >= BUSY_BYTES
+        let work = &self.outboxes[Lane::Work as usize];
+        self.has_queued() || work.sealed_bytes + work.unsealed.len() >= BUSY_BYTES
     }
 
     pub fn outboxes(&self) -> &PerLane<Outbox> {

@@ -16,6 +16,8 @@ use crate::bank::directory::Directory;
 
 /// No more is sent in a lane while this much is unacknowledged.
 const WINDOW_BYTES: usize = 4 << 20;
+/// Work is sent in frames of this size, since credit, offers and bounds can overtake it only between two.
+const PIECE_BYTES: usize = 16 << 10;
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
 pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
@@ -69,6 +71,8 @@ pub(super) struct Incoming {
     pub unacked_bytes: usize,
     /// Whether a batch came while this bank was in doubt.
     pub was_ignored: bool,
+    /// What has come of its next batch of work.
+    pub pieces: Vec<u8>,
 }
 
 impl Peer {
@@ -191,7 +195,16 @@ impl Peer {
             {
                 progress.sent += 1;
                 progress.unacked_bytes += items.len();
-                self.dialer.send(&ToBank::Batch { lane, seq: progress.sent, items }, now);
+                let seq = progress.sent;
+                if lane == Lane::Credit {
+                    self.dialer.send(&ToBank::Batch { lane, seq, items }, now);
+                    continue;
+                }
+                let (pieces, items) = items.split_at(items.len().saturating_sub(PIECE_BYTES));
+                for piece in pieces.chunks(PIECE_BYTES) {
+                    self.dialer.send_bulk(&ToBank::Piece(piece), now);
+                }
+                self.dialer.send_bulk(&ToBank::Batch { lane, seq, items }, now);
             }
         }
     }

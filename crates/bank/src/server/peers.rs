@@ -3,7 +3,7 @@
 use allback_protocol::BankId;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, ToBank};
+use allback_protocol::message::{Caller, FromBank, Hello, Lane, ToBank};
 use allback_protocol::wait::Need;
 
 use super::ServerState;
@@ -18,7 +18,8 @@ impl Leader {
         self.meet_peers(state);
         let doubts = self.doubts();
         let Some(peer) = self.peers.get_mut(&bank) else { return };
-        let incoming = Incoming { link, acked: None, unacked_bytes: 0, was_ignored: false };
+        let (acked, unacked_bytes, was_ignored, pieces) = Default::default();
+        let incoming = Incoming { link, acked, unacked_bytes, was_ignored, pieces };
         if let Some(old) = peer.incoming.replace(incoming) {
             state.links.close(old.link);
         }
@@ -46,12 +47,22 @@ impl Leader {
         peer.called_at = Some(now);
         match message {
             ToBank::Ping => {}
-            ToBank::Batch { .. } if doubts => incoming.was_ignored = true,
-            ToBank::Batch { items, .. } if items.len() > MAX_BATCH_BYTES => {
-                state.links.refuse(link, format_args!("a batch of {} bytes", items.len()));
+            ToBank::Piece(piece) if incoming.pieces.len() + piece.len() > MAX_BATCH_BYTES => {
+                state.links.refuse(link, "too many pieces of a batch");
             }
-            ToBank::Batch { lane, seq, items } => {
-                if seq == peer.proposed[lane as usize] + 1 {
+            ToBank::Piece(piece) => incoming.pieces.extend_from_slice(piece),
+            ToBank::Batch { lane, seq, items: end } => {
+                let mut whole = match lane {
+                    Lane::Work => std::mem::take(&mut incoming.pieces),
+                    Lane::Credit => Vec::new(),
+                };
+                whole.extend_from_slice(end);
+                let items = &whole[..];
+                if doubts {
+                    incoming.was_ignored = true;
+                } else if items.len() > MAX_BATCH_BYTES {
+                    state.links.refuse(link, format_args!("a batch of {} bytes", items.len()));
+                } else if seq == peer.proposed[lane as usize] + 1 {
                     peer.proposed[lane as usize] = seq;
                     incoming.unacked_bytes += items.len();
                     self.proposals.push(&Command::Batch { from, lane, seq, items });
