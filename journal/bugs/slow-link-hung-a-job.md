@@ -19,6 +19,8 @@
 A worker that was paused in the middle of a commit kept its lease for as long as its kernel had bytes to send: 2.6 MB, so that behind 2 Mbit/s it was fenced only after 13.7 s. A bank's caller now leaves at most 64 KiB unsent in its kernel,
 and that case takes about 4 s. `a_banks_caller_leaves_little_for_its_kernel_to_send` in `crates/net/tests/connections.rs` tests it. A large frame costs more calls to write.
 
-What is already on its way, or in a proxy, still renews the lease until it has arrived. Behind 1 Mbit/s a paused worker was fenced after 3.5 to 4 s, and behind 256 kbit/s after 4 to 7.4 s
-([the test](../../known/banks/paused_worker_on_a_slow_link.sh)). We tried leaving less unsent. With 16 KiB it still took up to 6 s. With 4 KiB it took up to 4.1 s in four runs, but that only moves the rate at which it shows,
-and a large frame would need up to sixteen times as many calls. A cure needs a sign of life that does not wait behind a frame, as on a second link.
+That was still too much behind 256 kbit/s, where a paused worker was fenced after 4 to 7.4 s, as a tester of the fix found. Any fixed amount only moves the rate at which it shows. So it is now
+a quarter of what the kernel has taken in the last 0.1 to 0.2 s, from 2 to 64 KiB. The kernel heeds that only between segments, so while it is under 64 KiB each write is that small, and is kept apart from the next.
+That worker is now fenced after 2.9 s. The test is `a_banks_caller_leaves_less_for_its_kernel_if_less_gets_through`. A large frame on a link that was quiet costs some twenty more calls to write.
+
+What is already in the network's queues, or in a proxy, still renews the lease until it has arrived.

@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use crate::credentials::{NODE_NAME, identify};
 use crate::frame::REVOKED;
 use crate::revocation::{Revocable, revoked_replicas};
+use crate::sparing::Sparing;
 use crate::{Connection, NetError, Security};
 
 /// What a connection is for.
@@ -108,7 +109,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_READ_BYTES: usize = 32 << 10;
 
 pub(crate) async fn dial(
-    mut stream: TcpStream,
+    stream: TcpStream,
     peer: &str,
     service: Service,
     security: &Security,
@@ -116,9 +117,19 @@ pub(crate) async fn dial(
     tune(&stream)?;
     if service == Service::Tables {
         make_way(&stream);
-    } else if service == Service::Bank {
-        keep_little_unsent(&stream);
     }
+    match service {
+        Service::Bank => greet(Sparing::new(stream), peer, service, security).await,
+        _ => greet(stream, peer, service, security).await,
+    }
+}
+
+async fn greet(
+    mut stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    peer: &str,
+    service: Service,
+    security: &Security,
+) -> Result<Connection, NetError> {
     let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
@@ -199,13 +210,6 @@ pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     let period = Duration::from_secs(30);
     SockRef::from(stream)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(period).with_interval(period))
-}
-
-/// A bank takes any bytes that arrive for a sign of life. By default the kernel would go on sending
-/// megabytes for a caller that has been paused, and on a slow link renew its lease for many seconds.
-fn keep_little_unsent(stream: &TcpStream) {
-    // This does not limit what is on its way, so a fast link is still filled.
-    let _ = SockRef::from(stream).set_tcp_notsent_lowat(64 << 10);
 }
 
 /// Marks a socket as carrying bulk, so that queues which heed that let leases, commits and loans pass.

@@ -16,6 +16,7 @@ mod private;
 mod revocation;
 mod security;
 mod signpost;
+mod sparing;
 
 pub use connection::{Connection, Incoming, Outgoing, connect};
 pub use credentials::{add_credential, make_credentials, read_credential};

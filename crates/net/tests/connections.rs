@@ -187,3 +187,21 @@ async fn a_banks_caller_leaves_little_for_its_kernel_to_send() {
     }
     assert!(taken < 512 << 10, "the kernel took {taken} bytes");
 }
+
+/// Its peer takes next to nothing, as if the link were very slow.
+#[tokio::test]
+async fn a_banks_caller_leaves_less_for_its_kernel_if_less_gets_through() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let node = socket.listen(1).unwrap();
+    let (address, plain) = (node.local_addr().unwrap().to_string(), Security::default());
+    let (connection, _never_read) = tokio::join!(connect(&address, Service::Bank, &plain), async {
+        let (mut stream, _) = node.accept().await.unwrap();
+        let hello = Hello { version: VERSION, tls: false, service: Service::Bank as u8 };
+        stream.write_all(&hello.encode()).await.unwrap();
+        stream
+    });
+    let (mut connection, frame) = (connection.unwrap(), [0; 32 << 10]);
+    assert!(timeout(Duration::from_millis(200), connection.send(&frame)).await.is_err());
+}
