@@ -1,4 +1,4 @@
-# A replica reads and checks all of its folder before it serves, and after a power loss none of that is
+# A replica reads and checks all of its snapshot and log before it serves, and after a power loss none of that is
 # in memory. Here 160 MB at 20 MB/s stand for gigabytes on a real disk.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'

@@ -59,6 +59,14 @@ impl Blob {
         (blob.id() == id).then_some(blob)
     }
 
+    /// One that is [in a file](Blob::move_to_file) from the start, if that is as long as `size` bytes need.
+    /// None of it is read.
+    pub fn in_file(id: BlobId, size: usize, mapping: Bytes, read_ahead: fn(&[u8])) -> Option<Blob> {
+        let fits = mapping.len() == size + size.div_ceil(DATA) * CHECKSUM;
+        let place = ArcSwap::from_pointee(Place::File { mapping, read_ahead, is_scratch: false });
+        fits.then(|| Blob(Arc::new(BlobInner { id, size, place })))
+    }
+
     /// What its file must hold.
     pub fn to_file(&self) -> Vec<u8> {
         let mut file = Vec::with_capacity(self.size().div_ceil(DATA) * BLOCK);

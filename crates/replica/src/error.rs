@@ -45,7 +45,7 @@ pub enum Error {
     /// The backup of a replica cannot be restored.
     #[error("its copy {} is damaged or incomplete", .0.display())]
     DamagedBackup(PathBuf),
-    /// A blob's file has changed while the replica ran.
+    /// A blob's file was found damaged while the replica ran.
     #[error(
         "{} is damaged, and nothing of it was used. Start the replica again: it will get what it \
          lacks from the others",

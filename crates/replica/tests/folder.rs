@@ -87,6 +87,39 @@ fn a_blob_leaves_memory_and_is_written_once_and_missed_if_it_is_damaged() {
 }
 
 #[test]
+fn a_start_does_not_wait_for_many_blobs_and_their_damage_is_found_all_the_same() {
+    let large = || {
+        let mut snapshot = snapshot(8, 10);
+        snapshot.blobs = (0..10).map(|n| Blob::new(vec![n; 4 << 20].into())).collect();
+        snapshot.blobs.sort_by_key(Blob::id);
+        snapshot
+    };
+    let (dir, snapshot) = (tempdir().unwrap(), large());
+    let last = dir.path().join("volumes").join(snapshot.blobs[9].id().to_string());
+    let open = || Folder::open(dir.path(), BANK).unwrap();
+    open().0.write([Write::Install(snapshot.clone())]).unwrap();
+    let read = open().1.snapshot.unwrap();
+    assert!(read == snapshot && read.blobs[9].read_all() == snapshot.blobs[9].read_all());
+
+    flip(&last, 5000);
+    let (mut folder, saved) = open();
+    assert!(!saved.is_blank(), "it has read every blob");
+    let found = (0..6000).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        folder.write([]).err()
+    });
+    assert!(matches!(found, Some(allback_replica::Error::DamagedBlob(file)) if file == last));
+    drop(folder);
+    assert!(open().1.is_blank());
+
+    // A file that ends after a whole block has no checksum that fails.
+    open().0.write([Write::Install(large())]).unwrap();
+    assert!(!open().1.is_blank());
+    open_file(&last).set_len(1 << 20).unwrap();
+    assert!(open().1.is_blank());
+}
+
+#[test]
 fn a_blob_that_is_damaged_while_in_use_gives_no_bytes_and_is_not_taken_for_a_sound_one() {
     let (dir, first, second) = (tempdir().unwrap(), blob(1), blob(1));
     let mut folder = Folder::open(dir.path(), BANK).unwrap().0;

@@ -76,6 +76,16 @@ pub fn load(dir: &Path, id: BlobId) -> Result<Blob, ReadError> {
     Ok(blob)
 }
 
+/// The same without reading it. That its file is missing, or of another size, shows all the same.
+pub fn open(dir: &Path, id: BlobId, size: usize) -> Result<Blob, ReadError> {
+    let path = file(dir, id);
+    let blob = match map(&path).and_then(for_lookups) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        mapping => Blob::in_file(id, size, mapping.at(&path)?, read_ahead),
+    };
+    blob.ok_or(ReadError::Damaged(path))
+}
+
 /// The files of all blobs but those that are `kept`. Whatever has another kind of name is not ours.
 pub fn others(dir: &Path, kept: &BTreeSet<BlobId>) -> Result<Vec<PathBuf>, Error> {
     let folder = dir.join(BLOBS);

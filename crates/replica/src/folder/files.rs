@@ -12,6 +12,7 @@ pub const END: &str = "end-of-log";
 pub const SNAPSHOT: &str = "snapshot-";
 pub const SET_ASIDE: &str = "damaged-";
 pub const BLOBS: &str = "volumes";
+pub const SUSPECT: &str = "check-volumes";
 
 pub enum ReadError {
     /// The file is not as it was written.

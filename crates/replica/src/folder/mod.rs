@@ -9,6 +9,7 @@ mod end;
 mod files;
 mod recovery;
 mod restore;
+mod scrub;
 mod segment;
 mod snapshot;
 
@@ -27,6 +28,7 @@ use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::restore::restore_folder;
+use self::scrub::Scrub;
 use self::segment::Segment;
 use self::snapshot::Stored;
 use crate::error::{At, Error};
@@ -49,6 +51,7 @@ pub struct Folder {
     /// A snapshot that is waiting for that.
     unsaved: Option<Snapshot>,
     has_litter: bool,
+    scrub: Option<Scrub>,
     _lock: File,
 }
 
@@ -65,9 +68,10 @@ impl Folder {
     ///
     /// No part of a damaged log is used. Its files are set aside in a subfolder, and the replica
     /// starts blank. Only a last record that was never confirmed may be broken, as a crash leaves it.
+    /// Damage in any but the first few blobs is found a little later, and is an error of [`Folder::write`].
     pub fn open(dir: &Path, bank: BankId) -> Result<(Folder, Saved), Error> {
         let lock = lock(dir)?;
-        let found = match recovery::read(dir) {
+        let found = match recovery::read(dir, scrub::bytes_to_check(dir)) {
             Ok(found) => found,
             Err(ReadError::Failed(error)) => return Err(error),
             Err(ReadError::Damaged(file)) => {
@@ -81,7 +85,8 @@ impl Folder {
                 Found::default()
             }
         };
-        let Found { saved, mut segments, end, previous_bytes, .. } = found;
+        scrub::note_checked(dir)?;
+        let Found { saved, mut segments, end, previous_bytes, unchecked, .. } = found;
         if let Some(found) = found.bank.filter(|&found| found != bank && !saved.is_blank()) {
             return Err(Error::OtherBank { dir: dir.into(), found, wanted: bank });
         }
@@ -110,6 +115,7 @@ impl Folder {
             chore: None,
             unsaved: None,
             has_litter: true,
+            scrub: (!unchecked.is_empty()).then(|| Scrub::start(dir, unchecked)).transpose()?,
             _lock: lock,
         };
         sync_dir(dir)?;
@@ -124,6 +130,7 @@ impl Folder {
     /// Makes writes durable, as one record if they are small. After an error, drop the folder: a
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
+        self.scrub.take_if(|it| it.is_finished()).map(Scrub::finish).transpose()?;
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
         let mut must_sync =
             (is_finished || self.is_far_behind() || self.is_too_long()) && self.finish_chore()?;
@@ -273,7 +280,7 @@ pub(crate) fn reading_blobs<T>(
     work: impl FnOnce() -> Result<T, Error>,
 ) -> Result<T, Error> {
     panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| match cause.downcast_ref() {
-        Some(&DamagedBlob(id)) => Err(Error::DamagedBlob(blobs::file(dir, id))),
+        Some(&DamagedBlob(id)) => Err(scrub::damaged(dir, id)),
         None => panic::resume_unwind(cause),
     })
 }
@@ -282,5 +289,6 @@ impl Drop for Folder {
     /// Keeps the lock until nothing touches the folder any more.
     fn drop(&mut self) {
         self.chore.take().map(JoinHandle::join);
+        self.scrub.take().map(Scrub::finish);
     }
 }

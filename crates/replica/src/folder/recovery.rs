@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use allback_consensus::{Append, Saved, Write};
+use allback_protocol::blob::Blob;
 use allback_protocol::{BankId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -42,9 +43,12 @@ pub struct Found {
     pub end: End,
     /// What the records of the last segment say of the one before.
     pub previous_bytes: u64,
+    /// The snapshot's blobs that have not been read.
+    pub unchecked: Vec<Blob>,
 }
 
-pub fn read(dir: &Path) -> Result<Found, ReadError> {
+/// Reads all but the blobs, and of those about `blob_bytes`.
+pub fn read(dir: &Path, blob_bytes: u64) -> Result<Found, ReadError> {
     let mut logs = numbers(dir, LOG)?;
     // A crash may undo some deletions and not others. If a gap is more than that, entries will
     // turn out to be missing.
@@ -92,7 +96,9 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
         _ => {}
     }
     if snapshot_index > 0 {
-        found.saved.apply(Write::Compact(snapshot::load(dir, snapshot_index)?));
+        let (snapshot, unchecked) = snapshot::load(dir, snapshot_index, blob_bytes)?;
+        found.saved.apply(Write::Compact(snapshot));
+        found.unchecked = unchecked;
     }
     let is_orphan = found.segments.is_empty() && !numbers(dir, SNAPSHOT)?.is_empty();
     if is_orphan || !found.saved.is_whole() {

@@ -18,7 +18,7 @@ pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Erro
     if is_set_aside || numbers(dir, LOG)?.is_empty() && !dir.join(END).exists() {
         return Ok(false);
     }
-    let found = recovery::read(dir).map_err(|error| match error {
+    let found = recovery::read(dir, u64::MAX).map_err(|error| match error {
         ReadError::Damaged(file) => Error::DamagedBackup(file),
         ReadError::Failed(error) => error,
     })?;

@@ -1,6 +1,6 @@
-//! A snapshot's file: the state, a description with the names of its blobs, the state's length, and a checksum of all three.
+//! A snapshot's file: the state, a description with the names and sizes of its blobs, the state's length, and a checksum of all three.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -46,7 +46,8 @@ pub fn save(dir: &Path, snapshot: &Snapshot, last: &Stored) -> Result<Stored, Er
             checksum.update(piece);
             file.write_all(piece)?;
         }
-        let mut end = codec::encode(&(snapshot, &stored.blobs)).to_vec();
+        let sizes = BTreeMap::from_iter(snapshot.blobs.iter().map(|it| (it.id(), it.size())));
+        let mut end = codec::encode(&(snapshot, Vec::from_iter(sizes))).to_vec();
         end.extend((snapshot.data.len() as u64).to_le_bytes());
         checksum.update(&end);
         end.extend(checksum.finalize().to_le_bytes());
@@ -57,29 +58,41 @@ pub fn save(dir: &Path, snapshot: &Snapshot, last: &Stored) -> Result<Stored, Er
     sync_dir(dir).map(|()| stored)
 }
 
-pub fn load(dir: &Path, index: u64) -> Result<Snapshot, ReadError> {
+/// Checks about `blob_bytes` of its blobs, and gives the others once more.
+pub fn load(
+    dir: &Path,
+    index: u64,
+    mut blob_bytes: u64,
+) -> Result<(Snapshot, Vec<Blob>), ReadError> {
     let path = file(dir, SNAPSHOT, index);
     let bytes = match std::fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         bytes => bytes.at(&path)?,
     };
     let parsed = parse(&bytes.into()).filter(|(snapshot, _)| snapshot.position.index == index);
-    let (mut snapshot, ids) = parsed.ok_or(ReadError::Damaged(path))?;
-    snapshot.blobs = ids.into_iter().map(|id| blobs::load(dir, id)).collect::<Result<_, _>>()?;
-    Ok(snapshot)
+    let (mut snapshot, sizes) = parsed.ok_or(ReadError::Damaged(path))?;
+    let mut unchecked = Vec::new();
+    for (id, size) in sizes {
+        if blob_bytes > 0 {
+            snapshot.blobs.push(blobs::load(dir, id)?);
+        } else {
+            let blob = blobs::open(dir, id, size)?;
+            snapshot.blobs.push(blob.clone());
+            unchecked.push(blob);
+        }
+        blob_bytes = blob_bytes.saturating_sub(size as u64);
+    }
+    Ok((snapshot, unchecked))
 }
 
-fn parse(bytes: &Bytes) -> Option<(Snapshot, Vec<BlobId>)> {
+fn parse(bytes: &Bytes) -> Option<(Snapshot, Vec<(BlobId, usize)>)> {
     let (checked, checksum) = bytes.split_last_chunk()?;
     if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) {
         return None;
     }
     let (rest, length) = checked.split_last_chunk()?;
     let (state, description) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-    // One from before there were blobs is not damaged, and must not be set aside as if it were.
-    let without_blobs = |_| codec::decode(description).map(|snapshot| (snapshot, Vec::new()));
-    let (mut snapshot, ids): (Snapshot, _) =
-        codec::decode(description).or_else(without_blobs).ok()?;
+    let (mut snapshot, sizes): (Snapshot, _) = codec::decode(description).ok()?;
     snapshot.data = bytes.slice_ref(state);
-    Some((snapshot, ids))
+    Some((snapshot, sizes))
 }
