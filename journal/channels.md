@@ -69,7 +69,7 @@ The cost is a round trip to the bank for each of those. At first a run left its 
 | three runs of 12 MB, after a cut | 11.6 s | under 4 s |
 | the black-box check's `tail-results`: two runs of 80 MiB, replicas that send 200 Mbit/s (one run each, on a busy machine) | 28.3 s | under 0.4 s |
 
-**Children had the same fault.** None starts until the bank has all, and [ten million](fan-out.md) took 5 s to stage after their parent had returned. So they go ahead too, 8 MiB at a time, and wait at the worker's own bank. So do [the members of a scope](bugs/huge-scope.md).
+**Children had the same fault.** None starts until the bank has all, and [ten million](fan-out.md) took 5 s to stage after their parent had returned. So they go ahead too, [512 KiB at a time](bugs/slow-link-between-replicas.md#a-large-child), and wait at the worker's own bank. So do [the members of a scope](bugs/huge-scope.md).
 
 ## What is left
 

@@ -1,14 +1,19 @@
-# A task is accepted only once most replicas have it, and no result counts before that. So a large
-# one holds up the verdict for as long as its bytes take, on a slow link as on a slow disk.
+# A large task is at its bank before its parent ends, but must then go to a worker, and nothing runs meanwhile.
+# Here all nodes share one slow link.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
 echo allback 1 root leaf
-while read -r _ type _; do
-    [ "\$type" = leaf ] || printf 'once tag leaf : %01000000d\n' 0
+while read -r _ type task; do
+    # The answer comes once the line before has been obeyed.
+    [ "\$type" = leaf ] || { printf 'once tag leaf : %01000000d\nbest none\n' 0 && read -r _; }
+    date +%s%3N >"$top/\$type"
     echo done
 done
 END
 ip link set lo mtu 1500 || exit 2
 up --banks 1 --workers 1 --slots 1 -- "$ALLBACK" worker -- sh "$top/prover"
 tc qdisc add dev lo root tbf rate 2mbit burst 8kb latency 200ms || exit 2
-ends 8 root null
+"$ALLBACK" submit job root >/dev/null && "$ALLBACK" wait job --timeout 100s >/dev/null || exit 2
+idle=$(($(cat "$top/leaf") - $(cat "$top/root")))
+echo "nothing ran for $idle ms"
+((idle <= 5000))

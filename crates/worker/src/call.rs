@@ -166,8 +166,9 @@ pub fn should_send_ahead(
 /// second to get one back, which a run that sends hundreds of times cannot afford each time.
 pub const IN_SLOT_PATIENCE: Duration = Duration::from_millis(250);
 
-/// A run sends its children ahead once it has so many bytes of them. None can start until the bank has all.
-pub const CHILDREN_AHEAD_BYTES: usize = 8 << 20;
+/// A run sends its children ahead once it has so many bytes of them. None can start until most of the
+/// bank's replicas have all, and their links or disks may be slow. More would be staged in any case.
+pub const CHILDREN_AHEAD_BYTES: usize = 512 << 10;
 
 pub(crate) fn ids(handles: &[Handle]) -> TableIds {
     handles.iter().map(Handle::table).collect()

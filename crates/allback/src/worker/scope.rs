@@ -70,7 +70,7 @@ impl Context {
         self.spending.open_scopes += 1;
         // The task may catch a panic and go on. A scope that was left open would take in whatever came next.
         let filled = catch_unwind(AssertUnwindSafe(|| {
-            self.spawn_at(FILLING, then)?;
+            self.add_child(FILLING, then)?;
             members(self)
         }));
         self.spending.open_scopes -= 1;

@@ -44,7 +44,7 @@ impl Context {
     ) -> Result<(), Error> {
         self.children();
         let bytes = self.spending.children_bytes;
-        self.spawn_at(place, instead)?;
+        self.add_child(place, instead)?;
         let instead = self.children().pop().expect("it was just spawned");
         (self.spending.children_bytes, self.spending.has_limit) = (bytes, true);
         self.with_own_run(|worker, run, now| worker.limit(run, time, instead, now));

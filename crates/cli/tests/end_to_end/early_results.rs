@@ -34,6 +34,8 @@ pub enum Emitter {
     /// Emits 220 MB and spawns its successor, up to five. Their runs go over their limits only once the sixth,
     /// which counts, has emitted 60 MB and made this file.
     Bulky(u64, PathBuf),
+    /// Spawns one child of 1 MB, and never ends.
+    Lingering,
 }
 
 impl Task for Emitter {
@@ -115,6 +117,12 @@ impl Task for Emitter {
                 }
                 Ok::<_, Error>(())
             })?,
+            Emitter::Lingering => {
+                cx.spawn(&Emitter::Child("x".repeat(1_000_000)))?;
+                while !cx.is_cancelled() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
         }
         Ok(())
     }
@@ -169,6 +177,16 @@ fn children_that_went_ahead_count_once_or_not_at_all() {
         let job = client.submit(&format!("case-{case}"), &Emitter::Spawning(then.into())).unwrap();
         assert_eq!(done(&job).counters.get("children").copied().unwrap_or(0), children, "{case}");
     }
+}
+
+#[test]
+fn a_large_child_is_at_the_bank_before_its_parent_ends() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let client = up.client();
+    let job = client.submit("lingering", &Emitter::Lingering).unwrap();
+    eventually("it is at the bank", || total(&client, |bank| bank.tasks_staged) == 1);
+    job.cancel().unwrap();
 }
 
 #[test]
