@@ -10,7 +10,7 @@ use allback_protocol::credential::Role;
 use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::folder::free_memory;
+use crate::folder::{MAX_NEW_BLOB_BYTES, free_memory};
 use crate::room::Room;
 use crate::stragglers::Straggler;
 use crate::surveys::Surveys;
@@ -19,8 +19,6 @@ use crate::{Bridge, Error, Options, Replication, Request, random, revocations};
 
 /// How long the server may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
-/// How much memory a follower's blobs may take while they wait for a snapshot.
-const MAX_NEW_BLOB_BYTES: usize = 384 << 20;
 /// A follower that has caught up lets new entries gather for this long.
 const FOLLOWERS_NAP: Duration = Duration::from_millis(20);
 /// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.

@@ -57,7 +57,9 @@ pub struct Folder {
 
 /// How long the log may grow, beyond a few times the snapshot, while one snapshot waits for another.
 const LONG_LOG_BYTES: u64 = 512 << 20;
-/// How much of its blobs may be in memory while a snapshot waits for the last one to be saved.
+/// How much memory blobs may take while they wait to be saved.
+pub(crate) const MAX_NEW_BLOB_BYTES: usize = 384 << 20;
+/// How much of its blobs may be unsaved while a snapshot waits for the last one.
 const MAX_UNSAVED_BYTES: usize = 1 << 30;
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// Writes that queued up are joined into one record, up to about this size.
@@ -154,7 +156,7 @@ impl Folder {
             match write {
                 Write::Append(append) => self.record.append.extend(append),
                 Write::Install(snapshot) => self.install(&snapshot)?,
-                Write::Compact(snapshot) => self.unsaved = Some(snapshot),
+                Write::Compact(snapshot) => self.line_up(snapshot),
                 Write::Blob(blob) => blobs::write(&self.dir, &blob)?,
             }
         }
@@ -197,6 +199,16 @@ impl Folder {
     fn is_far_behind(&self) -> bool {
         let blobs = self.unsaved.iter().flat_map(|snapshot| &snapshot.blobs);
         blobs.map(|blob| blob.unsaved_bytes()).sum::<usize>() > MAX_UNSAVED_BYTES
+    }
+
+    /// Has a snapshot wait for its turn. On a slow disk that is long, and its blobs must not fill the memory.
+    fn line_up(&mut self, snapshot: Snapshot) {
+        if self.chore.is_some()
+            && let Err(error) = free_memory(&self.dir, &snapshot.blobs, MAX_NEW_BLOB_BYTES)
+        {
+            tracing::warn!("cannot move tasks or keys out of memory: {error}");
+        }
+        self.unsaved = Some(snapshot);
     }
 
     fn install(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
@@ -291,4 +303,19 @@ impl Drop for Folder {
         self.chore.take().map(JoinHandle::join);
         self.scrub.take().map(Scrub::finish);
     }
+}
+
+#[test]
+fn the_blobs_of_a_snapshot_that_waits_for_a_slow_disk_do_not_fill_the_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut folder = Folder::open(dir.path(), BankId::FIRST).unwrap().0;
+    let (_slow, saved) = std::sync::mpsc::channel::<()>();
+    folder.chore = Some(std::thread::spawn(move || saved.recv().map_or(Ok(None), |()| Ok(None))));
+    let [early, late] = [0, 1].map(|n| allback_protocol::blob::Blob::new(vec![n; 1 << 20].into()));
+    // One blob stands for many.
+    let blobs = [vec![early.clone(); MAX_NEW_BLOB_BYTES >> 20], vec![late.clone()]].concat();
+    let mut snapshot: Snapshot = allback_protocol::codec::decode_first(&[0; 32]).unwrap().0;
+    snapshot.blobs = blobs;
+    folder.write([Write::Compact(snapshot)]).unwrap();
+    assert!(!early.is_in_file() && late.is_in_file());
 }
