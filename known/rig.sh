@@ -33,3 +33,36 @@ narrow_link() { # RATE
         tc qdisc add dev lo parent 1:1 pfifo limit 50 &&
         tc filter add dev lo parent 1: u32 match ip dport 7400 0xffff flowid 1:1 || exit 2
 }
+# Starts a bank whose replica `n` listens at port 74$1n. While `$top/slow-$1n` exists, its syncs take as many milliseconds as that says.
+slow_bank() { # BANK SEATS
+    cc -shared -fPIC -o "$top/sync-$1.so" -xc - <<'END' || exit 2
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+    FILE *file;
+    for (int waited = 0, ms = 1; waited < ms && (file = fopen(getenv("SLOW"), "re")); waited += 20) {
+        if (fscanf(file, "%d", &ms) != 1) ms = 0;
+        fclose(file);
+        usleep(20000);
+    }
+    return syscall(SYS_fdatasync, fd);
+}
+END
+    local n peers=$(seq -s , -f "127.0.0.1:74$1%g" 0 $(($2 - 1)))
+    [ "$1" != 0 ] || export ALLBACK_JOIN=$peers
+    "$ALLBACK" bank create --bank "$1" --dir "$top/b${1}0" --peers "$peers" >/dev/null || exit 2
+    for n in $(seq 0 $(($2 - 1))); do slow_replica "$1" "$n"; done
+}
+slow_replica() { # BANK N
+    LD_PRELOAD=$top/sync-$1.so SLOW=$top/slow-$1$2 "$ALLBACK" bank --bank "$1" --dir "$top/b$1$2" \
+        --listen "127.0.0.1:74$1$2" --domain "d$2" 2>/dev/null &
+    pids="$pids $!" replicas[$1$2]=$!
+}
+declare -A replicas
+# Waits until `status` says so.
+until_status() { # FILTER
+    for _ in $(seq 100); do "$ALLBACK" status --json 2>/dev/null | jq -e "$1" >/dev/null && return; sleep 0.2; done
+    exit 2
+}

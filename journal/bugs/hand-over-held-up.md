@@ -12,7 +12,7 @@ sends what was parked. Hand-overs are numbered, so a last word counts only for t
 **Test.** `a_job_ends_though_a_third_bank_falls_silent_at_any_moment_of_a_hand_over`, in `sim/tests/removals.rs`.
 
 **It missed a bank whose disk hangs,** as a tester of the fix found. A leader with no successor, in a bank of one replica or with another one down, went on talking though it saved nothing.
-So the bank never counted as away, and gave no last word. A leader whose disk has stood still for 10 s now steps down in any case, as a follower then stops answering. Until then the hand-over still waits.
+So the bank never counted as away, and gave no last word. A leader whose disk has stood still for 10 s now steps down in any case, as a follower then stops answering. Until then the hand-over [still waits](../../known/banks/hung_disk_holds_up_a_hand_over.sh). To call it off sooner would keep a cluster with one steadily slow bank from ever retiring another.
 The test is `a_leader_whose_disk_hangs_gives_up_even_if_nobody_can_follow_it`, in `crates/consensus/tests/stories.rs`. It costs such a bank an election once its disk is back.
 
 **Cost.** A hand-over may take one more round trip. Its stage can go back. What was parked is sent in one entry. The membership and the messages about removals have changed.
