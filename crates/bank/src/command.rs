@@ -5,7 +5,7 @@ use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
     MAX_CLEANUP_BYTES, MAX_CLIENTS_REFERENCES, MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES,
-    MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES,
+    MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES, MAX_TASKS_REFERENCES,
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
@@ -33,6 +33,8 @@ pub struct Rules {
     pub seen_keys: u64,
     /// The same for the references that clients keep.
     pub clients_references: usize,
+    /// The same for those inside the tables that tasks have put.
+    pub tasks_references: usize,
     /// The same for the clean-up tasks that wait.
     pub cleanup_bytes: usize,
     /// How many seen keys or lemmas are kept in memory before they are moved to a blob.
@@ -54,6 +56,7 @@ impl Default for Rules {
             lemma_bytes: MAX_LEMMA_BYTES,
             seen_keys: MAX_SEEN_KEYS,
             clients_references: MAX_CLIENTS_REFERENCES,
+            tasks_references: MAX_TASKS_REFERENCES,
             cleanup_bytes: MAX_CLEANUP_BYTES,
             run_keys: 200_000,
             work_per_entry: 32_000,

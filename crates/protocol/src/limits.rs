@@ -45,6 +45,8 @@ pub const MAX_PINS: usize = 100_000;
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
 /// Once all clients keep so many references at one bank, in their hands or inside tables, they get no more.
 pub const MAX_CLIENTS_REFERENCES: usize = 16_000_000;
+/// The tables that tasks have put may always contain so many references at one bank, and never twice as many.
+pub const MAX_TASKS_REFERENCES: usize = 16_000_000;
 /// About the memory that each of those takes, with its table. So much of a clean-up task counts as one.
 pub const REFERENCE_BYTES: usize = 256;
 /// While more than this of clean-up tasks wait at a bank for a worker, it takes no new objects.
@@ -155,6 +157,8 @@ pub enum Limit {
     ClientsReferences,
     /// See [`MAX_CLEANUP_BYTES`].
     Cleanups,
+    /// See [`MAX_TASKS_REFERENCES`].
+    TasksReferences,
 }
 
 impl Limit {
@@ -218,6 +222,11 @@ impl Limit {
                 Count(MAX_CLIENTS_REFERENCES),
                 "references that all clients keep at one bank",
                 "drop or unpin tables, or have tasks put them",
+            ),
+            Limit::TasksReferences => (
+                Count(MAX_TASKS_REFERENCES),
+                "references inside the tables that tasks have put at one bank",
+                "drop such tables, share inner ones instead of repeating their lists, or add banks",
             ),
             Limit::Cleanups => (
                 Bytes(MAX_CLEANUP_BYTES),
@@ -300,6 +309,7 @@ mod tests {
             Pins,
             KeptTables,
             ClientsReferences,
+            TasksReferences,
             Cleanups,
             Goals,
         ]) {

@@ -25,7 +25,12 @@ pub(crate) struct Containers {
     by_table: BTreeMap<TableId, Contents>,
     /// What they count toward the limit on the references that clients keep.
     of_clients: usize,
+    /// The same for the limit on those that tasks have put.
+    of_tasks: usize,
 }
+
+/// How large a table may be that tasks put when they have just reached their limit.
+const LARGEST_OVER_LIMIT: usize = 100_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
@@ -106,8 +111,9 @@ impl Containers {
 
     /// Takes over a table from a bank that retires, without moving any credit.
     pub fn adopt(&mut self, table: TableId, contents: Contents) {
-        self.of_clients += contents.of_clients();
-        self.of_clients -= self.by_table.insert(table, contents).map_or(0, |it| it.of_clients());
+        self.remove(table);
+        *self.total_for(&contents) += contents.weight();
+        self.by_table.insert(table, contents);
     }
 
     /// Another share of each table that `table` refers to.
@@ -118,7 +124,19 @@ impl Containers {
     }
 
     pub fn remove(&mut self, table: TableId) -> Option<Contents> {
-        self.by_table.remove(&table).inspect(|it| self.of_clients -= it.of_clients())
+        self.by_table.remove(&table).inspect(|it| *self.total_for(it) -= it.weight())
+    }
+
+    /// Whether `contents` are a task's, and too much beside the others. Beyond the `limit` ever smaller ones
+    /// are, so that a job with long lists fails while others still have room for their short ones.
+    pub fn is_too_much_for_tasks(&self, contents: &Contents, limit: usize) -> bool {
+        let left = (2 * limit).saturating_sub(self.of_tasks);
+        let is_over = self.of_tasks >= limit && !contents.is_a_clients;
+        is_over && contents.weight() * limit > LARGEST_OVER_LIMIT * left
+    }
+
+    fn total_for(&mut self, contents: &Contents) -> &mut usize {
+        if contents.is_a_clients { &mut self.of_clients } else { &mut self.of_tasks }
     }
 
     pub fn of_clients(&self) -> usize {
@@ -143,13 +161,9 @@ impl Contents {
         self.cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len())
     }
 
-    /// What it counts toward the limit on the references that clients keep.
-    fn of_clients(&self) -> usize {
-        if self.is_a_clients {
-            1 + self.shares().count() + self.bytes() / REFERENCE_BYTES
-        } else {
-            0
-        }
+    /// What it counts toward a limit on references.
+    fn weight(&self) -> usize {
+        1 + self.shares().count() + self.bytes() / REFERENCE_BYTES
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {

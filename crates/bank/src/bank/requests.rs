@@ -61,6 +61,10 @@ impl Bank {
             }
             Request::OpenTableWith(contents) => {
                 let contents = self.gather(worker, contents)?;
+                if self.contents.is_too_much_for_tasks(&contents, self.rules.tasks_references) {
+                    contents.discard(&mut self.ledger);
+                    return Err(Refusal::OverLimit(Limit::TasksReferences));
+                }
                 let share = self.open_table(Some(contents));
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }

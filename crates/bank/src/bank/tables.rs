@@ -51,6 +51,9 @@ impl Bank {
     }
 
     /// Has the home of the reserved id `table` keep `references` in it.
+    ///
+    /// A worker's are kept even if they are refused for a limit, since their put may have returned already. One that
+    /// has not drops its table.
     pub(super) fn fill(
         &mut self,
         worker: WorkerId,
@@ -58,7 +61,8 @@ impl Bank {
         references: Vec<(TableId, Extent)>,
     ) -> Result<Reply, Refusal> {
         let identity = self.identities.committing(worker);
-        if identity.profile.is_client() && !identity.unfilled.contains(&table) {
+        let is_client = identity.profile.is_client();
+        if is_client && !identity.unfilled.contains(&table) {
             return Err(Refusal::NoSuchTable);
         }
         let done = self.call_home(worker, Purpose::Fill(table), |bank| {
@@ -68,7 +72,8 @@ impl Bank {
         let Some(unwanted) = done else { return Ok(Reply::Later) };
         if !unwanted.is_empty() {
             unwanted.into_iter().for_each(|(share, _)| self.ledger.give_back(share));
-            return Err(Refusal::OverLimit(Limit::ClientsReferences));
+            let limit = if is_client { Limit::ClientsReferences } else { Limit::TasksReferences };
+            return Err(Refusal::OverLimit(limit));
         }
         self.identities.committing(worker).unfilled.remove(&table);
         Ok(Reply::Ok)
@@ -284,8 +289,12 @@ impl Bank {
                 if contents.is_a_clients && is_full && !adds_nothing {
                     return (Purpose::Fill(table), contents.references);
                 }
+                let is_over = !adds_nothing
+                    && self.contents.is_too_much_for_tasks(&contents, self.rules.tasks_references);
                 self.keep_contents(table, *contents);
-                (Purpose::Fill(table), Vec::new())
+                // Shares that come back are what tells of a limit.
+                let sign = is_over.then(|| self.contents.split(table, &mut self.ledger));
+                (Purpose::Fill(table), sign.unwrap_or_default())
             }
         }
     }

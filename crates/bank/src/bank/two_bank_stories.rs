@@ -260,6 +260,39 @@ fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
     assert!(matches!(ask(&mut first, open), Reply::Table(..)));
 }
 
+#[test]
+fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
+    let over = Reply::Refused(Refusal::OverLimit(Limit::TasksReferences));
+    let [mut first, mut second] = two_banks();
+    (first.rules.tasks_references, second.rules.tasks_references) = (100_000, 100_000);
+    let Reply::Table(inner, extent) = ask(&mut second, Request::OpenTable) else { panic!() };
+    let references = |count| vec![(inner, extent); count];
+
+    // At another bank, for puts that have returned already.
+    let mut call = |request: Request| {
+        assert_eq!(ask(&mut second, request.clone()), Reply::Later);
+        first.apply(&batch(&mut second, &first));
+        second.apply(&batch(&mut first, &second));
+        ask(&mut second, request)
+    };
+    let Reply::Tables(ids) = call(Request::ReserveIds { home: BankId::FIRST, count: 3 }) else {
+        panic!()
+    };
+    let fill = |&(table, _): &_| Request::Fill { table, references: references(80_000) };
+    let replies = Vec::from_iter(ids.iter().map(fill).map(call));
+    assert_eq!(replies, [Reply::Ok, Reply::Ok, over.clone()]);
+    assert!(first.contents.get(ids[2].0).is_some());
+
+    // At its own, where long lists are refused first, until it lets go of some.
+    let open =
+        |count| Request::OpenTableWith(Contents { references: references(count), cleanup: None });
+    let replies = [80_000, 80_000, 80_000, 39_990, 10].map(|it| ask(&mut second, open(it)));
+    assert_eq!(replies.each_ref().map(|it| *it == over), [false, false, true, false, true]);
+    let Reply::Table(outer, _) = replies[0] else { panic!() };
+    commit(&mut second, Commit { dropped: vec![outer], ..Commit::default() });
+    assert!(matches!(ask(&mut second, open(10)), Reply::Table(..)));
+}
+
 /// Has `to` take all that `sender` has for it.
 fn hop(sender: &mut Bank, to: &mut Bank) {
     let from = sender.id;

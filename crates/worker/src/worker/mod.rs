@@ -72,6 +72,8 @@ pub struct Worker {
     crowding: Crowding,
     /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
     overdue_homes: BTreeSet<BankId>,
+    /// These have too many references inside tables. A put of more waits for their answer, which may be no.
+    full_homes: BTreeSet<BankId>,
     /// As in [`WorkerConfig::unsaved_bytes`].
     unsaved_bytes: usize,
     /// Until when it makes no unsaved tables, because the disks had no room for one.
@@ -192,6 +194,7 @@ impl Worker {
             reserved_ids: ReservedIds::default(),
             crowding: Crowding::default(),
             overdue_homes: BTreeSet::new(),
+            full_homes: BTreeSet::new(),
             unsaved_bytes,
             short_of_room_until: Time::ZERO,
             keep: None,
