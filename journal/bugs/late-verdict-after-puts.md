@@ -23,4 +23,16 @@ With over 72 workers for each domain that has disks, every put waits for its sav
 On four busy cores, one run each, a hop of `relay` went from 1.4 to 1.7 ms at 4 KB, from 14 to 40 ms at 768 KB, and from 243 to 304 ms at 24 MB. The customer's search was not measured again.
 
 **What is left.** `large-stubs` has passed since, with no stall over 2.5 s. `tail-cancel` ran once, on four overloaded cores, and failed: its job reached its cancel but ended some 10 s over its 700 s,
-and 259 files seemed to outlive their tables by up to 50 s, while the census took 30 s for a round. No verdict took over 3.6 s, and no worker was fenced. It needs a run on a quiet machine. Disks of under 2 MB/s can still delay a verdict: the last 7 MB take them over 3.5 s.
+and 259 files seemed to outlive their tables by up to 50 s, while the census took 30 s for a round. No verdict took over 3.6 s, and no worker was fenced. It needs a run on a quiet machine.
+
+## Disks of under 2 MB/s
+
+**Found by** its author, by reading: the last 7 MB take those over 3.5 s, after every job. At 250 KB/s, one put of 2 MB had its verdict 8 s late.
+
+**Fix, in part.** Each store times its saves (`store/src/save_pace.rs`). After one that took over 0.25 s, a worker leaves unsaved only its part of what the disks would take in 1.2 s at that pace, and any other put waits.
+Unlike the old measure, this can only lower the fixed amount. The tests are `a_slow_save_lowers_the_pace…` in the store and `a_worker_leaves_no_more_unsaved…` in the worker.
+
+**What is left.** The puts before the first slow save has ended. To begin with no allowance would end that for disks that are always slow, but then no worker's first put returns while its bank or the other disks stand still,
+as `unsaved_tables.rs` demands end to end. A trial write at the start would judge only the worker's own disk. Neither helps if a disk turns slow just after a put has returned: only a put that always waits would.
+
+**Cost.** After a save that was slow for any reason, a worker's next puts may wait for theirs.

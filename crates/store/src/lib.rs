@@ -48,6 +48,7 @@ mod precedence;
 mod proof;
 mod put;
 mod rent;
+mod save_pace;
 mod serve;
 mod source;
 mod standing;

@@ -76,6 +76,8 @@ pub struct Worker {
     full_homes: BTreeSet<BankId>,
     /// As in [`WorkerConfig::unsaved_bytes`].
     unsaved_bytes: usize,
+    /// How many bytes its disks have lately been seen to save while a verdict can wait.
+    save_pace: u64,
     /// Until when it makes no unsaved tables, because the disks had no room for one.
     short_of_room_until: Time,
     /// Sends each task that is given up somewhere else.
@@ -196,6 +198,7 @@ impl Worker {
             overdue_homes: BTreeSet::new(),
             full_homes: BTreeSet::new(),
             unsaved_bytes,
+            save_pace: u64::MAX,
             short_of_room_until: Time::ZERO,
             keep: None,
             told: Told {

@@ -1,4 +1,4 @@
-# A put of up to 2.25 MiB returns before it is saved, and the verdict then waits for the disks.
+# A worker that has yet to see a slow save lets a put of up to 2.25 MiB return, and the verdict then waits for the disks.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
 echo allback 1 root
