@@ -105,7 +105,7 @@ pub(super) enum State {
     Filling,
     /// Others may open it as this descriptor of the member.
     Whole(i32),
-    /// It was freed, abandoned or damaged, and only waits for its last reader.
+    /// It was freed, abandoned or damaged, and only waits for its last reader. Or it is no file that others could open.
     Retired,
 }
 

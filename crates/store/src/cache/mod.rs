@@ -67,8 +67,8 @@ pub(crate) struct Cache {
     /// Each call that is making a file there has a clone.
     making: Arc<()>,
     as_files: bool,
-    /// With so many files open, a small copy is none after all.
-    spare_descriptors: u64,
+    /// How many files the process may open. Before that, small copies stop being files, and then all others.
+    descriptors: u64,
     /// How many small copies it keeps, unless they are in use.
     max_small_copies: usize,
     /// Says how much more memory this process could take.
@@ -216,7 +216,7 @@ impl Cache {
             overflow,
             making: Arc::default(),
             as_files: options.as_files,
-            spare_descriptors: descriptors / 2,
+            descriptors,
             max_small_copies: MAX_SMALL_COPIES.min(max_files),
             spare_memory: spare::memory,
             lockable: if role == Role::Disk { lock::allow_much() } else { 0 },
@@ -316,12 +316,18 @@ impl Cache {
     fn fill_small(&self, table: TableId, len: u64) -> io::Result<Filler> {
         // A file gets the lowest descriptor that is free, so that tells how many are open.
         let is_spare = |it: &Backing| {
-            it.file().is_some_and(|file| (file.as_raw_fd() as u64) < self.spare_descriptors)
+            it.file().is_some_and(|file| (file.as_raw_fd() as u64) < self.descriptors / 2)
         };
         let file = self.as_files.then(|| Backing::sealed(table, len).ok().filter(is_spare));
         let backing = file.flatten().map_or_else(|| Backing::private(len), Ok);
         let charge = Charge::Small(Counted::new(&self.small_bytes, len));
         Ok(Filler::new(table, backing?, None, charge))
+    }
+
+    /// Whether one more copy may be a file, and still leave descriptors for links and saved copies.
+    fn has_descriptor(&self) -> bool {
+        let lowest_free = std::fs::File::open("/").map(|it| it.as_raw_fd() as u64);
+        lowest_free.is_ok_and(|it| it < self.descriptors - self.descriptors / 4)
     }
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
@@ -406,7 +412,7 @@ impl Cache {
     }
 
     async fn accept(&self, offers: Vec<Offer>, digest: Digest) -> Option<Arc<Cached>> {
-        for offer in offers {
+        for offer in offers.into_iter().take_while(|_| self.has_descriptor()) {
             let room = Arc::new(offer.room);
             let backing = match room.tier {
                 Tier::Memory => Backing::adopt(&offer, digest),
@@ -449,7 +455,8 @@ impl Cache {
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         // A disk may change a page under its reader. So a copy that could not be locked stays in memory beyond
         // the budget, but with all others of its kind it takes only half of what is left.
-        let stretch = (self.lockable < self.budget.disk).then(|| (self.spare_memory)() / 2);
+        let lockable = if self.has_descriptor() { self.lockable } else { 0 };
+        let stretch = (lockable < self.budget.disk).then(|| (self.spare_memory)() / 2);
         let decision = self.update(|machine| {
             // The lock may have taken a while.
             let now = uptime();
@@ -473,7 +480,7 @@ impl Cache {
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
-                    let shuns_disk = on_disk + len > self.lockable
+                    let shuns_disk = on_disk + len > lockable
                         && stretch.is_some_and(|most| beyond + len <= most);
                     let tier = if shuns_disk { Tier::Memory } else { tier };
                     let room = Arc::new(Room {
@@ -685,6 +692,7 @@ impl Cache {
         let making = self.making.clone();
         let create = move || overflow.create(len).inspect(|_| drop(making));
         let made = match tier {
+            Tier::Memory if !self.has_descriptor() => Backing::private(len).map(|it| (it, None)),
             Tier::Memory => Backing::sealed(table, len).map(|backing| (backing, None)),
             Tier::Disk => on_disk(DISK_PATIENCE, create)
                 .await
@@ -765,7 +773,9 @@ impl Cache {
             let is_in = |copy: &Cached| matches!(&copy.charge, Charge::Shared(its) if Arc::ptr_eq(its, &room));
             let (state, idle_since) = match own.shared.peek(&room.table) {
                 Some((copy, used_at)) if is_in(copy) && copy.is_whole() => {
-                    (State::Whole(copy.file()?.as_raw_fd()), is_idle(copy).then_some(*used_at))
+                    let state =
+                        copy.file().map_or(State::Retired, |it| State::Whole(it.as_raw_fd()));
+                    (state, is_idle(copy).then_some(*used_at))
                 }
                 Some((copy, _)) if is_in(copy) => (State::Filling, None),
                 _ if *stage == CopyStage::Reserved => (State::Filling, None),
@@ -876,6 +886,22 @@ async fn a_worker_caches_on_disk_only_what_it_could_lock_and_keeps_to_both_budge
     }
     let on_disk = Vec::from_iter(held.iter().map(|it| it.copy().is_on_disk()));
     assert_eq!(on_disk, [true, false, false]);
+}
+
+#[tokio::test]
+async fn a_copy_needs_no_descriptor_when_few_are_left_and_still_counts() {
+    let mut cache = Cache::new(&Options::default(), Role::Disk).unwrap();
+    cache.descriptors = 0;
+    let (table, bytes) = (TableId::new(allback_protocol::BankId::FIRST, 0), [7; CHUNK_BYTES + 1]);
+    let (manifest, len) = (Arc::new(Manifest::of(&bytes)), bytes.len() as u64);
+    let wanted = Wanted { table, len, job: None };
+    let claim = cache.claim(wanted, manifest.digest(table), InHand::default(), Need::Now).await;
+    let Claim::Fill(mut filler) = claim else { panic!("there is no room") };
+    filler.fill_at_once(&manifest, bytes.chunks(CHUNK_BYTES));
+    cache.settle(filler, Ok(())).await;
+    let copy = cache.get_whole(table).unwrap();
+    assert!(copy.file().is_none() && copy.bytes() == bytes);
+    assert_eq!((cache.usage().memory_bytes, cache.is_offered(table)), (len, false));
 }
 
 /// Each table that took half of what was left would leave the client's own program nothing.

@@ -166,7 +166,8 @@ impl Mapped {
     }
 
     /// A read-only file of these very bytes, for this user's other processes to map for as long as
-    /// this lives. A small table has one only under [`Options::as_files`](crate::Options::as_files).
+    /// this lives. A small table has one only under [`Options::as_files`](crate::Options::as_files),
+    /// and no table has one that was fetched while the process was short of descriptors.
     pub fn path(&self) -> Option<PathBuf> {
         self.0.copy.path()
     }

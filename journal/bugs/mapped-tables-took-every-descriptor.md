@@ -1,0 +1,13 @@
+# Mapped tables took every file descriptor
+
+**Found by** reading, and then shown with a prover that mapped 300 tables of 300 KB on a worker that could open 200 files.
+
+**How it showed.** The job never ended. Its task was told that there was no room, and ran again without blame, for ever.
+
+**Cause.** Every copy of over 256 KiB was a file, so that other processes could share it.
+
+**Fix.** Once three quarters of the descriptors are in use, a worker adopts no copy, and makes new ones in private memory. They count toward the machine's budget as before.
+
+**Tests.** `cache::a_copy_needs_no_descriptor_when_few_are_left_and_still_counts` in `crates/store`.
+
+**Cost.** Only then: each worker fetches such a table for itself, and writes it to a temporary file for a prover.
