@@ -219,6 +219,7 @@ Each says what happened, what found it, and what fixed it.
 - [The files of seen keys outlasted their 30 s](bugs/seen-keys-stayed.md).
 - [Flushes, and the results that many jobs sent ahead, could fill a bank's memory](bugs/flushes-and-early-results-unbounded.md).
 - [A table that was cached on disk was not checked when it was paged in](bugs/paged-in-unchecked.md).
+- [A client kept 16 GiB of tables, whatever its container allowed](bugs/client-budget.md).
 - [Mapped tables took every file descriptor](bugs/mapped-tables-took-every-descriptor.md).
 - [The references inside tasks' tables had no limit](bugs/nested-without-limit.md).
 - [On ext4 without a journal, a power loss could take confirmed copies](bugs/no-journal.md).

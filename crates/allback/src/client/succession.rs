@@ -26,8 +26,8 @@ pub(super) struct Succession {
 
 impl Succession {
     pub fn start(client: &ClientState) -> Result<Succession, Error> {
-        // A client maps what its user asks for, and nothing competes with that.
-        let options = TableOptions { memory_budget: 16 << 30, ..TableOptions::default() };
+        let mut options = TableOptions::default();
+        options.memory_budget = memory_budget(options.memory_budget);
         let mut node =
             client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
         let (join, cluster) = (client.first_bank_addresses(), client.cluster);
@@ -77,4 +77,15 @@ impl Drop for Succession {
         let _ = self.left.recv_timeout(GOODBYE);
         identity.end();
     }
+}
+
+/// A client maps what its user asks for, so it has twice a worker's quarter of the machine or container. But all of
+/// that may fill with idle copies, which no other process can make it drop.
+fn memory_budget(of_a_worker: u64) -> u64 {
+    (2 * of_a_worker).min(16 << 30)
+}
+
+#[test]
+fn a_client_keeps_tables_in_at_most_half_of_its_memory() {
+    assert_eq!([2 << 30, 1 << 40].map(|all| memory_budget(all / 4)), [1 << 30, 16 << 30]);
 }
