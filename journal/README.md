@@ -194,6 +194,10 @@ Each says what happened, what found it, and what fixed it.
 - [A worker ran the old build of a library](bugs/rebuilt-library.md).
 - [A notebook's task got other values than the notebook had](bugs/notebook-values.md).
 - [Python's `results()` gave references that were void](bugs/results-read-ahead.md).
+- [`explain` said that a running job had closed](bugs/explain-said-closed.md).
+- [A task that killed its process group ended the restarts](bugs/guard-killed-with-its-group.md).
+- [`revoke` cut off a healthy bank, or revoked nothing](bugs/revoke-took-the-wrong-credential.md).
+- [Small ones in the commands](bugs/small-ones-in-the-commands.md).
 - [`events` left out a bank without a word](bugs/events-left-out-a-bank.md).
 - [Small ones in Python and provers](bugs/small-ones-in-python.md).
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).

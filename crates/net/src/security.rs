@@ -9,10 +9,11 @@ use std::{fmt, io};
 
 use allback_protocol::credential::{Credential, Role};
 use rustls::client::Resumption;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, unusable};
@@ -47,6 +48,16 @@ impl Security {
     /// What this node shows its peers.
     pub fn credential(&self) -> Credential {
         self.tls.as_ref().map_or(Credential::PLAIN_TEXT, |tls| tls.own)
+    }
+
+    /// Whether this node's authority has signed the credential in `folder`, even if that has expired.
+    pub fn has_signed(&self, folder: &Path) -> Result<bool, NetError> {
+        use CertificateError::{BadSignature, UnknownIssuer};
+        let certificate = read_pem(&folder.join(CERTIFICATE_FILE))?;
+        Ok(self.tls.as_ref().is_some_and(|tls| {
+            let verdict = tls.verifier.verify_client_cert(&certificate, &[], UnixTime::now());
+            !matches!(verdict, Err(rustls::Error::InvalidCertificate(BadSignature | UnknownIssuer)))
+        }))
     }
 
     /// Turns away whoever has one of these from now on, and breaks off the connections to them.
@@ -90,6 +101,7 @@ impl Security {
 pub(crate) struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
     pub own: Credential,
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
@@ -120,16 +132,17 @@ impl Tls {
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![certificate], key)?;
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         let (revoked, awaits_revocations) = Default::default();
-        Ok(Tls { connector, acceptor, own, revoked, awaits_revocations })
+        Ok(Tls { connector, acceptor, verifier, own, revoked, awaits_revocations })
     }
 }
 

@@ -132,6 +132,7 @@ impl Explanation {
     pub fn merge(&mut self, other: Explanation) {
         self.open_as = self.open_as.or(other.open_as);
         self.suspect = self.suspect.max(other.suspect);
+        self.unreachable.extend(other.unreachable);
         self.waits.extend(other.waits);
         self.long_runs.extend(other.long_runs);
         self.long_runs.sort_by_key(|run| Reverse(run.seconds));
@@ -263,4 +264,12 @@ fn four_thousand_workers_fit_on_a_screen_and_the_straggler_comes_first() {
     assert_eq!(lines[1], "12000 shares in tasks that run or wait on a worker");
     assert_eq!(lines[2], "w23.58: 3 shares, held for 2 h");
     assert_eq!(lines[7], "and 3995 more");
+}
+
+#[test]
+fn a_home_that_could_give_no_explanation_is_not_taken_for_a_closed_account() {
+    let account = AccountId::new(BankId::FIRST, 7);
+    let mut whole = Explanation::new(account);
+    whole.merge(Explanation { unreachable: vec![account.home()], ..Explanation::new(account) });
+    assert!(whole.to_string().starts_with("the home of account 0.7 did not answer"));
 }

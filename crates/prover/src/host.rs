@@ -24,7 +24,8 @@ use crate::{Error, run};
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
 const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-const FOLDER_PREFIX: &str = "allback-program-";
+/// How the name of a folder begins in which a worker has unpacked a program.
+pub const FOLDER_PREFIX: &str = "allback-program-";
 
 pub(crate) struct Host {
     /// Where programs are unpacked. Other workers may use it too.

@@ -43,6 +43,7 @@ use std::sync::{Arc, Once};
 
 use allback::{Context, DynamicTask, TaskError, Worker, WorkerOptions};
 
+pub use self::host::FOLDER_PREFIX;
 use self::host::Host;
 use self::message::Types;
 use self::process::{Launch, Process};

@@ -122,8 +122,8 @@ impl Client {
 
     /// Whether some live worker could run `task` now: one that has its type, in this shape.
     pub fn can_run<T: Task>(&self, task: &T) -> Result<bool, Error> {
-        let answers = self.query_every_bank(Query::CanRun(shape::type_of(task)?.1))?;
-        Ok(answers.iter().any(|(_, answer)| matches!(answer, Some(Answer::CanRun(true)))))
+        let query = Query::CanRun(shape::type_of(task)?.1);
+        self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
     }
 
     /// The job that was submitted under `name`, by any client.

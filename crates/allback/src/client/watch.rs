@@ -141,6 +141,28 @@ impl Client {
         })
     }
 
+    /// Once one bank has said yes, it waits for no other, which might be down.
+    pub(super) fn any_bank_says(
+        &self,
+        query: Query,
+        is_yes: fn(Answer) -> bool,
+    ) -> Result<bool, Error> {
+        // Dropping the set takes the questions back.
+        let (mut asked, (sender, answers)) = (JoinSet::new(), mpsc::channel());
+        for (_, bank) in self.banks()? {
+            let (query, sender) = (query.clone(), sender.clone());
+            let ask = async move {
+                tokio::select! {
+                    answer = bank.ask(query) => drop(sender.send(answer)),
+                    () = falls_silent(bank.clone()) => {}
+                }
+            };
+            asked.spawn_on(ask, &self.0.background.runtime);
+        }
+        drop(sender);
+        Ok(answers.into_iter().any(is_yes))
+    }
+
     /// Each bank's answer, unless it fell silent.
     pub(super) fn ask_every_bank<T, F>(
         &self,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use allback::credential::{Credential, Role};
 use allback::{Client, ClientOptions};
@@ -13,6 +14,9 @@ use serde_json::json;
 use crate::exit::Exit;
 use crate::interrupt::with_client;
 use crate::output::Output;
+
+/// A replica that has just been stopped is still said to run for less than this.
+const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct MakeArgs {
@@ -54,6 +58,11 @@ pub fn revoke(RevokeArgs { folder, client }: RevokeArgs, out: Output) -> Result<
     let security = Security::load(client.credentials.as_deref(), &Role::ALL)?;
     ensure!(security.has_credentials(), "name the operator's credentials with --credentials");
     ensure!(security.credential() != credential, "revoke it with another operator's credentials");
+    ensure!(
+        security.has_signed(&folder)?,
+        "this cluster's authority has not signed {}: revoke it in its own cluster",
+        folder.display()
+    );
     with_client(client, move |client| {
         if credential.role == Role::Replica {
             ensure_unused(credential, &folder, client, &security)?;
@@ -72,18 +81,39 @@ fn ensure_unused(
     security: &Security,
 ) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    // Only a bank's leader knows of its newest spares, and only the first bank of one without a leader.
-    let heard = client.status()?.banks.into_iter().flat_map(|bank| bank.replicas);
-    let addresses = heard.map(|replica| replica.address).chain(client.replica_addresses()?);
-    for address in BTreeSet::from_iter(addresses) {
-        let dialed = allback_net::connect(&address, Service::Bank, security);
+    let began = Instant::now();
+    loop {
+        // Only a bank's leader knows of its newest spares, and only the first bank of one without a leader.
+        let status = client.status()?;
+        let heard = || status.banks.iter().flat_map(|bank| &bank.replicas);
+        let addresses = heard().map(|it| it.address.clone()).chain(client.replica_addresses()?);
+        let mut unasked = None;
+        for address in BTreeSet::from_iter(addresses) {
+            match runtime.block_on(allback_net::connect(&address, Service::Bank, security)) {
+                Ok(replica) => ensure!(
+                    replica.credential() != credential,
+                    "the replica at {address} runs with {}: stop it, or restart it with another, first",
+                    folder.display(),
+                ),
+                Err(_) if heard().any(|it| it.address == address && it.healthy) => {
+                    unasked = Some(format!("the replica at {address}"))
+                }
+                Err(_) => {}
+            }
+        }
+        for &bank in &status.unreachable {
+            if client.bank_answers(bank)? {
+                unasked = Some(format!("bank {bank}"));
+            }
+        }
+        let Some(unasked) = unasked else { return Ok(()) };
         ensure!(
-            !runtime.block_on(dialed).is_ok_and(|it| it.credential() == credential),
-            "the replica at {address} runs with {}: stop it, or restart it with another, first",
+            began.elapsed() < MISSED_WITHIN,
+            "{unasked} runs out of this machine's reach, and may use {}: revoke it from a machine that reaches every replica",
             folder.display(),
         );
+        std::thread::sleep(Duration::from_millis(250));
     }
-    Ok(())
 }
 
 fn role_parser() -> impl TypedValueParser<Value = Role> {

@@ -1,5 +1,6 @@
 //! `allback restore`: puts data folders back from a backup, as a cluster of their own.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,9 @@ struct Restored {
 pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
     let cannot_use = |path: &Path| format!("cannot use {}", path.display());
     let backup = backup.canonicalize().with_context(|| cannot_use(&backup))?;
+    let existing = std::path::absolute(&dir)?.ancestors().find_map(|it| it.canonicalize().ok());
+    let is_inside = existing.is_some_and(|it| it.starts_with(&backup));
+    ensure!(!is_inside, "--dir must not be inside the backup");
     let present = fs::create_dir_all(&dir).and_then(|()| fs::read_dir(&dir));
     let mut present = present.with_context(|| cannot_use(&dir))?.flatten();
     ensure!(
@@ -44,7 +48,6 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
         "{} is not empty: stop what uses it, and move it away",
         dir.display()
     );
-    ensure!(!dir.canonicalize()?.starts_with(&backup), "--dir must not be inside the backup");
     make_private(&dir).with_context(|| cannot_use(&dir))?;
 
     let (staging, mut restored) = (dir.join(STAGING), Restored::default());
@@ -79,11 +82,17 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
             // A backup may well be read-only.
             let mode = fs::metadata(&to)?.permissions().mode();
             fs::set_permissions(&to, fs::Permissions::from_mode(mode | 0o200))?;
-        } else if from.is_dir() && entry.file_name() != "lost+found" {
+        } else if from.is_dir() && !is_scratch(&entry.file_name()) {
             copy(&from, &to, restoration, restored)?;
         }
     }
     restored.replicas += usize::from(allback_replica::restore_folder(to, restoration)?);
     restored.workers += usize::from(allback_store::restore_folder(to, restoration)?);
     Ok(())
+}
+
+/// A program's folder is unpacked anew. Its tasks may have left anything there, such as a link to a whole file system.
+fn is_scratch(name: &OsStr) -> bool {
+    let program = allback_prover::FOLDER_PREFIX.as_bytes();
+    name == "lost+found" || name.as_encoded_bytes().starts_with(program)
 }

@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::thread;
 use std::time::Duration;
 
-use allback::WorkerOptions;
+use allback::{LogOptions, WorkerOptions};
 use allback_workloads::meter;
 use anyhow::{Context, Result, ensure};
 
@@ -53,7 +53,7 @@ pub struct Args {
     prover: Vec<OsString>,
 }
 
-pub fn run(mut args: Args) -> Result<Exit> {
+pub fn run(mut args: Args, logging: &LogOptions) -> Result<Exit> {
     // With huge pages each thread's first allocation takes 2 MB, and a machine runs many workers.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     allow_many_files();
@@ -65,7 +65,7 @@ pub fn run(mut args: Args) -> Result<Exit> {
         return Ok(Exit::Success);
     }
     if !args.python.is_empty() {
-        return Err(become_python_worker(&args));
+        return Err(become_python_worker(&args, logging));
     }
     let memory = args.prover_memory.map(|size| size.0);
     if !args.prover.is_empty() {
@@ -87,12 +87,15 @@ pub fn run(mut args: Args) -> Result<Exit> {
 }
 
 /// Replaces this process, and passes its options on in the environment. Returns only if it cannot.
-fn become_python_worker(args: &Args) -> anyhow::Error {
+fn become_python_worker(args: &Args, logging: &LogOptions) -> anyhow::Error {
     let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
     let mut command = std::process::Command::new(&python);
     command.args(["-Pm", "allback._worker"]).args(&args.python);
     command.env("ALLBACK_ALLOW_PROGRAMS", args.allow_programs.to_string());
     command.envs(args.prover_memory.map(|size| ("ALLBACK_PROVER_MEMORY", size.0.to_string())));
+    command.envs(logging.log.iter().map(|filter| ("ALLBACK_LOG", filter)));
+    let format = clap::ValueEnum::to_possible_value(&logging.log_format);
+    command.envs(format.iter().map(|format| ("ALLBACK_LOG_FORMAT", format.get_name())));
     let matches = <crate::Cli as clap::CommandFactory>::command().get_matches();
     let given = matches.subcommand_matches("worker").expect("this is `allback worker`");
     for flag in <WorkerOptions as clap::Args>::augment_args(clap::Command::new("")).get_arguments()

@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use allback::status::{BankStatus, ClusterStatus};
 use allback::{BankId, Client, ClientOptions, LogOptions};
-use anyhow::{Context, Result};
+use allback_net::NetError;
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 
@@ -273,6 +274,10 @@ impl Cluster {
             let connect_timeout = Duration::from_secs(5);
             match Client::connect(ClientOptions { connect_timeout, ..self.client_options() }) {
                 Ok(client) => return Ok(client),
+                Err(allback::Error::Net(NetError::Revoked)) => bail!(
+                    "the credential in {} is revoked: move another operator's there",
+                    self.dir.join("credentials/operator").display()
+                ),
                 Err(error) if began.elapsed() > PATIENCE => {
                     return Err(error).context(self.see_logs());
                 }

@@ -25,7 +25,6 @@ use crate::exit::Exit;
 pub struct Supervisor {
     processes: Processes,
     thread: Option<JoinHandle<()>>,
-    _guard: Child,
 }
 
 /// A view of a supervisor's processes, numbered in the order in which they were added.
@@ -48,11 +47,8 @@ pub struct Program {
 
 impl Supervisor {
     pub fn new() -> Result<Supervisor> {
-        let mut guard = Command::new("sh");
-        guard.args(["-c", "trap '' TERM INT HUP; read -r _; kill -s KILL 0", "allback-guard"]);
-        guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        let guard = guard.spawn().context("cannot start sh")?;
-        let state = State { group: guard.id(), ..State::default() };
+        let mut state = State::default();
+        state.start_guard().context("cannot start sh")?;
         let processes = Processes(Arc::new(Mutex::new(state)));
         let watched = processes.clone();
         let thread = thread::spawn(move || {
@@ -60,7 +56,7 @@ impl Supervisor {
                 thread::sleep(Duration::from_millis(10));
             }
         });
-        Ok(Supervisor { processes, thread: Some(thread), _guard: guard })
+        Ok(Supervisor { processes, thread: Some(thread) })
     }
 
     pub fn processes(&self) -> &Processes {
@@ -70,11 +66,9 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        let mut state = self.processes.0.lock();
-        state.restarting = Restarting::Stopped;
-        let group = state.group;
-        drop(state);
+        self.processes.0.lock().restarting = Restarting::Stopped;
         self.thread.take().map(JoinHandle::join);
+        let group = self.processes.0.lock().group;
         os::kill_group(group);
     }
 }
@@ -158,6 +152,7 @@ const HOPELESS: usize = 5;
 #[derive(Default)]
 struct State {
     group: Pid,
+    guard: Option<Child>,
     all: Vec<Process>,
     running: HashMap<Pid, usize>,
     due: Vec<(Instant, usize)>,
@@ -189,12 +184,15 @@ impl State {
     /// Reaps and restarts. Returns whether to carry on.
     fn tend(&mut self) -> bool {
         while let Some((pid, status, cpu)) = os::reap(self.group) {
+            self.guard.take_if(|guard| guard.id() == pid);
             if let Some(number) = self.running.remove(&pid) {
                 self.all[number].cpu += cpu;
                 self.ended(number, status);
             }
         }
-        if self.restarting == Restarting::Always {
+        // A task that kills its own process group kills the guard too.
+        let is_guarded = self.guard.is_some() || self.start_guard().is_ok();
+        if is_guarded && self.restarting == Restarting::Always {
             let now = Instant::now();
             for (_, number) in self.due.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
                 if let Err(error) = self.start(number) {
@@ -204,6 +202,23 @@ impl State {
             }
         }
         self.restarting != Restarting::Stopped
+    }
+
+    /// Starts a guard in the group, or in a new one if none of the processes is left to keep that open.
+    fn start_guard(&mut self) -> std::io::Result<()> {
+        let start_in = |group: Pid| {
+            let mut guard = Command::new("sh");
+            guard.args(["-c", "trap '' TERM INT HUP; read -r _; kill -s KILL 0", "allback-guard"]);
+            guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+            guard.process_group(group as i32).spawn()
+        };
+        if self.running.is_empty() {
+            let guard = start_in(0)?;
+            (self.group, self.guard) = (guard.id(), Some(guard));
+        } else {
+            self.guard = Some(start_in(self.group)?);
+        }
+        Ok(())
     }
 
     fn ended(&mut self, number: usize, status: ExitStatus) {
@@ -253,6 +268,8 @@ impl Program {
             };
         }
         if let Some(log) = &self.log {
+            // Its folder may have been deleted to make room.
+            _ = log.parent().map(fs::create_dir);
             let log = File::options().create(true).append(true).open(log)?;
             command.stdout(log.try_clone()?).stderr(log);
         }

@@ -394,3 +394,18 @@ fn events_says_which_bank_it_has_left_out() {
     assert!(ran.json_lines(0).iter().any(|event| event["bank"] == 0), "{ran:#?}");
     assert!(ran.stderr.contains("bank 1 does not answer"), "{ran:#?}");
 }
+
+#[test]
+fn a_bank_that_is_stopped_does_not_delay_the_word_that_another_can_run_a_task() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 2");
+    let client = up.client();
+    signal(up.pids("bank")[1], libc::SIGSTOP);
+    // A silent bank is waited for for 2 s, so the best of several shows whether it was.
+    let times = (0..3).map(|_| {
+        let since = Instant::now();
+        assert!(client.can_run(&Chains::Begin).unwrap());
+        since.elapsed()
+    });
+    assert!(times.min() < Some(Duration::from_secs(2)));
+}

@@ -553,3 +553,17 @@ impl<'a> Site<'a> {
         found.unwrap()
     }
 }
+
+#[test]
+fn a_restore_leaves_out_what_programs_have_left_and_writes_nothing_into_its_backup() {
+    let turn = Turn::take();
+    drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1"));
+    let (backup, left) = (turn.path("cluster"), "worker-0/allback-program-x");
+    fs::create_dir(backup.join(left)).unwrap();
+    std::os::unix::fs::symlink(".", backup.join(left).join("here")).unwrap();
+    let restore = |dir| run(allback("restore --json --name one --dir").args([&dir, &backup]));
+    restore(turn.path("restored")).json();
+    assert!(!turn.path("restored").join(left).exists());
+    restore(backup.join("a/b")).assert_error("must not be inside");
+    assert!(!backup.join("a").exists());
+}

@@ -312,3 +312,27 @@ fn allow_many_files() {
         libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
     }
 }
+
+#[test]
+fn another_clusters_credential_is_not_said_to_be_revoked() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    run(allback("credentials --json").arg(turn.path("other"))).json();
+    let revoke = format!("revoke {}", turn.path("other/client").display());
+    run_as(&up, "", &revoke).assert_error("authority has not signed");
+}
+
+#[test]
+fn up_says_at_once_that_its_own_credential_is_revoked_and_resumes_with_another() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --replicas 1 --workers 1 --tls";
+    let up = Up::new(&turn, flags);
+    let (old, new, dir) = (folder(&up, "operator"), add(&up, "new", "operator"), up.dir.clone());
+    run_as(&up, "new", &format!("revoke --json {}", old.display())).json();
+    drop(up);
+    let mut again = Process::capture(allback(&format!("up {flags} --dir")).arg(dir));
+    within(30, "it has given up", || !again.is_running());
+    again.finish().assert_error("is revoked: move another operator's");
+    fs::remove_dir_all(&old).and_then(|()| fs::rename(new, &old)).unwrap();
+    Up::new(&turn, flags);
+}

@@ -91,3 +91,27 @@ fn a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive() {
     let status = done(&client.job("job").unwrap());
     assert_eq!((status.counters["leaves"], status.tally.requeued), (1, 0));
 }
+
+#[test]
+fn the_credential_of_a_bank_that_only_the_operator_cannot_reach_is_not_revoked() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    let (all, dir) = (up.dir.join("credentials"), turn.path("bank"));
+    run(allback("credentials --json --add own --role replica").arg(&all)).json();
+    let (proxy, is_shut) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let (real, slow) = (free_address(), proxy.local_addr().unwrap().to_string());
+    relay(proxy, real.clone(), is_shut.clone());
+    let mut create = allback(&format!("bank create --bank 1 --peers {slow} --dir"));
+    assert_eq!(run(create.arg(&dir)).code, Some(0));
+    let mut bank = up.command(&format!("bank --bank 1 --listen {real} --advertise {slow}"));
+    let _bank =
+        Process::start(bank.arg("--dir").arg(&dir).arg("--credentials").arg(all.join("own")));
+    let command = |args| up.command(&format!("{args} --credentials {}", all.display()));
+    let _worker =
+        Process::start(command("worker --bank 1 --slots 1").args(["--", "sh", "-c", PROVER]));
+    run(&mut command("submit job leaf 0 --wait --json")).json();
+
+    is_shut.store(true, Relaxed);
+    run(command("revoke").arg(all.join("own"))).assert_error("out of this machine's reach");
+}

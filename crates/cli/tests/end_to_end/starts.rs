@@ -119,3 +119,34 @@ fn a_cluster_is_ready_only_once_its_banks_trade() {
     let up = Up::new(&turn, "--banks 4 --replicas 1 --workers 4");
     assert_eq!(total(&up.client(), |bank| bank.trades.into()), 4);
 }
+
+#[test]
+fn up_restarts_and_guards_its_processes_after_their_group_is_killed_and_their_logs_are_deleted() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1");
+    let pids = || [up.pids("bank"), up.pids("worker")].concat();
+    fs::remove_dir_all(up.dir.join("logs")).unwrap();
+    for _ in 0..3 {
+        let before = pids();
+        // SAFETY: these calls touch no memory.
+        assert_eq!(unsafe { libc::killpg(libc::getpgid(before[0] as i32), libc::SIGKILL) }, 0);
+        eventually("both are back", || {
+            pids().iter().filter(|it| !before.contains(it)).count() == 2
+        });
+    }
+    let last = pids();
+    signal(up.process.pid(), libc::SIGKILL);
+    within(10, "none is left", || last.iter().all(|&pid| is_gone(pid)));
+}
+
+#[test]
+fn a_python_worker_is_told_how_to_log() {
+    let turn = Turn::take();
+    let python = turn.path("python");
+    // Another process writes it, or a fork of this one might still have it open when it is run.
+    let write =
+        r#"printf '#!/bin/sh\necho $ALLBACK_LOG $ALLBACK_LOG_FORMAT\n' >"$0"; chmod +x "$0""#;
+    assert_eq!(run(Command::new("sh").args(["-c", write]).arg(&python)).code, Some(0));
+    let mut worker = allback("worker --python tasks --json --log debug --join 127.0.0.1:1");
+    assert_eq!(run(worker.env("ALLBACK_PYTHON", &python)).stdout, "debug json\n");
+}
