@@ -439,9 +439,10 @@ say = lambda *lines: os.write(1, "".join(f"{it}\n" for it in lines).encode())
 def stray():
     while not os.path.exists(how): time.sleep(0.01)
     say("done")
+    os.remove(how)
 if "thread" in how: start(lambda: [*map(lines.put, sys.stdin)])
 if "ticker" in how: start(lambda: time.sleep(600))
-if "alarm" in how: signal.signal(signal.SIGALRM, lambda *_: os.path.exists(how) and (signal.alarm(0), say("done")))
+if "alarm" in how: signal.signal(signal.SIGALRM, lambda *_: os.path.exists(how) and (signal.alarm(0), stray()))
 if "solver" in how: solver = subprocess.Popen(["sleep", "600"], stdin=-1, stdout=-1)
 os.chdir(sys.argv[2])
 say("allback 1 root leaf pid")
@@ -451,11 +452,12 @@ while line := lines.get() if "thread" in how else sys.stdin.readline():
     elif "leaf" in line:
         open(how, "w").close()
         time.sleep(0.2)
-        say("add leaves 1", "done")
+        # After a stray line it says nothing, as one would that took longer than a worker waits for late lines.
+        if os.path.exists(how): say("add leaves 1", "done")
     else:
         say("spawn leaf :", "done")
         if "timer" in how: start(stray)
-        elif "alarm" in how: signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+        elif "alarm" in how: signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
         elif "child" in how: os.fork() or (stray(), os._exit(0))
         else:
             while lines.empty(): time.sleep(0.01)
@@ -507,9 +509,10 @@ while read -r _ type _; do
     $3
     case $type in
     root)
-        ($2 sh -c 'for _ in $(seq 999); do [ -e "$0" ] && echo done && break; sleep 0.01; done' "$1" &)
+        ($2 sh -c 'for _ in $(seq 999); do [ -e "$0" ] && echo done && rm "$0" && break; sleep 0.01; done' "$1" &)
         echo "spawn leaf :" ;;
-    leaf) touch "$1" && sleep 0.5 && echo "add leaves 1" ;;
+    # If the orphan has spoken, this says nothing, as one would that took longer than a worker waits for late lines.
+    leaf) touch "$1" && sleep 0.5 && [ -e "$1" ] && echo "add leaves 1" || continue ;;
     pid) (exec >/dev/null; sleep 600 &) && echo "emit : $$" ;;
     esac
     echo done
