@@ -206,6 +206,7 @@ Each says what happened, what found it, and what fixed it.
 - [A prover that died behind a filter hung its job](bugs/prover-died-behind-a-filter.md).
 - [A prover that was well within its memory was killed for it](bugs/prover-memory-counted-twice.md).
 - [Three small ones in provers](bugs/small-ones-in-provers.md).
+- [`submit --program` gave up at a fence](bugs/submit-gave-up-at-a-fence.md).
 - [What a prover had started outlived its worker](bugs/prover-children.md).
 - [Showing a task's arguments or error stopped its worker](bugs/user-code-beside-the-lease.md).
 - [A spare gave one zone a majority of the seats](bugs/spare-made-a-majority.md).

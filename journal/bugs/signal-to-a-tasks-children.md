@@ -12,6 +12,8 @@ So a run that errs first waits 0.1 s for a signal, off its time limit's clock. A
 
 **What is left.** A run is charged one of its three tries if its worker's signal comes later than that, or within a second of another error there. A task that takes a killed child's silence
 for an answer is wrong, as it is when the child is killed for its memory.
+Until the worker's signal comes, such a run cannot be told from one with a true error, so no wait of any length closes this. Nor does it help to take a charge back when the signal comes: all three tries may be over by then, and a verdict never changes.
+A longer wait at a task's last try would narrow it, and put off the verdict of every job that fails. That was not built.
 
 **Regression tests.** `programs::a_run_whose_child_is_stopped_with_its_worker_is_not_charged` and `test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged`.
 

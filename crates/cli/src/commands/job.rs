@@ -1,5 +1,6 @@
 //! `allback submit`, `wait`, `logs`, `cancel` and `delete`.
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
@@ -76,9 +77,21 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
             Some(program) => {
                 serde_json::from_str::<Value>(&args.payload).context("the task is not JSON")?;
                 // In JSON a line can end only between two values, and a prover's task is one line.
-                let json = args.payload.replace('\n', " ").into();
-                let task = put(&program, client)?.first_task(&args.task, json, Vec::new());
-                client.submit(&args.job.name, &task)?
+                let json = args.payload.replace('\n', " ");
+                // By this the bank knows a later try, and starts no second job.
+                let call = RandomState::new().hash_one(0);
+                loop {
+                    let task = put(&program, client)?.first_task(
+                        &args.task,
+                        json.clone().into(),
+                        Vec::new(),
+                    );
+                    match client.submit_in_call(&args.job.name, &task, false, call) {
+                        // That has voided the program's table, which can be put anew.
+                        Err(allback::Error::Fenced) => {}
+                        job => break job?,
+                    }
+                }
             }
             None => client.submit_json(&args.job.name, &args.task, &args.payload)?,
         };

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use allback::status::{Event, EventKind};
+
 use crate::harness::*;
 
 /// Spawns a child of 1 MB that must go through the bank, and so up the link and down again.
@@ -70,6 +72,56 @@ fn a_bank_that_only_the_operator_cannot_reach_is_not_written_off() {
     is_shut.store(true, Relaxed);
     run(&mut allback(&format!("write-off bank 1 --join {first}")))
         .assert_error("so it is not lost");
+}
+
+#[test]
+fn a_submit_that_is_fenced_once_it_has_put_its_program_puts_that_anew() {
+    const NAME: &str = "the-name-of-the-job";
+    let turn = Turn::take();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (slow, real, dir) =
+        (proxy.local_addr().unwrap().to_string(), free_address(), turn.path("bank"));
+    assert_eq!(run(allback(&format!("bank create --peers {slow} --dir")).arg(&dir)).code, Some(0));
+    let _bank = Process::start(
+        allback(&format!("bank --listen {real} --advertise {slow} --dir")).arg(&dir),
+    );
+    let _workers = ["a", "b", "c"].map(|name| {
+        let mut worker = allback(&format!("worker --join {slow} --slots 1 --domain {name} --dir"));
+        Process::start(worker.arg(turn.path(name)).args(["--", "sh", "-c", PROVER]))
+    });
+    std::fs::write(turn.path("prover"), "").unwrap();
+    let mut submit = allback(&format!("submit {NAME} any --join {slow} --program"));
+    let submit = Process::capture(submit.arg(turn.path("prover")));
+    let (pid, has_paused) = (submit.pid(), Arc::<AtomicBool>::default());
+    let shared = has_paused.clone();
+    thread::spawn(move || {
+        for mut near in proxy.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(&real) else { continue };
+            let has_paused = shared.clone();
+            let (from, to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(|| trickle(from, to));
+            thread::spawn(move || {
+                let mut bytes = [0; 8000];
+                while let Ok(read @ 1..) = near.read(&mut bytes) {
+                    let has_name =
+                        bytes[..read].windows(NAME.len()).any(|it| it == NAME.as_bytes());
+                    if has_name && !has_paused.load(Relaxed) {
+                        signal(pid, libc::SIGSTOP);
+                        return has_paused.store(true, Relaxed);
+                    }
+                    _ = far.write_all(&bytes[..read]);
+                }
+            });
+        }
+    });
+    within(60, "it has been paused as it submits", || has_paused.load(Relaxed));
+    let client = connect(&slow);
+    let is_fence = |it: Result<Event, _>| matches!(it.unwrap().kind, EventKind::Fenced { .. });
+    eventually("it has been fenced", || client.events(false).any(is_fence));
+    signal(pid, libc::SIGCONT);
+    let ran = submit.finish();
+    assert_eq!(ran.code, Some(0), "{ran:?}");
+    client.job(NAME).unwrap();
 }
 
 #[test]
