@@ -8,7 +8,7 @@
 
 **Fix.** Order counts in every list, unless it is known to be a hash table. Serde gives a collection's iterator to the serializer, and the name of its type shows those of the standard library and of `hashbrown`,
 with any hasher, also behind `map`, `cloned` or `copied`. A list or a text that says nothing of what it is may still be a copy of one. It is excused if it has another order at another reading, and that now excuses only its own place in the task.
-A map's order does not count, as in JSON.
+The same goes for a map whose iterator is given. One that hand-written code writes entry by entry is nearly always a hash map, so its order does not count, as in JSON.
 
 **What no check can do.** Take a set with a fixed seed that its own code copies into a list or a text, and a list whose `Deserialize` puts it in the order of such a set. They make the same calls to serde, with the same bytes, at every reading.
 They differ only in whether the task's code cares, so a check must refuse both or neither. Nor does it help to read back twice, and accept an order that settles: a `Deserialize` that sorts settles too, and a set of two that collide in its last

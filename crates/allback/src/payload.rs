@@ -73,7 +73,7 @@ fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<
 }
 
 /// A list or a text may be made of a hash table, and so come back in another order. That is told from a
-/// mistake only if it is a map, or if the order at that place is another at each reading.
+/// mistake only if it is a map without an iterator, or if the order at that place is another at each reading.
 #[cold]
 fn excuse_order<T: Task>(
     task: &T,

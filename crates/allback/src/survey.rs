@@ -91,7 +91,7 @@ type Place = u64;
 
 /// Says where order counts, outside hash tables.
 pub(crate) trait Order: Copy {
-    /// Whether it does among a map's entries, and among the fields of an object in a text of JSON.
+    /// Whether it does among a map's entries that are written one by one, and among the fields of an object in a text of JSON.
     const COUNTS_IN_MAPS: bool = false;
 
     /// Of the two hashes of the list or text at `place`, gives the one that counts.
@@ -409,7 +409,8 @@ impl<O: Order> Serializer for Surveyor<O> {
         let mut parts = self.serialize_map(None)?;
         parts.whole.has_hash_table = is_hash_table::<I>();
         entries.into_iter().try_for_each(|(key, value)| parts.serialize_entry(&key, &value))?;
-        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeMap::end(parts) }
+        // Any other source has an order, as an `IndexMap` has, and so ends as a list does.
+        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeSeq::end(parts) }
     }
 
     fn is_human_readable(&self) -> bool {

@@ -245,6 +245,14 @@ fn a_task_is_refused_if_a_list_would_come_in_another_order() {
             list
         }
     }
+    #[derive(Deserialize)]
+    struct Entries(Via<Vec<(u8, u8)>, Reversed>);
+    impl Serialize for Entries {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.0.iter().copied())
+        }
+    }
+    assert!(is_refused(Entries(reversed(vec![(1, 2), (3, 4)]))));
     let (set, listed) = (|n| (0..n).collect::<HashSet<u32>>(), || Listed((0..50).collect()));
     assert!(is_refused(reversed(vec![1, 2])) && !is_refused(reversed(vec![1, 2, 1])));
     assert!(is_refused(Via(vec![2, 1], PhantomData::<Ascending>)));
@@ -271,7 +279,10 @@ fn a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables() {
     struct Looped(FxHashMap<u32, u32>);
     impl Serialize for Looped {
         fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_map(self.0.iter().collect::<Vec<_>>())
+            use serde::ser::SerializeMap;
+            let mut map = serializer.serialize_map(Some(self.0.len()))?;
+            self.0.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
+            map.end()
         }
     }
     for n in 0..100 {
