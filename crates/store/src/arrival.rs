@@ -264,3 +264,15 @@ impl Exchange for ChunkPass {
         tokio::try_join!(recv_reply(from), send).map(drop)
     }
 }
+
+#[tokio::test]
+async fn a_chunk_that_comes_twice_stands_in_for_no_other() {
+    let (to_writer, written) = mpsc::channel(2);
+    let state = ArrivalState { has: vec![false; 2], lacking: 2, from_partner: None, outcome: None };
+    let _writer = AbortOnDropHandle::new(tokio::spawn(async {}));
+    let arrival = Arrival { to_writer, state: watch::Sender::new(state), _writer };
+    for _ in 0..2 {
+        assert!(arrival.add(0, Bytes::new()).await.is_ok());
+    }
+    assert_eq!((written.len(), arrival.state.borrow().lacking), (1, 1));
+}

@@ -288,6 +288,9 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
             assert!(lemma.key == key(n) && lemma.is_provisional == (n % 5 == 0));
             assert!(lemma.results.into_iter().map(|it| it.payload).eq(payloads(n)));
         }
+        let (results, is_provisional) = lemmas.look_up(job(n), key(n), &mut ledger).unwrap();
+        assert_eq!(is_provisional, n % 5 == 0);
+        results.discard(&mut ledger);
         assert!(lemmas.get(job(n + 1), key(n)).is_none());
     }
     assert_eq!(lemmas.read(job(0), COUNT / 2, |rest| rest.count()), 0);
