@@ -25,10 +25,7 @@ That tester also found these wrong answers:
 - `__subclasses__()` had another order, and a class twice.
 - A computed `globals().get(...)` gave its default. It now fails the task, also if the notebook has no such variable: a list of those would keep a `submit` from being repeated.
 
-**What is left.** What a notebook changes in an imported module stays behind. Since the first fix, that includes what its own `__init_subclass__` registers there, and since the second what its `__new__` does.
-Running those again doubled the notebook's own registries, or failed on them, and they are commoner. A task is now refused if a module that such a method names has the class or object in a plain container
-(`test_a_registry_in_a_module_does_not_stay_behind_in_silence`), whether or not it looks there. A tester of the fix found that this also refused a `__new__` that only called a helper beside a memo of the module's.
-So a module of which the method uses only constants, and functions that name only such, is let be (`test_a_class_may_call_a_helper_of_a_module_that_remembers_it`). Any other helper still counts. A mere name, or a registry inside another object, still stays behind in silence. A copy such as `{**globals()}` fails the task even if all that it needs has travelled.
+**What is left.** A copy such as `{**globals()}` fails the task even if all that it needs has travelled.
 
 ## The fixes refused sound notebooks
 
@@ -44,3 +41,27 @@ Testers of the fixes found these. Each is a case in `test_notebook_values.py`.
 `%run -i` and `python -i -m` leave a `__file__` behind. Later cells' tasks and values then had the file's version and text, as the same tester found. Now `__main__` is a file only while that is running, or if there is no prompt.
 The test is `test_a_prompt_that_has_run_a_file_is_still_a_prompt`.
 A tester of the fix found that a prompt which a running script opens still replaced the script's task in vain. That is now an error: `test_a_prompt_within_a_script_cannot_replace_its_task`.
+
+## What a notebook had changed in a module stayed behind
+
+**Found by** testers of the Python client, and of the fixes above.
+
+**How it showed.** After `rules.N = 1000` in a notebook, a task read 2, and its job was `done`. Since the fixes above, the same went for what a notebook's `__init_subclass__` or `__new__` had registered in a module.
+A check refused some of those, and sound notebooks with them.
+
+**Cause.** A module travelled as its file alone.
+
+**Fix.** One rule takes that check's place: what differs from the end of a module's import travels. At a prompt, `_changes.py` notes a digest of each variable then, and of each attribute of the module's classes, functions and plain objects.
+At `submit` those that differ go into the notebook's pickle, and the worker sets them. Nothing tells a setter from a cache, so caches travel too. What has not changed is the worker's own, such as a path or a process's id.
+
+**Tests.** `test_what_a_notebook_has_changed_in_a_module_travels`, and the three after it. The two tests of registries, which expected a refusal, now expect the notebook's answer.
+
+**Cost.** At a prompt, each import of a module of the user's pickles that module's values once or twice, and each `submit` again: caches of 200,000 objects added over 20 s to one on a busy machine. A task in a file is shipped once a notebook has filled a cache of its modules.
+A `submit` that is repeated after such a change is refused as another job, as it is after a change to the notebook's own variables. The end of an import is seen by way of a private function of `importlib`.
+
+**What is left.**
+
+- Of a module that was imported before `allback`, Python keeps nothing that says how it began. Its literals are compared with the text. To send all its values would give workers the notebook's paths and counts of cores.
+- A value that cannot be pickled, has over 256 MiB, or whose job cannot be shipped, stays behind with a warning if some module's code writes to it: a refusal would meet every lazily opened connection.
+- A random generator stays behind, or all workers would draw alike once the notebook had used it.
+- A module that is imported after a setter has changed another does not see that in the worker, unless it names the variable.

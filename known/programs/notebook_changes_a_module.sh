@@ -1,11 +1,13 @@
-# A notebook changes a module that it has imported. The module travels as its file.
+# A notebook changes a module before it imports allback, which cannot tell what the module began with.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-echo "N = 2" >rules.py
+echo "N = 1 + 1" >rules.py
 said=$(python -c '
-import allback, rules
+import rules
 
 rules.N = 1000
+
+import allback
 
 @allback.task
 def solve(cx):

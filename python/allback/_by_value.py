@@ -12,13 +12,11 @@ import copyreg
 import enum
 import functools
 import gc
-import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Generic, NoReturn
 
-from . import _sources
 from ._pickling import PROTOCOL
 from .errors import AllbackError
 
@@ -233,9 +231,6 @@ def _parts_of_class(
     cls: type, fill: Callable[..., object], attributes: dict[str, Any], rest: object
 ) -> Iterator[tuple[_Step, object]]:
     hooks = "__init_subclass__", *(OF_METACLASS if issubclass(cls, type) else ())
-    for name in (*hooks, "__new__") if _base_to_copy(cls) else hooks:
-        if hook := attributes.get(name):
-            _refuse_registries(cls, getattr(hook, "__func__", hook))
     # In the order of their definition, in which one may have needed another, and methods last.
     names = [it for it in dict.fromkeys([*FIRST, *vars(cls), *attributes]) if it in attributes]
     names.sort(key=lambda it: it not in FIRST and type(attributes[it]) in METHODS)
@@ -246,72 +241,6 @@ def _parts_of_class(
     for name in names:
         call = fill, cls, ({name: attributes[name]}, rest)
         yield _Step(_put_off, *call) if name in hooks else _Step(*call), attributes[name]
-
-
-def _refuse_registries(cls: type, hook: object) -> None:
-    """`hook` does not run again in the worker, so what it has put into a module would be missing."""
-    if not isinstance(hook, FunctionType):
-        return
-    used = (hook.__globals__.get(name) for it in _codes_in(hook.__code__) for name in it.co_names)
-    modules = {
-        it.__name__ if isinstance(it, ModuleType) else it.__module__
-        for it in used
-        if isinstance(it, ModuleType | FunctionType)
-    }
-    for module in filter(_sources.is_own, (modules & sys.modules.keys()) - {"__main__"}):
-        if _uses_no_state(hook, sys.modules[module]):
-            continue
-        for name, value in vars(sys.modules[module]).items():
-            if not name.startswith("__") and _holds_one_of(cls, value):
-                raise AllbackError(
-                    f"`{hook.__qualname__}` has put a class or object of this notebook in "
-                    f"`{module}.{name}`, which does not travel with a task: keep that in the "
-                    "notebook, or the classes in a file"
-                )
-
-
-def _uses_no_state(hook: FunctionType, module: ModuleType) -> bool:
-    """Whether all that it takes from `module` is constants, and functions that name only such."""
-    variables, names = vars(module), _names_in(hook)
-    unread = [variables[it] for it in names if it in variables]
-    # A function from elsewhere ends the search, since it may be handed the module.
-    unread += (it for it in map(hook.__globals__.get, names) if type(it) is FunctionType)
-    # A module of which it names nothing is handed on whole.
-    seen, is_named = set(), bool(unread)
-    while unread:
-        value = unread.pop()
-        if type(value) is FunctionType and value.__globals__ is variables:
-            if value not in seen:
-                seen.add(value)
-                unread += (variables[it] for it in _names_in(value) if it in variables)
-                unread += (*(value.__closure__ or ()), *(value.__defaults__ or ()))
-                unread += (value.__kwdefaults__ or {}).values()
-        elif type(value) is ModuleType:
-            if _sources.is_own(value.__name__):
-                return False
-        elif type(value) not in SCALARS:
-            return False
-    return is_named
-
-
-def _names_in(function: FunctionType) -> set[str]:
-    """With its texts, since `getattr` and `globals` take those."""
-    words = (it for code in _codes_in(function.__code__) for it in code.co_names + code.co_consts)
-    return {it for it in words if isinstance(it, str)}
-
-
-def _holds_one_of(cls: type, container: object) -> bool:
-    """Whether it leads to a subclass or an instance, by way of lists, sets and the like."""
-    seen, unread = set(), [container]
-    while unread:
-        value = unread.pop()
-        kind = type(value)
-        if cls in kind.__mro__ or issubclass(kind, type) and cls in value.__mro__:  # type: ignore[attr-defined]
-            return True
-        if issubclass(kind, list | tuple | dict | set | frozenset) and id(value) not in seen:
-            seen.add(id(value))
-            unread += filter(gc.is_tracked, gc.get_referents(value))
-    return False
 
 
 def _can_travel(value: object) -> bool:

@@ -18,7 +18,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
-from . import _modules, _native, _output, _pickling, _shipping, _sources
+from . import _changes, _modules, _native, _output, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
 from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
@@ -213,7 +213,15 @@ class Client(Tables):
         arguments, tables, needs = pickle_arguments(task, args, kwargs, may_repeat)
         priority, key = task._priority, task._key
         first = task._type, arguments, tables, priority, key
-        if not (self._must_ship(task, first, needs) if self._ship is None else self._ship):
+        used = [task._module, *(name for kind, name in needs if kind == "module")]
+        used += (TASKS[name]._module for kind, name in needs if kind == "task" and name in TASKS)
+        changes = [] if _shipping.is_in_notebook(task._module) else _changes.since_settled(used)
+        if self._ship is None:
+            must_ship = bool(changes) and self._native.allows_programs()
+            must_ship = must_ship or self._must_ship(task, first, needs)
+        if not (must_ship if self._ship is None else self._ship):
+            for change in changes:
+                _changes.leave_behind(change, "that is not shipped")
             return first
         modules, files = _shipping.gather(task, (args, kwargs))
         folder = None if isinstance(self._ship, bool) else self._ship

@@ -23,7 +23,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import _by_value, _pickling, _sources
+from . import _by_value, _changes, _pickling, _sources
 from ._native import TableRef
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -42,27 +42,40 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     """The modules that a worker is to import, and the files."""
     met: list[Any] = []
     _dumps((task, arguments), met)
-    notebook = _definitions(met) if is_in_notebook("__main__") else {}
-    _dumps(notebook, met)
-    if subclasses := _meet_subclasses(met):
-        _dumps(notebook := _definitions(met), met)
-    names = {
-        it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
-        for it in met
-    }
-    tasks = [task for task in TASKS.values() if any(task.function is it for it in met)]
-    names.update(task._module for task in tasks)
-    # An installed module is not shipped, but must be imported if it has tasks.
-    with_tasks = {task._module for task in TASKS.values()}
-    # The first is known as `__main__` too.
-    modules = {
-        name: source
-        for name in sorted(names, key=lambda name: (name != "__main__", name))
-        if (source := _sources.of(name)) and (name in with_tasks or not source.is_installed)
-    }
-    imported = _sources.with_parents(name for it in met for name in _imported_by(it))
-    inner = [*filter(_sources.is_own, imported)]
-    sources = _sources.closure([*modules, *inner])
+    changes: list[_changes.Change] = []
+    searched: set[str] = set()
+    while True:
+        notebook = _definitions(met) if is_in_notebook("__main__") else {}
+        _dumps(notebook, met)
+        if subclasses := _meet_subclasses(met):
+            _dumps(notebook := _definitions(met), met)
+        names = {
+            it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
+            for it in met
+        }
+        tasks = [task for task in TASKS.values() if any(task.function is it for it in met)]
+        names.update(task._module for task in tasks)
+        # An installed module is not shipped, but must be imported if it has tasks.
+        with_tasks = {task._module for task in TASKS.values()}
+        # The first is known as `__main__` too.
+        modules = {
+            name: source
+            for name in sorted(names, key=lambda name: (name != "__main__", name))
+            if (source := _sources.of(name)) and (name in with_tasks or not source.is_installed)
+        }
+        imported = _sources.with_parents(name for it in met for name in _imported_by(it))
+        inner = [*filter(_sources.is_own, imported)]
+        sources = _sources.closure([*modules, *inner])
+        # What has changed in those may lead to more code.
+        more = sorted({source.module for source in sources} - searched)
+        searched.update(more)
+        found = [
+            it for name in more for it in _changes.that_travel(name, lambda it: _dumps(it, []))
+        ]
+        if not found:
+            break
+        _dumps(found, met)
+        changes += found
     own = [source for source in sources if not source.is_installed]
     files = {source.name: source.text for source in own}
     for source in own:
@@ -76,11 +89,12 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
             name = Path(package.module, path.relative_to(package.path.parent))
             files.setdefault(str(name), path.read_bytes())
         files = _sources.zipped_with(package) | files
-    if any(map(is_in_notebook, names)):
+    if changes or any(map(is_in_notebook, names)):
         # A task is known by its name, and not only as a function.
         tasks = [task for task in tasks if is_in_notebook(task._module)]
-        whole = notebook, tasks, _sources.with_tasks(inner), subclasses
-        files[NOTEBOOK] = _python() + b"\n" + _dumps(whole, None)
+        whole = notebook, tasks, _sources.with_tasks(inner), subclasses, changes
+        python = _python() if any(type(it) is CodeType for it in met) else b""
+        files[NOTEBOOK] = python + b"\n" + _dumps((_changes.Settings(changes), whole), None)
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
@@ -97,15 +111,16 @@ def load_notebook(data: bytes) -> list[str]:
     It returns the modules with tasks that those functions may import.
     """
     python, _, data = data.partition(b"\n")
-    if python != _python():
+    if python and python != _python():
         raise AllbackError(
             f"tasks from a notebook need its Python, {python.decode()}, "
             f"and this worker has {_python().decode()}"
         )
     main = sys.modules["__main__"] = ModuleType("__main__")
-    definitions, _tasks, inner, subclasses = pickle.loads(data)
+    _, (definitions, _tasks, inner, subclasses, changes) = pickle.loads(data)
     vars(main).update(definitions)
     _by_value.finish(subclasses)
+    _changes.apply(changes)
     return list(inner)
 
 
@@ -205,7 +220,10 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
                 met.append(definition)
             if isinstance(value, Task) and is_in_notebook(value._newest()._module):
                 return _revive, (definition, value.name, value._priority, value._key)
-            return NotImplemented if base is pickle.Pickler else mender.reduce(value)
+            if base is pickle.Pickler:
+                return NotImplemented
+            own = _changes.reduce(value)
+            return mender.reduce(value) if own is NotImplemented else own
 
     file = io.BytesIO()
     pickler = Pickler(file, _pickling.PROTOCOL)

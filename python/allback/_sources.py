@@ -69,6 +69,8 @@ called_for: set[tuple[Path, Path]] = set()
 # In a worker: those among them that matter only by their `_effects`, and its tasks' packages.
 _scripts: set[Path] = set()
 _task_packages: set[str] = set()
+# Those of Python and its packages, as they were when this package was imported.
+_folders_at_import: list[str] = []
 _read: dict[Path, Source] = {}
 # In a worker: the text of each file that has been read for an import or for a digest.
 _texts: dict[Path, bytes] = {}
@@ -254,6 +256,7 @@ def note_loads() -> None:
 
     # Not for good: the program may yet change them.
     installed = _installed_folders.__wrapped__()
+    _folders_at_import.extend(installed)
     from_disk, start_extension = SourceFileLoader.get_code, ExtensionFileLoader.exec_module
 
     def is_users(path: Path) -> bool:
@@ -365,6 +368,12 @@ def pin(texts: dict[Path, bytes]) -> None:
     zipimporter.get_code = get_zipped_code  # type: ignore[assignment, method-assign]
     ExtensionFileLoader.create_module = create_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+
+
+def is_users(variables: dict[str, Any]) -> bool:
+    """Whether they are those of a module of the user's. Nothing is read."""
+    file, installed = variables.get("__file__"), (*_folders_at_import, f"{OWN}{os.sep}")
+    return type(file) is str and not file.startswith(installed)
 
 
 def _users_file(variables: dict[str, Any]) -> Path | None:

@@ -1,7 +1,10 @@
 """A notebook's task gets the values that the notebook has."""
 
 import pytest
-from test_right_code import bare, client, put  # noqa: F401
+from test_right_code import bare, client, output, put, task  # noqa: F401
+from test_same_when_shipped import join_env
+
+import allback
 
 START = "import abc, dataclasses, enum, functools, typing\n"
 END = """
@@ -185,15 +188,16 @@ def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # n
 
 
 @pytest.mark.parametrize(
-    ("hook", "is_refused"),
+    "hook",
     [
-        ("def __init_subclass__(cls): rules.ALL.append(cls)", True),
-        ("def __init_subclass__(cls): register(cls)", True),
-        ("def __new__(cls): return register(object.__new__(cls))", True),
-        ("def __init_subclass__(cls): cls.size = len(rules.ALL)", False),
+        "def __init_subclass__(cls): rules.ALL.append(cls)",
+        "def __init_subclass__(cls): register(cls)",
+        "def __init_subclass__(cls): register(cls.__name__)",
+        "def __new__(cls): return register(object.__new__(cls))",
+        "def __init_subclass__(cls): cls.size = len(rules.ALL)",
     ],
 )
-def test_a_registry_in_a_module_does_not_stay_behind_in_silence(bare, hook, is_refused):  # noqa: F811
+def test_a_registry_in_a_module_does_not_stay_behind_in_silence(bare, hook):  # noqa: F811
     put({"rules.py": "ALL = []\ndef register(it): ALL.append(it); return it"})
     code = f"""
 import rules
@@ -204,23 +208,23 @@ class Cut(Rule): pass
 CUT = Cut()
 def answer(): return [type(CUT).__name__, len(rules.ALL)]
 """
-    assert ("in `rules.ALL`" if is_refused else "True") in client(bare, code + END)
+    assert client(bare, code + END) == "True"
 
 
 @pytest.mark.parametrize(
-    ("call", "is_refused"),
+    "call",
     [
-        ("rules.size(-1)", False),
-        ("size(-1)", False),
-        ("[size(1), rules.by_helper(self)]", True),
-        ("rules.by_default(self)", True),
-        ("rules.by_closure(self)", True),
-        ("rules.by_text(self)", True),
-        ("rules.Book.note(self)", True),
-        ("hand_on(rules, self)", True),
+        "rules.size(-1)",
+        "size(-1)",
+        "[size(1), rules.by_helper(self)]",
+        "rules.by_default(self)",
+        "rules.by_closure(self)",
+        "rules.by_text(self)",
+        "rules.Book.note(self)",
+        "hand_on(rules, self)",
     ],
 )
-def test_a_class_may_call_a_helper_of_a_module_that_remembers_it(bare, call, is_refused):  # noqa: F811
+def test_a_class_may_call_a_helper_of_a_module_that_remembers_it(bare, call):  # noqa: F811
     rules = """
         import math
         ALL, UNIT = {}, 2
@@ -245,7 +249,7 @@ class Term:
 rules.cost(Term())
 def answer(): return [rules.cost(Term()), Term().size]
 """
-    assert ("in `rules.ALL`" if is_refused else "True") in client(bare, code + END)
+    assert client(bare, code + END) == "True"
 
 
 def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
@@ -262,3 +266,110 @@ def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
         print(*(it.__name__ for it in [returned(A), returned(B)]))
     """
     assert client(bare, code) == "A B"
+
+
+RULES = """
+    import dataclasses, enum, functools, logging, os, random, re, sqlite3, threading
+    import numpy as np
+    N, ALL, WEIGHTS, PID, RANDOM = 2, [], np.zeros(3), os.getpid(), random.Random()
+    LOG, LOCK, WORD = logging.getLogger("rules"), threading.Lock(), re.compile("a")
+    FAST, SLOW = object(), object()
+    MODE, STEPS = SLOW, {"up": lambda n: n + N}
+    CALLS, MEMO, POOL, _base = 0, {}, {}, None
+    class Flag(enum.Flag): A, B = 1, 2
+    class Rule:
+        DEPTH, KINDS = 2, []
+        def __init_subclass__(cls): Rule.KINDS.append(cls.__name__)
+        def cost(self): return self.DEPTH
+    @dataclasses.dataclass
+    class Config:
+        n: int = 2
+        pid: int = PID
+    CONFIG = Config()
+    class Term:
+        def __new__(cls, name): return POOL.setdefault(name, super().__new__(cls))
+    def set_n(n):
+        global N
+        N = n
+    def add(it, to=ALL): to.append(it)
+    def square(n):
+        global CALLS
+        CALLS += 1
+        return MEMO.setdefault(n, n * n)
+    def base():
+        global _base
+        _base = _base or sqlite3.connect(":memory:")
+        return _base.execute("select 7").fetchone()[0]
+    def counter(n=0):
+        def count():
+            nonlocal n
+            return (n := n + 1)
+        return count
+    count = counter()
+"""
+CHANGES = {
+    "a variable": ("rules.N = 1000", "rules.N, rules.STEPS['up'](1)"),
+    "a setter": ("rules.set_n(1000)", "rules.N"),
+    "new and gone": ("rules.M = 1; del rules.N", "rules.M, hasattr(rules, 'N')"),
+    "an alias": ("rules.add(1)", "rules.add(2), len(rules.ALL)"),
+    "an array": ("rules.WEIGHTS[1] = 5", "float(rules.WEIGHTS.sum())"),
+    "a class": ("rules.Rule.DEPTH = 9", "rules.Rule().cost()"),
+    "a method": ("rules.Rule.cost = lambda self: K\nK = 4", "rules.Rule().cost()"),
+    "a subclass": ("class Cut(rules.Rule): pass", "Cut.__name__, rules.Rule.KINDS"),
+    "an object": ("rules.CONFIG.n = 5", "rules.CONFIG.n, rules.CONFIG.pid == os.getpid()"),
+    "a sentinel": ("rules.MODE = rules.FAST", "rules.MODE is rules.FAST"),
+    "a table of code": ("rules.STEPS['down'] = lambda n: -n", "[*rules.STEPS]"),
+    "a closure": ("rules.count()", "rules.count()"),
+    "another module": ("import plugin", "[it() for it in rules.ALL]"),
+    "a later import": ("rules.N = 1000; import later", "later.TWICE"),
+    "an earlier import": ("import later; rules.N = 1000", "later.TWICE, rules.N"),
+    "a reload": ("rules.M = 1; rules.N = 5; importlib.reload(rules)", "rules.M, rules.N"),
+    "a cache": ("rules.square(3); rules.Flag(3)", "rules.square(3), rules.PID == os.getpid()"),
+    "a connection": ("rules.base(); rules.LOG.warning('')", "rules.base()"),
+    "a pool": ("rules.Term('a')", "rules.Term('a') is rules.Term('a')"),
+    "chance": (
+        "rules.RANDOM.random(); STATE = rules.RANDOM.getstate(); PID = os.getpid()",
+        "(rules.RANDOM.getstate() == STATE) == (os.getpid() == PID)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CHANGES)
+def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):  # noqa: F811
+    put({"rules.py": RULES, "later.py": "import rules\nTWICE = 2 * rules.N"})
+    put({"plugin.py": "import rules\ndef rule(): return 3\nrules.ALL.append(rule)"})
+    code = "import importlib, os, rules\n{}\ndef answer(): return {}".format(*CHANGES[case])
+    assert client(bare, code + END) == "True"
+
+
+@pytest.mark.parametrize(
+    "first", ["import rules; rules.N = 1000", "import work; rules = work.rules"]
+)
+def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F811
+    put({"rules.py": "N = 2", "work.py": "import rules\n" + task("pass", "other")})
+    code = f"{first}\nimport allback\nrules.N = 1000\n{task('return rules.N')}"
+    assert (
+        output("-c", code + "print(*allback.Client().run(solve).results)", env=join_env(bare))
+        == "1000"
+    )
+
+
+def test_a_change_that_cannot_travel_is_refused(bare):  # noqa: F811
+    put({"rules.py": "N = 2"})
+    code = "import rules\nrules.N = (n for n in [1])\ndef answer(): return type(rules.N).__name__"
+    assert "`rules.N` has changed" in client(bare, code + END)
+
+
+def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
+    body = "return K + len(rules.ALL), 'allback-program-' in __file__"
+    put({"rules.py": RULES, "work.py": "import rules\nrules.add(1)\nK = 2\n" + task(body)})
+    code = """
+        import work
+        for change in "pass", "work.rules.square(2)", "work.K = 1000":
+            exec(change)
+            try: print(*client.run(work.solve).results[0])
+            except allback.AllbackError as error: print("has changed" in str(error))
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, code).split("\n") == ["3 False", "3 True", "1001 True"]
+        assert client(cluster, code, ship=False).split("\n") == ["3 False", "3 False", "True"]

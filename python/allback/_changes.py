@@ -1,0 +1,429 @@
+"""What has changed in the user's modules since a notebook imported them, which travels with its jobs.
+
+A module travels as its file, from which a worker makes what the notebook had just after the import.
+So the module's variables are noted then, with the attributes of its classes, functions and plain
+objects. Those that differ at `submit` are set in the worker, whoever changed them.
+"""
+
+from __future__ import annotations
+
+import ast
+import copyreg
+import functools
+import hashlib
+import importlib
+import io
+import pickle
+import random
+import sys
+import warnings
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from types import CellType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from . import _modules, _sources
+from ._by_value import MARKERS, METHODS, OWN_WAYS, SCALARS
+from ._pickling import PROTOCOL
+from .errors import AllbackError
+
+# A larger value stays behind if it may be a cache, since a whole program has at most 1 GiB.
+MAX_CACHE_BYTES = 1 << 28
+# What lies further from its module is compared, and travels, as a whole.
+MAX_DEPTH = 8
+DEFAULTS = "__defaults__", "__kwdefaults__"
+# Calling any other method of a value may change it.
+READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
+
+# The names of a module and of the attributes that lead from it. A closure's cell has a number.
+Place = tuple[Any, ...]
+
+
+class _Holder:
+    """A module, or what its import has made, with digests of its attributes."""
+
+    def __init__(self, it: object, place: Place) -> None:
+        self.it, self.place = it, place
+        self.imported: dict[Any, bytes | None] = {}
+        # As they were once the modules that were importing it had run too.
+        self.settled: dict[Any, bytes | None] = {}
+        # All whose identity is in those, so that nothing else gets that.
+        self._kept: dict[int, object] = {}
+
+    def digests(self, *, to_keep: bool) -> dict[Any, bytes | None]:
+        """They change with all that would travel, and mean nothing in another process."""
+
+        def identity(value: object, must: bool) -> int | None:
+            if not (must or id(value) in self._kept or (to_keep and id(value) in _holders)):
+                return None
+            return id(self._kept.setdefault(id(value), value) if to_keep else value)
+
+        return {name: _digest(it, identity) for name, it in _attributes(self.it).items()}
+
+    def doubt(self, names: Iterable[object]) -> None:
+        """These count as changed, whatever they are."""
+        for name in names:
+            self.imported[name] = self.settled[name] = None
+
+
+class Change(NamedTuple):
+    """One attribute. It has no value if it has been deleted."""
+
+    place: Place
+    name: Any
+    values: tuple[object, ...]
+
+    def __str__(self) -> str:
+        return ".".join(it for it in (*self.place, self.name) if isinstance(it, str))
+
+    def is_the_notebooks(self) -> bool:
+        """Whether no module's own code writes to it, as that would to a cache or a counter."""
+        words = {*self.place[1:], self.name}
+        sources = filter(None, map(_sources.of, list(_noted)))
+        is_in_function = any(type(it) is int or it in DEFAULTS for it in words)
+        is_written = any(words & _written_by(it.text) for it in sources)
+        return not (is_in_function or is_written)
+
+
+_noted: dict[str, list[_Holder]] = {}
+# The same, by their identities.
+_holders: dict[int, _Holder] = {}
+# The modules that have been imported by one which is still running.
+_unsettled: list[str] = []
+
+
+def note_imports() -> None:
+    """From now on, and of the modules that are there."""
+    bootstrap = vars(sys.modules["_frozen_importlib"])
+    tell, reload = bootstrap["_verbose_message"], bootstrap["_exec"]
+
+    # Unlike a loader's methods, this is called after the imports that are under way too.
+    def after_import(message: str, *arguments: Any, **options: Any) -> None:
+        tell(message, *arguments, **options)
+        if message == "import {!r} # {!r}" and _is_watched(arguments[0]):
+            _note(arguments[0])
+            _settle()
+
+    def around_reload(spec: Any, module: ModuleType) -> Any:
+        changes = [it for it in _changes([spec.name]) if it.place == (spec.name,)]
+        reloaded = reload(spec, module)
+        if _is_watched(spec.name):
+            _note(spec.name)
+            _settle()
+            # A reload leaves what the file does not set.
+            for _, name, values in changes:
+                if values and vars(module).get(name) is values[0]:
+                    _holders[id(module)].doubt([name])
+        return reloaded
+
+    for name in list(sys.modules):
+        if _is_watched(name) and not _is_running(sys.modules[name]):
+            _note(name)
+            with suppress(AllbackError, SyntaxError, ValueError, RecursionError):
+                _doubt_early_changes(name)
+    _unsettled.clear()
+    bootstrap["_verbose_message"], bootstrap["_exec"] = after_import, around_reload
+
+
+def since_settled(modules: Iterable[str]) -> list[Change]:
+    """What a worker that has imported these modules by itself would lack."""
+    if not (_noted and _modules.is_at_prompt()):
+        return []
+    return _changes((it.module for it in _sources.closure(modules)), is_settled=True)
+
+
+def that_travel(module: str, dumps: Callable[[object], bytes]) -> Iterator[Change]:
+    """Those of one module. `dumps` pickles as they will be."""
+    for change in _changes([module]) if _modules.is_at_prompt() else ():
+        try:
+            size = len(dumps(change.values))
+            _try_unpickling(change.values)
+        except Exception as error:  # noqa: BLE001
+            leave_behind(change, f"it cannot be pickled ({error})")
+            continue
+        if size > MAX_CACHE_BYTES and not change.is_the_notebooks():
+            leave_behind(change, "it is too large")
+        else:
+            yield change
+
+
+def leave_behind(change: Change, why: str) -> None:
+    text = f"`{change}` has changed since its import, and cannot travel with the job, since {why}"
+    if change.is_the_notebooks():
+        raise AllbackError(f"{text}. Change it in the task, or in the file")
+    warnings.warn(f"{text}. It is taken for a cache", stacklevel=1)
+
+
+def reduce(value: object) -> Any:
+    """An object that an import has made stands for the worker's own, since `is` may compare them."""
+    holder = _holders.get(id(value))
+    if not holder or _is_code(value) or holder.place[0] not in sys.modules:
+        return NotImplemented
+    module, *names = holder.place
+    return _find, (sys.modules[module], names), _attributes(value), None, None, _fill
+
+
+def apply(changes: list[Change]) -> None:
+    """In a worker."""
+    holders: list[Any] = [_find(importlib.import_module(it[0][0]), it[0][1:]) for it in changes]
+    for holder, (_, name, values) in zip(holders, changes, strict=True):
+        if type(name) is int:
+            holder, name = holder.__closure__[name], "cell_contents"
+        # Its class has already had its say.
+        base: Any = type if isinstance(holder, type) else object
+        if values:
+            base.__setattr__(holder, name, *values)
+        else:
+            with suppress(AttributeError):
+                base.__delattr__(holder, name)
+
+
+class Settings:
+    """Has the changes to numbers and texts made first, since unpickling the rest may run code."""
+
+    def __init__(self, changes: list[Change]) -> None:
+        leading = {it.place[:n] for it in _holders.values() for n in range(len(it.place) + 1)}
+        plain = (it for it in changes if it.values and type(it.values[0]) in SCALARS)
+        self._changes = [it for it in plain if (*it.place, it.name) not in leading]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return apply, (self._changes,)
+
+
+def _is_watched(name: str) -> bool:
+    module = sys.modules.get(name)
+    if type(module) is not ModuleType or name == "__main__" or module.__name__ != name:
+        return False
+    is_worker = _sources.is_pinned or _modules.is_shipped
+    if is_worker or not _sources.is_users(vars(module)):
+        return False
+    # A script that runs now may be followed by a prompt.
+    return hasattr(sys, "ps1") or bool(sys.flags.interactive) or _modules.is_at_prompt()
+
+
+def _is_running(module: object) -> bool:
+    spec = vars(module).get("__spec__") if type(module) is ModuleType else None
+    return bool(getattr(spec, "_initializing", False))
+
+
+def _note(module: str) -> None:
+    for holder in _noted.pop(module, ()):
+        del _holders[id(holder.it)]
+    holders = _noted[module] = []
+    unread: list[tuple[object, Place]] = [(sys.modules[module], (module,))]
+    for it, place in unread:
+        if id(it) not in _holders:
+            holders.append(_holders.setdefault(id(it), _Holder(it, place)))
+            parts = _attributes(it).items() if len(place) < MAX_DEPTH else ()
+            unread += ((part, (*place, name)) for name, part in parts if _is_holder(part))
+    # Only now, since a holder is digested by its identity.
+    for holder in holders:
+        holder.imported = holder.digests(to_keep=True)
+        holder.settled = {**holder.imported}
+    _unsettled.append(module)
+
+
+def _settle() -> None:
+    """If the notebook's own `import` has ended."""
+    others = (it for name, it in list(sys.modules.items()) if name != _unsettled[-1])
+    if any(_is_running(it) and _sources.is_users(vars(it)) for it in others):
+        return
+    new = [*dict.fromkeys(_unsettled)]
+    _unsettled.clear()
+    for holder in (it for module in new[:-1] for it in _noted[module]):
+        holder.settled = holder.digests(to_keep=True)
+    # A module may have made anything out of what the notebook had changed in another.
+    with suppress(AllbackError):
+        earlier = _changes(_noted.keys() - new, is_settled=True)
+        for module in new if earlier else ():
+            sources = {it.module: it.text for it in _sources.closure([module])}
+            if any(
+                it.is_the_notebooks() or str(it.name).encode() in sources.get(module, b"")
+                for it in earlier
+                if it.place[0] in sources
+            ):
+                for holder in _noted[module]:
+                    values = _attributes(holder.it).items()
+                    holder.doubt(name for name, it in values if _is_plain_data(it))
+
+
+def _doubt_early_changes(name: str) -> None:
+    """Of a module that was imported before this package, only the text says how it began."""
+    source, holder = _sources.of(name), _noted[name][:1]
+    if not source or source.is_compiled or not holder:
+        return
+    tree, variables = ast.parse(source.text), vars(sys.modules[name])
+    names = [it.id for it in ast.walk(tree) if type(it) is ast.Name and type(it.ctx) is ast.Store]
+    for statement in tree.body:
+        match statement:
+            case (
+                ast.Assign(targets=[ast.Name(id=variable)], value=literal)
+                | ast.AnnAssign(target=ast.Name(id=variable), value=ast.expr() as literal)
+            ) if variable in holder[0].imported:
+                with suppress(ValueError, TypeError):
+                    began, value = ast.literal_eval(literal), variables[variable]
+                    if type(began) is not type(value) or began != value:
+                        holder[0].imported[variable] = None
+                        # The module's own top may have done that.
+                        if names.count(variable) == 1:
+                            holder[0].settled[variable] = None
+
+
+def _changes(modules: Iterable[str], *, is_settled: bool = False) -> list[Change]:
+    changes: list[Change] = []
+    for holder in (it for module in sorted(modules) for it in _noted.get(module, ())):
+        before = holder.settled if is_settled else holder.imported
+        values, now = _attributes(holder.it), holder.digests(to_keep=False)
+        changes += (Change(holder.place, name, ()) for name in before if name not in values)
+        changed = (name for name in values if now.get(name) != before.get(name))
+        changes += (Change(holder.place, name, (values[name],)) for name in changed)
+    return changes
+
+
+def _is_holder(value: object) -> bool:
+    """Whether it is a class or a function of the user's, or an object that is just its attributes."""
+    kind = type(value)
+    if kind is FunctionType or issubclass(kind, type):
+        return _is_users(value)
+    bases = [it for it in kind.__mro__[:-1] if it not in MARKERS]
+    if not all(_is_users(it) and not vars(it).get("__slots__") for it in bases):
+        return False
+    return all(getattr(kind, it, None) is getattr(object, it, None) for it in OWN_WAYS)
+
+
+def _is_users(code: object) -> bool:
+    name = getattr(code, "__module__", None)
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    return type(module) is ModuleType and _sources.is_users(vars(module))
+
+
+def _is_plain_data(value: Any, depth: int = 8) -> bool:
+    if type(value) in (list, tuple, set, frozenset, dict):
+        parts = value.items() if type(value) is dict else value
+        return depth > 0 and all(_is_plain_data(it, depth - 1) for it in parts)
+    return type(value) in SCALARS or type(value) is range or type(value).__name__ == "ndarray"
+
+
+def _attributes(holder: Any) -> dict[Any, Any]:
+    """Without what Python itself keeps there."""
+    found: dict[Any, Any] = {}
+    own = vars(holder) if type(holder).__dictoffset__ else {}
+    for name, value in list(own.items()):
+        is_special = (
+            not isinstance(name, str) or name == "_abc_impl" or name[:1] == name[-1:] == "_"
+        )
+        is_part = type(value) is ModuleType and value.__name__.endswith(f".{name}")
+        if type(value) is FunctionType or not (is_special or is_part):
+            found[name] = value
+    if type(holder) is FunctionType:
+        found |= {name: getattr(holder, name) for name in DEFAULTS}
+        cells: tuple[CellType, ...] = holder.__closure__ or ()
+        for index, cell in enumerate(cells):
+            with suppress(ValueError):
+                found[index] = cell.cell_contents
+    return found
+
+
+def _find(holder: Any, names: Iterable[object]) -> Any:
+    for name in names:
+        holder = _attributes(holder)[name]
+    return holder
+
+
+def _fill(holder: object, attributes: dict[str, Any]) -> None:
+    for name, value in attributes.items():
+        object.__setattr__(holder, name, value)
+
+
+def _digest(value: object, identity: Callable[[object, bool], int | None]) -> bytes:
+    if not _is_code(value):
+        with suppress(Exception):
+            digester = _Digester(file := _Hash(), PROTOCOL)
+            digester.identity = identity
+            digester.dump(value)
+            return file.hash.digest()
+    return b"%a" % identity(value, True)
+
+
+def _is_code(value: object) -> bool:
+    return issubclass(type(value), type | FunctionType | ModuleType)
+
+
+class _Hash:
+    def __init__(self) -> None:
+        self.hash = hashlib.sha256()
+
+    def write(self, data: Any) -> None:
+        self.hash.update(data.raw() if type(data) is pickle.PickleBuffer else data)
+
+
+class _Digester(pickle.Pickler):
+    # Gives a value's identity if that stands for it, which it must if the flag is set.
+    identity: Callable[[object, bool], int | None]
+
+    def reducer_override(self, value: Any) -> Any:
+        kind = type(value)
+        if value is int:
+            return NotImplemented
+        # If a generator's state travelled once it had been used, all workers would draw alike.
+        is_random = issubclass(kind, random.Random) or kind.__module__.startswith("numpy.random")
+        if not self.identity(value, _is_code(value) or is_random or kind.__name__ == "memmap"):
+            with suppress(Exception):
+                own = copyreg.dispatch_table.get(kind)
+                reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)
+                if not isinstance(reduced, str):
+                    return reduced
+        return int, (self.identity(value, True),)
+
+
+def _try_unpickling(value: object) -> None:
+    """Much that can be pickled cannot be made again, such as an object whose `__new__` has parameters."""
+    kept: list[object] = []
+
+    class Pickler(pickle.Pickler):
+        def reducer_override(self, value: Any) -> Any:
+            if value is id:
+                return NotImplemented
+            is_there = _is_code(value) or type(value) in METHODS or id(value) in _holders
+            if is_there or type(value).__module__ == "__main__":
+                kept.append(value)
+                return id, (len(kept) - 1,)
+            if hasattr(type(value), "__del__"):
+                raise TypeError("a copy's `__del__` would give up what the original has")
+            return NotImplemented
+
+    class Unpickler(pickle.Unpickler):
+        def find_class(self, module: str, name: str) -> Any:
+            found = super().find_class(module, name)
+            return kept.__getitem__ if found is id else found
+
+    Pickler(file := io.BytesIO(), PROTOCOL).dump(value)
+    file.seek(0)
+    Unpickler(file).load()
+
+
+@functools.lru_cache(1024)
+def _written_by(text: bytes) -> set[str]:
+    """The names of the variables and attributes that this code may change, once they are defined."""
+    names: set[str] = set()
+    with suppress(SyntaxError, ValueError, RecursionError):
+        for node in ast.walk(ast.parse(text)):
+            match node:
+                case ast.Global(names=variables):
+                    names.update(variables)
+                case ast.Attribute(attr=name, ctx=ast.Store() | ast.Del(), value=changed):
+                    names.update([name, _name_of(changed)])
+                case ast.Subscript(ctx=ast.Store() | ast.Del(), value=changed):
+                    names.add(_name_of(changed))
+                case ast.Call(func=ast.Attribute(attr=name, value=changed)):
+                    names.add("" if name in READING_METHODS else _name_of(changed))
+                case ast.FunctionDef(name=name, decorator_list=[_, *_]):
+                    # It may be a `cached_property`.
+                    names.add(name)
+    return names
+
+
+def _name_of(node: ast.expr) -> str:
+    while isinstance(node, ast.Subscript):
+        node = node.value
+    return getattr(node, "attr", None) or getattr(node, "id", "")
