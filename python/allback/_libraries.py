@@ -4,6 +4,7 @@ One that an extension finds relative to itself is part of that, in versions and 
 others are loaded depends on the machine, so a worker watches those that it has.
 """
 
+import ctypes
 import filecmp
 import os
 import re
@@ -30,6 +31,17 @@ watched: dict[Path, tuple[int, tuple[int, ...]]] = {}
 _lock = threading.Lock()
 
 
+class _LinkMap(ctypes.Structure):
+    """The linker's record of one loaded file, as `link.h` has it."""
+
+    _fields_ = (
+        ("address", ctypes.c_void_p),
+        ("name", ctypes.c_char_p),
+        ("dynamic", ctypes.c_void_p),
+        ("next", ctypes.c_void_p),
+    )
+
+
 def beside(extension: Path, text: bytes, is_own: Callable[[Path], bool]) -> dict[str, bytes]:
     """All that it finds through `$ORIGIN`, however indirectly, by their paths from its folder."""
     found: dict[str, bytes] = {}
@@ -52,6 +64,19 @@ def loaded() -> set[Path]:
     return {Path(it) for it in files if ".so" in it and not it.startswith(SYSTEM)}
 
 
+def found_as(files: set[Path]) -> set[Path]:
+    """The paths by which the linker came to these. A link on the way may be pointed elsewhere."""
+    names = []
+    # The handle of the program itself is the first of the records.
+    address = ctypes.pythonapi._handle if files else None
+    while address:
+        entry = _LinkMap.from_address(address)
+        names.append(entry.name or b"")
+        address = entry.next
+    found = {it: it.resolve() for it in (Path(os.fsdecode(it)).absolute() for it in names)}
+    return {it for it, file in found.items() if file in files} | (files - {*found.values()})
+
+
 def watch(path: Path) -> None:
     with suppress(OSError):
         if path not in watched:
@@ -71,7 +96,7 @@ def refuse_rebuilt() -> None:
             if name not in Path("/proc/self/maps").read_bytes():
                 # It has been unloaded.
                 os.close(watched.pop(path)[0])
-                if path in loaded():
+                if path.resolve() in loaded():
                     watch(path)
                 continue
             is_overwritten = os.path.samestat(os.stat(path), os.fstat(file))

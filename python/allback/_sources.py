@@ -412,9 +412,10 @@ def _watch_libraries() -> None:
     if _versioned:
         linked = (it.parent / name for it in _versioned for name in _linked.get(it, ()))
         modules = (it for it in list(_imported) if it.suffix == ".so")
-        for path in _libraries.loaded() - {it.resolve() for it in (*linked, *modules)}:
-            if not _is_installed("", path) and OWN not in path.parents:
-                _libraries.watch(path)
+        files = _libraries.loaded() - {it.resolve() for it in (*linked, *modules)}
+        own = {it for it in files if not _is_installed("", it) and OWN not in it.parents}
+        for path in _libraries.found_as(own):
+            _libraries.watch(path)
 
 
 def _note_stray(path: Path) -> None:

@@ -911,3 +911,25 @@ def test_a_prompt_within_a_script_cannot_replace_its_task():
     put({"work.py": task("return 1") + "import code; code.interact(local=globals())"})
     ran = run("work.py", input=task("return 2") + "\n", timeout=120)
     assert "has a task called solve too" in ran.stderr
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "import fast\n" + task("return fast.N"),
+        "import ctypes\nN = ctypes.CDLL('./libn.so').n()\n" + task("return N"),
+        task("import ctypes; return ctypes.CDLL('./libn.so').n()"),
+    ],
+    ids=["linked", "top", "inside"],
+)
+def test_a_library_whose_link_is_pointed_elsewhere_never_runs_its_old_build(work):
+    for name, number in ("new", 1000), ("same", 2), ("old", 2):
+        link(number, f"-Wl,-rpath,{os.getcwd()}")
+        os.rename("libn.so", f"libn.so.{name}")
+    os.symlink("libn.so.old", "libn.so")
+    put({"work.py": work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for name, expected in ("old", "2"), ("same", "2"), ("new", "True"):
+            os.remove("libn.so")
+            os.symlink(f"libn.so.{name}", "libn.so")
+            assert client(cluster, SOLVES) == expected
