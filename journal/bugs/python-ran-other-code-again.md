@@ -62,3 +62,13 @@ an interpreter that began before `pip install`, a module that was written after 
 
 A tester of the fix found that the hook harmed programs that have nothing to do with allback. An import raised while `open` was mocked, a module that came through a pipe was empty, every loader was kept for ever, and a reload of the hook
 broke all later imports. It now reads only regular files, by nothing that a test would replace, and forgets a loader with its module. The test is `test_the_hook_harms_no_program_that_does_without_allback`.
+
+## Who changed a file is no longer guessed at
+
+**Found by** a tester of the fix. An installed package rewrote a module on one worker. Another took that for an edit, since none of the user's code seemed to write files, and ran the old text.
+
+**Fix.** A worker that has yet to import a file sees the same after an edit and after another worker's write, and no reading of the user's code says what packages and child processes do. So that reading has gone, and the import fails whenever the file has other code.
+
+**Tests.** `test_a_worker_runs_what_it_has_digested_and_neither_bytecode_nor_a_later_edit` and `test_a_compiled_extension_is_part_of_a_version`, which expected the old code.
+
+**Cost.** An edit of a module that is imported only inside a function fails a running job, with a clear error, if a worker has yet to import it. That was already so if any of the tasks' code wrote a file or started a process.

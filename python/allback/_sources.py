@@ -47,11 +47,6 @@ IMPORTERS = {
     "__import__": ["name", "globals", "locals", "fromlist", "level"],
 }
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
-WRITES_A_FILE = re.compile(
-    rb"""\bopen\(.*["'][rbt]*[wax+][bt+]*["']|\.write_(text|bytes)\b|\.py["']"""
-    rb"|\b(shutil|subprocess|os\.(open|rename|replace|system|popen|link|symlink))\b"
-)
-STARTS_A_PROCESS = {"subprocess.Popen", "os.system", "os.fork", "os.forkpty", "os.posix_spawn"}
 
 # How often a module has been found with other code. Workers that imported it may have the old.
 edits = 0
@@ -78,8 +73,6 @@ _texts: dict[Path, bytes] = {}
 _imported: dict[Path, int] = {}
 # In a worker: the files that its tasks have written, once that matters.
 _written: set[str] | None = None
-# In a worker: whether its tasks have started a process since then, which may have written others.
-_has_children = False
 # In a worker: the files in its tasks' versions, and when to look at `unversioned` again.
 _versioned: set[Path] | None = None
 _look_at = 0.0
@@ -544,10 +537,7 @@ def _watch_unimported() -> None:
     written = _written = set()
 
     def hook(event: str, args: tuple[Any, ...]) -> None:
-        global _has_children
-        if event in STARTS_A_PROCESS:
-            _has_children = True
-        elif event == "os.rename" or (event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR)):
+        if event == "os.rename" or (event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR)):
             file = args[event == "os.rename"]
             if not isinstance(file, int) and (file := os.fsdecode(file)).endswith((".py", ".so")):
                 written.add(os.path.realpath(file))
@@ -629,7 +619,7 @@ def _loaded_text(path: Path, load: object) -> bytes:
 
 
 def _text_for_task(path: Path) -> bytes | None:
-    """What it is to import in place of the digested text, if anything. An edit is not its job's.
+    """What it is to import in place of the digested text, if anything.
 
     It gets what it has written itself, and what it asks for by importing a module anew.
     """
@@ -639,16 +629,11 @@ def _text_for_task(path: Path) -> bytes | None:
         return text
     if _is_same_code(text, _texts[path]):
         return None
-    # Code that has the file's name, or that writes any file, may have written it on another worker.
-    named = re.compile(rb"""["'/]%b["']""" % re.escape(os.fsencode(path.name)))
-    files = [(it, text) for it, text in list(_texts.items()) if it in _read or it in _imported]
-    own = (text for it, text in files if it.suffix != ".so" and not _is_installed("", it))
-    if _has_children or any(named.search(it) or WRITES_A_FILE.search(it) for it in own):
-        raise AllbackError(
-            f"{path} has changed since this worker started, and it is unclear whether by an edit or "
-            "by a task. Import it at a module's top, or give each text that tasks write its own name"
-        )
-    return None
+    # A task may have written it on another worker, or by a child process.
+    raise AllbackError(
+        f"{path} has changed since this worker started, and it is unclear whether by an edit or "
+        "by a task. Import it at a module's top, or give each text that tasks write its own name"
+    )
 
 
 def _is_same_code(one: bytes, other: bytes) -> bool:

@@ -110,7 +110,10 @@ def test_a_worker_runs_what_it_has_digested_and_neither_bytecode_nor_a_later_edi
     py_compile.compile("early.py", invalidation_mode=py_compile.PycInvalidationMode.UNCHECKED_HASH)
     put({"early.py": "N = 2"})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        put({"late.py": "N = 4"})
+        put({"early.py": "N = 5", "late.py": "N = 4"})
+        reason = cluster.submit_json("edited", "solve", None).wait(check=False).reason
+        assert "late.py has changed" in (reason or "")
+        put({"late.py": "N = 3"})
         assert list(cluster.submit_json("job", "solve", None).results()) == [(2, 3)]
 
 
@@ -521,7 +524,11 @@ def test_a_compiled_extension_is_part_of_a_version(top):
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         code = "import work; print(*client.run(work.solve).results)"
         build(1000)
-        assert list(cluster.submit_json("as the worker began", "solve", None).results()) == [2]
+        old = cluster.submit_json("as the worker began", "solve", None)
+        if top:
+            assert list(old.results()) == [2]
+        else:
+            assert "fast.abi3.so has changed" in (old.wait(check=False).reason or "")
         assert client(cluster, code) == "1000"
         replace = "import fast, os; os.replace('old', 'fast.abi3.so')\n"
         assert client(cluster, replace + code) == "1000"
