@@ -1,14 +1,14 @@
-# A task gets at a module without importing it. Another task imports it, so the worker does not watch it.
+# Another task's module acts on one of this task's. It is in no version of this task, and the client has not imported it.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-echo "N = 2" >rules.py
-printf 'import allback, rules\n@allback.task\ndef other(cx): pass\n' >other.py
-printf 'import allback, sys\n@allback.task\ndef solve(cx): return sys.modules["rules"].N\n' >work.py
+echo "N = 0" >rules.py
+printf 'import allback, rules\nrules.N = 2\n@allback.task\ndef other(cx): pass\n' >other.py
+printf 'import allback, rules\n@allback.task\ndef solve(cx): return rules.N\n' >work.py
 cat >main.py <<'END'
-import allback
+import allback, os
 
 with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
-    open("rules.py", "w").write("N = 1000")
+    os.system("sed -i s/2/1000/ other.py")
     import work
     print("the job gave", *cluster.submit("job", work.solve).results(check=False))
 END

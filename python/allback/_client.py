@@ -36,6 +36,8 @@ HOW_TO_SHIP = (
 )
 # How often a wait looks whether its job has a task that no worker can run.
 LOOK_EVERY = 5.0
+# That of a first task in JSON, which a worker has for each of its types.
+ANY_SHAPE = "\0JSON"
 
 
 class Client(Tables):
@@ -216,14 +218,16 @@ class Client(Tables):
         used = [task._module, *(name for kind, name in needs if kind == "module")]
         used += (TASKS[name]._module for kind, name in needs if kind == "task" and name in TASKS)
         changes = [] if _shipping.is_in_notebook(task._module) else _changes.since_settled(used)
+        others = self._neighbours(task) if self._ship is None else []
         if self._ship is None:
-            must_ship = bool(changes) and self._native.allows_programs()
+            differs = bool(changes) or not all(self._can_run(it._type_now()) for it in others)
+            must_ship = differs and self._native.allows_programs()
             must_ship = must_ship or self._must_ship(task, first, needs)
         if not (must_ship if self._ship is None else self._ship):
             for change in changes:
                 _changes.leave_behind(change, "that is not shipped")
             return first
-        modules, files = _shipping.gather(task, (args, kwargs))
+        modules, files = _shipping.gather(task, (args, kwargs, others))
         folder = None if isinstance(self._ship, bool) else self._ship
         shipped = self._native.ship(modules, files, folder, _pickling.word(task.name), list(tables))
         return shipped[0], arguments, shipped[1], priority, key
@@ -251,11 +255,26 @@ class Client(Tables):
         warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=5)
         return False
 
+    def _neighbours(self, task: Task[...]) -> list[Task[...]]:
+        """A task of each module that both this program and the workers have, and that is not in its version.
+
+        The import of such a module may have acted on those that are, as by filling a registry.
+        """
+        if task.version or len({it._module for it in TASKS.values()}) < 2:
+            return []
+        own = _sources.closure([task._module])
+        by_module = {it._module: it for it in TASKS.values()}
+        others = [it for name, it in by_module.items() if _sources.of(name) not in (None, *own)]
+        return [it for it in others if self._can_run((it.name, ANY_SHAPE))]
+
+    def _can_run(self, type: tuple[str, str]) -> bool:
+        return self._native.can_run((type, b"", (), 0, None))
+
     def _workers_have(self, task: Task[...], needs: Needs) -> bool:
         """Whether the versions of their tasks show that they have all that the arguments need."""
 
         def runs(other: Task[...]) -> bool:
-            return self._native.can_run((other._type_now(), b"", (), 0, None))
+            return self._can_run(other._type_now())
 
         def shows(other: Task[...], source: _sources.Source | None) -> bool:
             imports = source in _sources.closure([other._module])

@@ -145,6 +145,22 @@ class Source:
                     names += self._imported_by(node)
         return with_parents(names)
 
+    @functools.cached_property
+    def may_take_any_module(self) -> bool:
+        """Whether it takes from `sys.modules` by a name that it computes."""
+        with suppress(SyntaxError, ValueError, RecursionError):
+            nodes = [*ast.walk(ast.parse(b"" if self.is_compiled else self.text))]
+            uses = {it for it in nodes if _is_sys_modules(it)}
+            for node in nodes:
+                table, key = _lookup(node)
+                if isinstance(key, ast.Constant) or _last_word(key) in ("__name__", "__module__"):
+                    uses.discard(table)
+                match node:
+                    case ast.Compare(comparators=[it]) | ast.Subscript(it, ctx=ast.Store()):
+                        uses.discard(it)
+            return bool(uses)
+        return False
+
     def _imported_by(self, node: ast.AST) -> list[str]:
         match node:
             case ast.Import(names=aliases):
@@ -156,6 +172,9 @@ class Source:
                 return [base, *(f"{base}.{alias.name}" for alias in aliases)]
             case ast.Call(func=function) if _last_word(function) in IMPORTERS:
                 return self._imported_by_call(node)
+        match _lookup(node):
+            case table, ast.Constant(value=str(name)) if _is_sys_modules(table):
+                return [name]
         return []
 
     def _imported_by_call(self, call: ast.Call) -> list[str]:
@@ -383,6 +402,9 @@ def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
     sources = closure(modules)
     _versioned = {source.path for source in sources}
     _task_packages.update(source.module.split(".")[0] for source in sources)
+    for source in sources:
+        if not source.is_installed and source.may_take_any_module:
+            called_for.update((source.path, it.path) for it in sources)
     for source in closure(named):
         if source.path not in _versioned and not (source.is_installed or source.is_compiled):
             _scripts.add(source.path)
@@ -705,6 +727,25 @@ def _last_word(node: ast.AST) -> str:
         case ast.Name(id=word) | ast.Attribute(attr=word) | ast.alias(name=word, asname=str()):
             return word
     return ""
+
+
+def _is_sys_modules(node: ast.AST) -> bool:
+    match node:
+        case ast.Attribute(value=owner, attr="modules"):
+            return "sys" in _last_word(owner)
+        case ast.ImportFrom(module="sys", names=aliases):
+            return any(it.name == "modules" for it in aliases)
+    return False
+
+
+def _lookup(node: ast.AST) -> tuple[ast.AST, ast.AST]:
+    """Where it looks and for what, if it does."""
+    match node:
+        case ast.Subscript(table, key, ast.Load()) | ast.Call(
+            ast.Attribute(table, "get"), [key, *_]
+        ):
+            return table, key
+    return ast.Pass(), ast.Pass()
 
 
 def _parts(package: str) -> list[str]:

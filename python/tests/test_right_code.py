@@ -940,3 +940,36 @@ def test_a_library_whose_link_is_pointed_elsewhere_never_runs_its_old_build(work
             os.remove("libn.so")
             os.symlink(f"libn.so.{name}", "libn.so")
             assert client(cluster, SOLVES) == expected
+
+
+@pytest.mark.parametrize("take", ["sys.modules['rules']", "sys.modules.get('RULES'.lower())"])
+@pytest.mark.parametrize("is_at_top", [True, False])
+def test_a_module_that_is_taken_from_sys_modules_never_runs_its_old_text(take, is_at_top):
+    work = f"N = {take}.N\n" + task("return N") if is_at_top else task(f"return {take}.N")
+    put({"rules.py": "N = 2", "work.py": "import sys\n" + work})
+    put({"other.py": "import rules\n" + task("pass", "other")})
+    code = """
+        import rules, work
+        try: print(*client.run(work.solve).results)
+        except allback.JobFailed: print("failed")
+    """
+    with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
+        assert client(cluster, code) == "2"
+        put({"rules.py": "N = 1000"})
+        assert client(cluster, code) == "failed"
+
+
+@pytest.mark.parametrize("before", ["", "rules.N = 3\n"])
+def test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_client(before):
+    other = "import rules\n%s" + task("pass", "other")
+    put({"rules.py": "N = 2", "other.py": other % before})
+    put({"work.py": "import rules\n" + task("return rules.N, 'allback-program-' in __file__")})
+    put(
+        {"main.py": "import allback, other, work\nprint(*allback.Client().run(work.solve).results)"}
+    )
+    with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
+        assert output("main.py", env=join_env(cluster)) == f"({3 if before else 2}, False)"
+        put({"other.py": other % "rules.N = 1000\n"})
+        assert output("main.py", env=join_env(cluster)) == "(1000, True)"
+        put({"other.py": other % before, "rules.py": "N = 4"})
+        assert output("main.py", env=join_env(cluster)) == f"({3 if before else 4}, True)"
