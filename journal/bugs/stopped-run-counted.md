@@ -38,5 +38,16 @@
 
 **Test.** `test_a_run_that_stops_because_its_reference_is_void_does_not_count`.
 
-**Cost.** A task that catches `Fenced` and carries on runs once more. If it leaves the void reference where its next run will use it, it can finish only on another worker, like one that passes the error on. `cx.kept` is emptied at a fence.
-A tester of the fix showed that with `known/programs/void_reference_in_a_global.sh`, and found that 300 tasks which each replace one void reference take 31 s on one worker, against 0.2.
+**Cost.** A task that catches `Fenced` and carries on runs once more. `cx.kept` is emptied at a fence.
+
+## A void reference that stayed in a global
+
+**Found by** a tester of the fix above.
+
+**How it showed.** A task that left the void reference where its next run would use it never finished on that worker. And 300 tasks which each replaced one took 31 s on one worker, against 0.2.
+
+**Fix.** Only a new process is sure to have no such reference. A worker restarts once its tasks have used void references in four of its looks, which are 250 ms apart.
+
+**Test.** `test_a_void_reference_that_stays_in_a_global_does_not_hold_up_its_job`.
+
+**Cost.** That worker drains first, and loses whatever else its globals had.

@@ -681,3 +681,14 @@ def stop_at_a_void_reference(cx, note):
     except allback.Fenced:
         return None
     return "finished"
+
+
+@allback.task
+def do_without_a_void_reference(cx, note):
+    """Like the one above, but it leaves the reference where it is."""
+    if not note.exists():
+        return stop_at_a_void_reference(cx, note)
+    try:
+        return len(cx.map(_outside_kept[0])) if _outside_kept else 6
+    except allback.Fenced:
+        return 6

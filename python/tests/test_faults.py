@@ -6,6 +6,7 @@ import pytest
 from support import expect_no_tables, pids, processes, within
 from tasks import (
     crash,
+    do_without_a_void_reference,
     err_just_before_a_signal,
     fibonacci,
     gate,
@@ -153,3 +154,10 @@ def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path
 def test_a_run_that_stops_because_its_reference_is_void_does_not_count(tmp_path):
     with allback.LocalCluster(1, modules=["tasks"]) as cluster:
         assert cluster.run(stop_at_a_void_reference, tmp_path / "note").results == ["finished"]
+
+
+def test_a_void_reference_that_stays_in_a_global_does_not_hold_up_its_job(tmp_path):
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+        job = cluster.submit("job", do_without_a_void_reference, tmp_path / "note")
+        job.wait(60)
+        assert list(job.results()) == [6]

@@ -1,11 +1,13 @@
 //! Replaces the process when a task will not return. Nothing else can take a thread from it.
-//! Likewise when a cached table was changed under a task, which may have kept what it read anywhere.
+//! Likewise when a cached table was changed under a task, which may have kept what it read anywhere, and
+//! when tasks have kept references that a fence has made void.
 //!
 //! The process executes its own program anew. So it keeps its id, and needs no supervisor.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
@@ -16,6 +18,9 @@ use crate::node::{Identity, Post};
 
 /// How often to look for runs that are stuck.
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A run that uses a void reference never counts. If tasks have used one before so many looks, they
+/// keep it where no fence clears it, and would run again for ever.
+const LOOKS_WITH_VOID_REFERENCES: u32 = 4;
 
 /// Looks out for runs that cannot count and do not return, through all of a worker's identities.
 #[derive(Default)]
@@ -38,6 +43,7 @@ impl Lookout {
             let identity = identity.upgrade().filter(|_| since.elapsed() >= patience);
             identity.is_some_and(|it| it.with(|state, _| state.worker.has_busy_thread()))
         };
+        let mut void_looks = 0;
         loop {
             tokio::time::sleep(INTERVAL).await;
             if let Some(run) = identity.with(|it, _| it.worker.stuck_run(options.stop_timeout)) {
@@ -46,6 +52,10 @@ impl Lookout {
             }
             if identity.store.has_misled_any() {
                 return tracing::warn!("restarting: tasks may have kept wrong bytes of a table");
+            }
+            void_looks += u32::from(identity.has_met_void_reference.swap(false, Relaxed));
+            if void_looks >= LOOKS_WITH_VOID_REFERENCES {
+                return tracing::warn!("restarting: tasks keep references from before a fence");
             }
             if self.ended.iter().any(is_busy) {
                 return tracing::warn!("restarting: a task from before a fence does not return");

@@ -7,6 +7,7 @@ mod tests;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,8 @@ pub(crate) struct Identity {
     pub store: Store,
     /// Whether its worker has been told to stop, by a signal.
     pub is_signalled: AtomicBool,
+    /// Whether a reference of an earlier identity has been used since this was last cleared.
+    pub has_met_void_reference: AtomicBool,
     /// When a run that had erred last began to wait for such a signal.
     pub signal_awaited_at: parking_lot::Mutex<Option<Instant>>,
     mailbox: Option<Mailbox>,
@@ -106,6 +109,7 @@ impl Identity {
             id: OnceLock::new(),
             store,
             is_signalled: AtomicBool::new(false),
+            has_met_void_reference: AtomicBool::new(false),
             signal_awaited_at: Default::default(),
             mailbox,
             stir: Notify::new(),
@@ -375,7 +379,10 @@ impl Identity {
     pub fn check(&self, handles: &[Handle]) -> Result<(), Error> {
         match handles.iter().map(Handle::nonce).find(|nonce| nonce != self.nonces.end()) {
             None => Ok(()),
-            Some(nonce) if self.nonces.contains(&nonce) => Err(Error::Fenced),
+            Some(nonce) if self.nonces.contains(&nonce) => {
+                self.has_met_void_reference.store(true, Relaxed);
+                Err(Error::Fenced)
+            }
             Some(_) => Err(Error::ForeignTable),
         }
     }
