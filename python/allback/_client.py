@@ -324,7 +324,9 @@ class Client(Tables):
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
         self.join, self._timeout = join, timeout
         patience = timedelta(seconds=timeout)
-        self._native: _native.Client = _native.Client(join.split(","), credentials, patience)
+        # Here, since Python may end a daemon thread wherever that runs Python's code.
+        folder = None if credentials is None else os.fspath(credentials)
+        self._native: _native.Client = _native.Client(join.split(","), folder, patience)
 
 
 class Job:

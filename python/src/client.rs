@@ -53,12 +53,13 @@ type Slot = Mutex<Option<allback::Client>>;
 /// Closes the clients that a program has left open. Python need not drop them as it exits.
 #[pyfunction]
 pub(crate) fn close_clients(py: Python) {
+    exit::begin();
     let open = std::mem::take(&mut *OPEN.lock());
     let own = open.into_iter().filter(|(pid, _)| *pid == std::process::id());
     for client in own.filter_map(|(pid, slot)| Some(Client { slot: slot.upgrade()?, pid })) {
         client.close(py);
     }
-    exit::begin(py);
+    exit::await_calls(py);
 }
 
 const POLL: Duration = Duration::from_millis(50);
@@ -76,13 +77,14 @@ impl Client {
         connect_timeout: Duration,
     ) -> PyResult<Self> {
         let options = ClientOptions { credentials, connect_timeout, ..ClientOptions::new(join) };
-        // A later handler of `atexit` may still connect.
-        let is_late = exit::has_begun();
-        let check = || match exit::has_begun() && !is_late {
+        // A later handler of `atexit` may still connect. Any other thread could be in a call too late.
+        let check = || match exit::has_begun_elsewhere() {
             true => Err(AllbackError::new_err("the program is ending")),
             false => Ok(()),
         };
+        check()?;
         let client = interruptibly(py, check, move || allback::Client::connect(options))?;
+        check()?;
         let client = Arc::new(Mutex::new(Some(client)));
         let mut open = OPEN.lock();
         open.retain(|(_, client)| client.strong_count() > 0);
@@ -91,9 +93,9 @@ impl Client {
     }
 
     fn close(&self, py: Python) {
-        let client = self.slot.lock().take();
+        let Some(client) = self.slot.lock().take() else { return };
         // A call that was interrupted still has a clone, so dropping this one is not enough.
-        exit::detach(py, || drop(client.inspect(allback::Client::leave)));
+        exit::detach(py, move || client.leave());
     }
 
     fn submit(

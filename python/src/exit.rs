@@ -22,9 +22,8 @@ pub(crate) fn detach<T: Send>(py: Python, work: impl FnOnce() -> T + Send) -> T 
     DETACHED.fetch_add(1, Relaxed);
     let outcome = py.detach(|| {
         let outcome = work();
-        let is_other = ENDING.get().is_some_and(|it| *it != thread::current().id());
         // SAFETY: this may be called at any time.
-        if is_other && unsafe { ffi::Py_IsInitialized() } == 0 {
+        if has_begun_elsewhere() && unsafe { ffi::Py_IsInitialized() } == 0 {
             loop {
                 thread::park();
             }
@@ -35,13 +34,17 @@ pub(crate) fn detach<T: Send>(py: Python, work: impl FnOnce() -> T + Send) -> T 
     outcome
 }
 
-pub(crate) fn has_begun() -> bool {
-    ENDING.get().is_some()
+/// Whether another thread is ending the program.
+pub(crate) fn has_begun_elsewhere() -> bool {
+    ENDING.get().is_some_and(|it| *it != thread::current().id())
+}
+
+pub(crate) fn begin() {
+    _ = ENDING.set(thread::current().id());
 }
 
 /// Gives other threads a moment to leave their calls, since one may be on its way back already.
-pub(crate) fn begin(py: Python) {
-    _ = ENDING.set(thread::current().id());
+pub(crate) fn await_calls(py: Python) {
     let began = Instant::now();
     while DETACHED.load(Relaxed) > 0 && began.elapsed() < PATIENCE {
         py.detach(|| thread::sleep(PATIENCE / 100));

@@ -8,6 +8,7 @@ import pytest
 import tasks
 from support import within
 from test_right_code import bare, client, output, put, task  # noqa: F401
+from test_same_when_shipped import join_env
 
 import allback
 
@@ -110,6 +111,23 @@ def test_a_program_exits_well_while_a_thread_connects():
     # This handler runs after the package's.
     first = "import atexit; atexit.register(lambda: thread.join(20))\n"
     assert output("-c", first + code) == "the program is ending"
+
+
+def test_only_the_thread_that_ends_a_program_may_still_connect(bare):  # noqa: F811
+    """Python would end any other in the middle of a call, which can crash."""
+    code = """if True:
+        import atexit, threading
+        atexit.register(lambda: (ending.set(), thread.join(20), connect()))
+        import allback
+        def connect():
+            ending.wait()
+            try: print(allback.Client() and "connected")
+            except allback.AllbackError as error: print(error)
+        ending, thread = threading.Event(), threading.Thread(target=connect, daemon=True)
+        thread.start()
+    """
+    said = output("-c", code, env=join_env(bare))
+    assert said.splitlines() == ["the program is ending", "connected"]
 
 
 def test_a_notebook_that_runs_again_gets_its_job(bare):  # noqa: F811
