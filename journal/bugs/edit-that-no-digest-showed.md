@@ -19,7 +19,7 @@ which is also the one that is shipped and that a `LocalCluster` imports. The tes
 Any other edit of a script, as under `if __name__ == "__main__":`, must fail no job. The test is `test_a_script_that_changes_the_tasks_module_never_runs_its_old_text`.
 
 A tester of that fix got past it by a function of the script's, an alias, a helper module and a file of settings. Now a script is watched if what its top runs so much as names something that leads to the tasks, and so are the modules that that uses.
-Functions that only its main block calls no longer count. The tests are `test_a_script_that_changes_the_tasks_module_in_any_way_is_watched` and `test_what_a_script_imports_for_its_tasks_is_watched`.
+Functions that only its main block calls no longer count, and nor do constants that only that reads, whose edit failed sound jobs (`test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited`). The tests are `test_a_script_that_changes_the_tasks_module_in_any_way_is_watched` and `test_what_a_script_imports_for_its_tasks_is_watched`.
 
 **A module that is in another task's version** was not watched. A worker now notes which of the user's files has `importlib` import which, and fails a run that has used an edited one in that way.
 The test is `test_a_module_that_is_in_another_tasks_version_never_runs_its_old_text`.

@@ -522,7 +522,25 @@ def _effects(script: Source, text: bytes) -> tuple[list[str], list[Source]]:
                 if names & in_top or not (names & anywhere or all(are_tasks)):
                     used += sources
                     acts |= any(are_tasks)
-    return ([*map(ast.dump, top)], used) if acts else ([], [])
+    return ([*map(ast.dump, _without_unused_constants(top))], used) if acts else ([], [])
+
+
+def _without_unused_constants(top: list[ast.stmt]) -> list[ast.stmt]:
+    """A constant that none of these statements reads is for the script's main block alone."""
+    nodes = [node for it in top for node in ast.walk(it)]
+    read = {_last_word(it) for it in nodes if not isinstance(getattr(it, "ctx", 0), ast.Store)}
+    if read & {"globals", "locals", "vars", "eval", "exec", "__name__", "__main__", "modules"}:
+        return top
+
+    def is_unused(statement: ast.stmt) -> bool:
+        match statement:
+            case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, value):
+                with suppress(ValueError, TypeError):
+                    ast.literal_eval(value or "None")
+                    return name not in read
+        return False
+
+    return [it for it in top if not is_unused(it)]
 
 
 def _run_on_import(script: ast.Module) -> list[ast.stmt]:

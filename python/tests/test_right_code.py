@@ -973,3 +973,15 @@ def test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_cli
         assert output("main.py", env=join_env(cluster)) == "(1000, True)"
         put({"other.py": other % before, "rules.py": "N = 4"})
         assert output("main.py", env=join_env(cluster)) == f"({3 if before else 4}, True)"
+
+
+def test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited():
+    main = "import work\nSIZE = 1\nRULE = 3\nwork.RULES.append(RULE)\n"
+    main += "if __name__ == '__main__': print(SIZE)\n"
+    put({"work.py": "RULES = []\n" + task("return sum(RULES)"), "main.py": main})
+    with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
+        put({"main.py": main.replace("1", "2")})
+        assert list(cluster.submit_json("first", "solve", None).results()) == [3]
+        put({"main.py": main.replace("3", "1000")})
+        reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
+        assert "main.py has changed" in (reason or "")
