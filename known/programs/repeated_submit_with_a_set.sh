@@ -5,7 +5,8 @@ cat >work.py <<'END'
 import allback
 
 class Axioms(set):
-    pass
+    def __reduce__(self):
+        return Axioms, (list(self),)
 
 @allback.task
 def count(cx, axioms):

@@ -22,7 +22,7 @@ from . import _changes, _modules, _native, _output, _pickling, _shipping, _sourc
 from ._native import TableRef
 from ._tables import Tables
 from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed, Refused
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed, NameTaken, Refused
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
@@ -190,9 +190,17 @@ class Client(Tables):
         # By this the bank knows a later try, and starts no second job.
         number = int.from_bytes(os.urandom(8))
         while True:
-            first = self._call(task, args, kwargs, may_repeat)
+            forms = self._forms(task, args, kwargs, may_repeat)
+            first = next(forms)
             try:
-                return submit(first, number)
+                try:
+                    return submit(first, number)
+                except NameTaken:
+                    # Whether the job was shipped may have depended on the workers of that time.
+                    for first in forms:
+                        with suppress(NameTaken):
+                            return submit(first, number)
+                    raise
             except Fenced:
                 # A fence has voided its tables. A program can be put anew, but the caller's cannot.
                 if not first[2] or _pickling.dumps((args, kwargs))[1]:
@@ -201,36 +209,51 @@ class Client(Tables):
     def _submit(self, name: str, first: Call, number: int, *, keeps_lemmas: bool = False) -> Job:
         return Job(self._native, self._native.submit(name, first, keeps_lemmas, number), name)
 
-    def _call(
-        self,
-        task: Task[...],
-        args: tuple[Any, ...],
-        kwargs: dict[str, Any],
-        may_repeat: bool = False,
-    ) -> Call:
-        """A task for the workers' own code, or else with its program."""
+    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        return next(self._forms(task, args, kwargs, may_repeat=False))
+
+    def _forms(
+        self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], may_repeat: bool
+    ) -> Iterator[Call]:
+        """A task for the workers' own code, or else with its program. Then any that mean the same."""
         task = checked(task)._newest()
         # A module that it imports may have been reloaded.
         task._type = task._type_now()
-        arguments, tables, needs = pickle_arguments(task, args, kwargs, may_repeat)
+        likeness = self._native.likeness if may_repeat else None
+        arguments, tables, needs = pickle_arguments(task, args, kwargs, likeness)
         priority, key = task._priority, task._key
         first = task._type, arguments, tables, priority, key
         used = [task._module, *(name for kind, name in needs if kind == "module")]
         used += (TASKS[name]._module for kind, name in needs if kind == "task" and name in TASKS)
         changes = [] if _shipping.is_in_notebook(task._module) else _changes.since_settled(used)
         others = self._neighbours(task) if self._ship is None else []
+        differs = bool(changes) or not all(self._can_run(it._type_now()) for it in others)
+        folder = None if isinstance(self._ship, bool) else self._ship
+
+        def shipped(others: list[Task[...]]) -> Call:
+            modules, files = _shipping.gather(task, (args, kwargs, others))
+            name = _pickling.word(task.name)
+            type, with_program = self._native.ship(modules, files, folder, name, list(tables))
+            return type, arguments, with_program, priority, key
+
         if self._ship is None:
-            differs = bool(changes) or not all(self._can_run(it._type_now()) for it in others)
             must_ship = differs and self._native.allows_programs()
             must_ship = must_ship or self._must_ship(task, first, needs)
-        if not (must_ship if self._ship is None else self._ship):
-            for change in changes:
-                _changes.leave_behind(change, "that is not shipped")
-            return first
-        modules, files = _shipping.gather(task, (args, kwargs, others))
-        folder = None if isinstance(self._ship, bool) else self._ship
-        shipped = self._native.ship(modules, files, folder, _pickling.word(task.name), list(tables))
-        return shipped[0], arguments, shipped[1], priority, key
+        else:
+            must_ship = bool(self._ship)
+        for change in [] if must_ship else changes:
+            _changes.leave_behind(change, "that is not shipped")
+        yield shipped(others) if must_ship else first
+
+        if differs or folder or _shipping.is_in_notebook(task._module):
+            return
+        if must_ship:
+            yield first
+        # Without workers, a program could not be put.
+        if self._native.allows_programs():
+            with suppress(AllbackError):
+                yield shipped([])
+                yield from [shipped(known)] if (known := self._neighbours(task)) else []
 
     def _must_ship(self, task: Task[...], first: Call, needs: Needs) -> bool:
         if not task._is_defined:

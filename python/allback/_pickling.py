@@ -4,6 +4,7 @@ The references travel beside the bytes, where the runtime counts them. Any other
 `UncountedReference`.
 """
 
+import copyreg
 import functools
 import hashlib
 import io
@@ -28,6 +29,9 @@ STEP_BYTES = 256
 # A task or a result of more is refused.
 MAX_PAYLOAD_BYTES = 1 << 20
 
+# Gives a hash of what a table holds.
+Likeness = Callable[[TableRef], bytes | None]
+
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     try:
@@ -46,20 +50,66 @@ def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, 
     return file.getvalue(), pickler.tables
 
 
-def dumps_in_order(value: object) -> tuple[bytes, Sequence[TableRef]]:
+def dumps_in_order(value: object, likeness: Likeness) -> tuple[bytes, Sequence[TableRef]]:
     """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
     data, tables = dumps(value)
-    if len(data) <= MAX_PAYLOAD_BYTES and _has_sets(data):
+    if len(data) <= MAX_PAYLOAD_BYTES and _has_sets(value, data):
         with suppress(RecursionError, _TooMuch):
-            return _Order(STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)).dumps(value)
+            steps = STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)
+            return _Order(steps, likeness).dumps(value)
     return data, tables
 
 
-def _has_sets(data: bytes) -> bool:
-    """Whether a pickle has any. Each is noted in its memo at once, which spares reading most."""
+def _has_sets(value: object, data: bytes) -> bool:
+    """Whether its pickle has any. Each is noted in its memo at once, which spares reading most."""
+    if pickle.STACK_GLOBAL in data:
+        named: list[object] = []
+        dumps_noting(value, named.append)
+        if any(isinstance(it, type) and issubclass(it, set | frozenset) for it in named):
+            return True
     if not any(code + pickle.MEMOIZE in data for code in (pickle.EMPTY_SET, pickle.FROZENSET)):
         return False
     return any(code.name in ("EMPTY_SET", "FROZENSET") for code, _, _ in pickletools.genops(data))
+
+
+class OrderedSets:
+    """The `persistent_id` of a fast pickler, which shows its sets to nothing else.
+
+    Such an id is a stand-in that is unpickled as the set itself.
+    """
+
+    def __init__(self) -> None:
+        self._order = _Order(STEPS_TO_ORDER[0], lambda _: None)
+        self._stand_ins: dict[int, _StandIn] = {}
+
+    def __call__(self, value: Any) -> object:
+        if type(value) is not set and type(value) is not frozenset:
+            return None
+        if id(value) not in self._stand_ins:
+            members = list(value)
+            # A member may be fit only for that pickler.
+            with suppress(Exception):
+                members = sorted(members, key=self._order.rank)
+            self._stand_ins[id(value)] = _StandIn(value, members)
+        return self._stand_ins[id(value)]
+
+    @staticmethod
+    def loads(data: bytes) -> Any:
+        class Unpickler(pickle.Unpickler):
+            def persistent_load(self, made: object) -> object:
+                return made
+
+        return Unpickler(io.BytesIO(data)).load()
+
+
+class _StandIn:
+    def __init__(self, original: object, members: list[object]) -> None:
+        self._original, self._members = original, members
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if type(self._original) is set:
+            return set, (), self._members, None, None, set.update
+        return frozenset, (tuple(self._members),)
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
@@ -168,7 +218,8 @@ class _FrozenSet(_Set):
 class _Order:
     """That of the sets in one value. Their members are sorted by digests of their own pickles."""
 
-    def __init__(self, steps: int) -> None:
+    def __init__(self, steps: int, likeness: Likeness) -> None:
+        self.likeness = functools.cache(likeness)
         self.sets: dict[int, _Set] = {}
         self.left = steps
 
@@ -186,7 +237,8 @@ class _Order:
 
     def rank(self, member: object) -> bytes:
         is_simple = type(member) in (int, str, bytes)
-        data = pickle.dumps(member, PROTOCOL) if is_simple else self.dumps(member)[0]
+        data, tables = (pickle.dumps(member, PROTOCOL), ()) if is_simple else self.dumps(member)
+        data += b"".join(self.likeness(it) or b"" for it in tables)
         self.spend(1 + len(data) // STEP_BYTES)
         return hashlib.sha256(data).digest()
 
@@ -205,7 +257,18 @@ _Slow: Any = pickle._Pickler
 
 class _OrderlyPickler(_Slow):  # type: ignore[misc]
     dispatch: ClassVar = {**_Slow.dispatch, _Set: _Slow.save_set, _FrozenSet: _Slow.save_frozenset}
-    reducer_override = _Pickler.reducer_override
+
+    def reducer_override(self, value: Any) -> Any:
+        kind: Any = type(value)
+        is_set = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__)
+        if (
+            not is_set
+            or kind.__reduce_ex__ is not object.__reduce_ex__
+            or kind in copyreg.dispatch_table
+        ):
+            return _Pickler.reducer_override(self, value)
+        # It is of a subclass, and would be pickled as a list of its members.
+        return kind, (list(self.order.of(value)),), *value.__reduce__()[2:]
 
     def save(self, value: Any, save_persistent_id: bool = True) -> None:
         self.order.spend(1)

@@ -117,7 +117,7 @@ def load_notebook(data: bytes) -> list[str]:
             f"and this worker has {_python().decode()}"
         )
     main = sys.modules["__main__"] = ModuleType("__main__")
-    _, (definitions, _tasks, inner, subclasses, changes) = pickle.loads(data)
+    _, (definitions, _tasks, inner, subclasses, changes) = _pickling.OrderedSets.loads(data)
     vars(main).update(definitions)
     _by_value.finish(subclasses)
     _changes.apply(changes)
@@ -206,6 +206,10 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
         import cloudpickle  # type: ignore[import-untyped]
 
         base = cloudpickle.Pickler
+
+    # So that a program is the same in every process, and its `submit` can be repeated.
+    if met is None:
+        base = type("Pickler", (base,), {"persistent_id": staticmethod(_pickling.OrderedSets())})
 
     class Pickler(base):  # type: ignore[misc]
         def reducer_override(self, value: Any) -> Any:

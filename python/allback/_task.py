@@ -194,12 +194,15 @@ def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call
 
 
 def pickle_arguments(
-    task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], may_repeat: bool = False
+    task: Task[...],
+    args: tuple[Any, ...],
+    kwargs: dict[str, Any],
+    likeness: _pickling.Likeness | None = None,
 ) -> tuple[bytes, Sequence[TableRef], Needs]:
     """A pickle has functions, classes and tasks only by name. So their versions go with it.
 
     None is needed inside a shipped job, whose tasks all run one program. A first task must have
-    the same bytes if another process `may_repeat` its submission.
+    the same bytes if another process may repeat its submission, and is given a `likeness` for that.
     """
     needs: Needs = {}
     data, tables = _pickling.dumps((args, kwargs))
@@ -208,10 +211,10 @@ def pickle_arguments(
         note = functools.partial(_note, needs, bool(task.version))
         noted = _pickling.dumps_noting((args, kwargs, needs), note)
         data, tables = noted if needs else (data, tables)
-    if may_repeat:
+    if likeness:
         in_order = dict(sorted(needs.items()))
         whole = (args, kwargs, in_order) if needs else (args, kwargs)
-        data, tables = _pickling.dumps_in_order(whole)
+        data, tables = _pickling.dumps_in_order(whole, likeness)
     return data, tables, needs
 
 

@@ -35,6 +35,10 @@ class Refused(AllbackError):
     """The cluster refused a request, and changed nothing."""
 
 
+class NameTaken(Refused):
+    """A different job was already submitted under that name."""
+
+
 class NotFound(Refused, LookupError):
     """There is no such job or pin."""
 

@@ -8,6 +8,7 @@ use pyo3::{PyErr, import_exception};
 import_exception!(allback.errors, AllbackError);
 import_exception!(allback.errors, Cancelled);
 import_exception!(allback.errors, Fenced);
+import_exception!(allback.errors, NameTaken);
 import_exception!(allback.errors, NotFound);
 import_exception!(allback.errors, Refused);
 import_exception!(allback.errors, TablesFull);
@@ -23,6 +24,7 @@ pub(crate) fn raise(error: Error) -> PyErr {
             StoreError::TablesFull { .. } | StoreError::NoCache { .. } | StoreError::NoSpool(_),
         ) => TablesFull::new_err(text),
         Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable) => NotFound::new_err(text),
+        Error::Refused(Refusal::NameTaken) => NameTaken::new_err(text),
         Error::Refused(_) => Refused::new_err(text),
         Error::Table(StoreError::Stalled { .. })
         | Error::Unreachable { .. }

@@ -985,3 +985,44 @@ def test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited():
         put({"main.py": main.replace("3", "1000")})
         reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
         assert "main.py has changed" in (reason or "")
+
+
+REPEATED = """
+    import allback
+    class Axioms(set):
+        name = "none"
+    @allback.task
+    def count(cx, given): return len(given), getattr(given, "name", "")
+"""
+
+
+@pytest.mark.parametrize(
+    ("given", "name"),
+    [
+        ("work.Axioms('abcdefgh'); given.name = 'groups'", "groups"),
+        ("{client.put(it.encode()) for it in set('abcdefgh')}", ""),
+        ("{(1, client.put(it.encode())) for it in set('abcdefgh')}", ""),
+    ],
+)
+def test_a_submit_can_be_repeated_with_any_set_whether_or_not_it_is_shipped(given, name):
+    put({"work.py": REPEATED})
+    code = f"""
+        import work
+        given = {given}
+        try: print(*client.submit("%s", work.count, given).results())
+        except allback.Refused: print("refused")
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for job, ships in ("a", [False, False, True]), ("b", [True, None]):
+            for seed, ship in enumerate(ships):
+                said = client(cluster, code % job, ship, env={"PYTHONHASHSEED": str(seed)})
+                assert said == str((8, name))
+        assert client(cluster, (code % "b").replace("gh", "gx")) == "refused"
+        put({"work.py": REPEATED.replace("none", "other")})
+        assert [client(cluster, code % job) for job in "ab"] == ["refused"] * 2
+
+
+def test_a_notebook_that_runs_again_gets_its_job_whatever_the_order_of_its_sets(bare):
+    code = "A = set('abcdefgh')\nB = [A, frozenset(A)]\n" + task("return B[0] is A and B[1] == A")
+    code += "print(*client.submit('sets', solve).results())"
+    assert [client(bare, code, env={"PYTHONHASHSEED": it}) for it in "12"] == ["True"] * 2

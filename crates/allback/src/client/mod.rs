@@ -242,6 +242,13 @@ impl Client {
         *succession = None;
     }
 
+    /// A hash of all that a table holds, by which a caller can put tables in the same order in every process.
+    #[doc(hidden)]
+    pub fn likeness(&self, table: &TableRef) -> Result<Option<[u8; 16]>, Error> {
+        let likeness = self.once(|it| it.likeness(std::slice::from_ref(&table.handle)))?;
+        Ok(likeness.map(|it| it.0))
+    }
+
     /// For a caller that tries again after a fence. All its tries have one `call`, which is drawn at random.
     #[doc(hidden)]
     pub fn submit_in_call(
