@@ -18,3 +18,7 @@ whether its workers allow programs. In any other case `wait` and `run` warn afte
 **Workers that came after that `timeout`** and only allowed programs still never got the job, as the review of that fix found. For a while `submit` raised instead of guessing. A tester of the fix found that this refused
 every job of a cluster whose workers are started only once a task waits, or are all away for 15 s. So it warns again, and does not ship. `run`, whose job nobody else knows, replaces that with a shipped one if such workers come.
 A job of `submit` cannot be replaced, since its verdict must not change, so that is a known issue. The tests are `test_a_job_is_accepted_for_workers_that_come_only_once_a_task_waits` and `test_a_run_ends_whichever_workers_come_after_it_has_begun`.
+
+**Its submitter no longer waits for ever.** If for 5 s there are workers that allow programs, and none that has the task, `wait` and `results` raise, and say what to do. The job stays, for a worker that may yet come.
+The test is `test_a_wait_ends_whichever_workers_come_after_a_submit`. The job itself still waits. Its program cannot be put beforehand, since tables are saved on workers, and a task has one type, so
+no bank could give it to either kind of worker. To cancel it and submit another would show watchers a false verdict, and lose the job if the client died in between.

@@ -9,7 +9,8 @@ def answer(cx):
     return 42
 
 if __name__ == "__main__":
-    job = allback.Client().submit("job", answer)
+    allback.Client().submit("job", answer)
+    job = allback.Client().job("job")
     try:
         job.wait(20)
     except TimeoutError:

@@ -11,12 +11,13 @@ import uuid
 import warnings
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent import futures
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar
 
 from . import _changes, _modules, _native, _output, _pickling, _shipping, _sources
 from ._native import TableRef
@@ -26,6 +27,8 @@ from .errors import AllbackError, Fenced, JobCancelled, JobFailed, NameTaken, Re
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
+
+T = TypeVar("T")
 
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], Future[Job]] = {}
@@ -189,12 +192,18 @@ class Client(Tables):
     ) -> Job:
         # By this the bank knows a later try, and starts no second job.
         number = int.from_bytes(os.urandom(8))
+        guesses = self._guesses
         while True:
             forms = self._forms(task, args, kwargs, may_repeat)
             first = next(forms)
             try:
                 try:
-                    return submit(first, number)
+                    job = submit(first, number)
+                    if may_repeat and self._guesses > guesses and first[0] == task._newest()._type:
+                        job._is_stranded = partial(
+                            self._is_stranded, Job(self._native, job._job, job.name), first[0]
+                        )
+                    return job
                 except NameTaken:
                     # Whether the job was shipped may have depended on the workers of that time.
                     for first in forms:
@@ -335,6 +344,14 @@ class Client(Tables):
                 time.sleep(0.2)
         return False
 
+    def _is_stranded(self, job: Job, type: tuple[str, str]) -> bool:
+        """Like that, but a worker that has the task is given some time to follow the others."""
+        first: Call = type, b"", (), 0, None
+        if not self._turns_out_to_need_shipping(job, first):
+            return False
+        time.sleep(LOOK_EVERY)
+        return self._turns_out_to_need_shipping(job, first)
+
     def _first_workers(self) -> list[Any]:
         """The cluster's workers. It gives the first some time to join."""
         deadline = time.monotonic() + self._timeout
@@ -357,6 +374,9 @@ class Job:
 
     def __init__(self, client: _native.Client, job: object, name: str) -> None:
         self._client, self._job, self.name = client, job, name
+        # If it went without its code since there was no worker: waits to see whether that was wrong.
+        self._is_stranded: Callable[[], bool] | None = None
+        self._outlook: Future[bool] | None = None
 
     def status(self) -> JobStatus:
         """How it is now. Until there is a verdict, the counts lag a little behind the work."""
@@ -367,6 +387,7 @@ class Job:
 
         With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
         """
+        timeout = self._expect_a_worker(timeout)
         with self._telling_of_unmatched_tasks():
             status = self._wait(timeout)
         if status.verdict is None:
@@ -414,6 +435,27 @@ class Job:
     def __repr__(self) -> str:
         return f"<job {self.name}>"
 
+    def _expect_a_worker(self, timeout: float | None = None) -> float | None:
+        """Raises rather than wait for ever for workers that need its code. Gives what is left of `timeout`."""
+        if not (is_stranded := self._is_stranded):
+            return timeout
+        began, outlook = time.monotonic(), self._outlook
+        if not outlook:
+            outlook = self._outlook = Future()
+            _settle(outlook, is_stranded)
+        if not futures.wait([outlook], timeout).done:
+            return 0
+        self._outlook = None
+        # Any other error is the wait's to tell of.
+        if not outlook.exception() and outlook.result() and self._wait(0).verdict is None:
+            raise AllbackError(
+                f"job {self.name} went without its code, since there was no worker yet, and those "
+                "that have come do not have its task. Start one that does, or cancel and delete "
+                "the job and submit it again"
+            )
+        self._is_stranded = None
+        return None if timeout is None else timeout - (time.monotonic() - began)
+
     def _wait(self, timeout: float | None) -> JobStatus:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
@@ -448,6 +490,7 @@ class _Results(Iterator[Any]):
         self._results = job._client.results(job._job)
 
     def __next__(self) -> Any:
+        self._job._expect_a_worker()
         for result in self._results:
             self._count += 1
             return result
@@ -522,7 +565,7 @@ class Outcome:
     best: dict[str, Best] = field(default_factory=dict)
 
 
-def _settle(future: Future[Job], work: Callable[[], Job]) -> None:
+def _settle(future: Future[T], work: Callable[[], T]) -> None:
     """On a thread that the program need not wait for as it exits, unlike an executor's."""
 
     def settle() -> None:

@@ -256,6 +256,30 @@ def test_a_run_ends_whichever_workers_come_after_it_has_begun(tmp_path, has_task
             assert client.stdout.read() == "[42] []\n"
 
 
+@pytest.mark.parametrize(
+    ("has_task", "wait"),
+    [
+        (True, "job.wait(40).result_count"),
+        (False, "job.wait(40)"),
+        (False, "next(job.results())"),
+    ],
+)
+def test_a_wait_ends_whichever_workers_come_after_a_submit(tmp_path, has_task, wait):
+    end = f"""client._timeout, allback._client.LOOK_EVERY = 0, 0.5
+    job = client.submit("job", answer)
+    try: print({wait})
+    except allback.AllbackError as error: print("submit it again" in str(error))"""
+    script = write(tmp_path, LATE[: LATE.index("print")] + end, "late.py")
+    with allback.LocalCluster(1, modules=[str(script)] if has_task else []) as cluster:
+        [worker] = pids(cluster.dir, "worker")
+        os.kill(worker, signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        with started(script, env=join_env(cluster)) as client:
+            within(60, lambda: cluster.jobs() or client.poll())
+            os.kill(worker, signal.SIGCONT)
+            assert client.stdout.read() == ("1\n" if has_task else "True\n")
+
+
 @pytest.mark.parametrize("other", [b"", pickle.PickleBuffer(bytearray())])
 def test_an_empty_buffer_beside_a_set_changes_no_argument(client, other):
     given = [pickle.PickleBuffer(bytearray()), other, {1}]
