@@ -12,7 +12,7 @@ Enums and caches are made whole. A function that calls `globals()` takes along t
 
 **Tests.** `python/tests/test_notebook_values.py`.
 
-**Cost.** It rests on the parts into which cloudpickle 3 reduces a class. A cache arrives empty.
+**Cost.** It rests on the parts into which cloudpickle 3 reduces a class. A cache arrives empty, but for [the objects that travel](#what-a-notebook-had-changed-in-a-module-stayed-behind).
 
 ## The fix ran methods that were not yet whole
 
@@ -53,6 +53,10 @@ A check refused some of those, and sound notebooks with them.
 
 **Fix.** One rule takes that check's place: what differs from the end of a module's import travels. At a prompt, `_changes.py` notes a digest of each variable then, and of each attribute of the module's classes, functions and plain objects.
 At `submit` those that differ go into the notebook's pickle, and the worker sets them. Nothing tells a setter from a cache, so caches travel too. What has not changed is the worker's own, such as a path or a process's id.
+
+**A notebook also got copies of a module's objects,** as a tester of the Python client found: after `from logic import TRUE`, `simplify(f) == TRUE` was false in a task, and so was `var("p") in AXIOMS` if `functools.cache` had interned the terms.
+A module's plain object now stands for the worker's own. If any other object travels that could be told from its copy, so does each attribute of a module that has it, and each entry of an unbounded cache that gives it.
+`random.randint` and its like go by name.
 
 **Tests.** `test_what_a_notebook_has_changed_in_a_module_travels`, and the three after it. The two tests of registries, which expected a refusal, now expect the notebook's answer.
 

@@ -9,7 +9,9 @@ from __future__ import annotations
 
 import ast
 import copyreg
+import enum
 import functools
+import gc
 import hashlib
 import importlib
 import io
@@ -19,11 +21,11 @@ import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from types import CellType, FunctionType, ModuleType
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from . import _modules, _sources
-from ._by_value import MARKERS, METHODS, OWN_WAYS, SCALARS
+from ._by_value import CACHE, MARKERS, METHODS, OWN_WAYS, SCALARS
 from ._pickling import PROTOCOL
 from .errors import AllbackError
 
@@ -37,6 +39,8 @@ READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
 
 # The names of a module and of the attributes that lead from it. A closure's cell has a number.
 Place = tuple[Any, ...]
+# For each attribute of a holder, the objects in it that could be told from their copies.
+Parts = dict[Any, dict[int, object]]
 
 
 class _Holder:
@@ -50,7 +54,7 @@ class _Holder:
         # All whose identity is in those, so that nothing else gets that.
         self._kept: dict[int, object] = {}
 
-    def digests(self, *, to_keep: bool) -> dict[Any, bytes | None]:
+    def digests(self, *, to_keep: bool, parts: Parts | None = None) -> dict[Any, bytes | None]:
         """They change with all that would travel, and mean nothing in another process."""
 
         def identity(value: object, must: bool) -> int | None:
@@ -58,7 +62,18 @@ class _Holder:
                 return None
             return id(self._kept.setdefault(id(value), value) if to_keep else value)
 
-        return {name: _digest(it, identity) for name, it in _attributes(self.it).items()}
+        digests: dict[Any, bytes | None] = {}
+        for name, value in _attributes(self.it).items():
+            digests[name], met = _digest(value, identity)
+            if parts is not None and (own := {id(it): it for it in met if _has_identity(it)}):
+                parts[name] = own
+        return digests
+
+    def changes(self, before: dict[Any, bytes | None], parts: Parts | None = None) -> list[Change]:
+        values, now = _attributes(self.it), self.digests(to_keep=False, parts=parts)
+        changed = [name for name in values if now.get(name) != before.get(name)]
+        gone = [Change(self.place, name, ()) for name in before if name not in values]
+        return [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
 
     def doubt(self, names: Iterable[object]) -> None:
         """These count as changed, whatever they are."""
@@ -83,6 +98,14 @@ class Change(NamedTuple):
         is_in_function = any(type(it) is int or it in DEFAULTS for it in words)
         is_written = any(words & _written_by(it.text) for it in sources)
         return not (is_in_function or is_written)
+
+
+class Entry(NamedTuple):
+    """What a function under `functools.cache` has returned. This class stands for `KEYWORDS` in its key."""
+
+    cache: Any
+    key: Any
+    result: object
 
 
 _noted: dict[str, list[_Holder]] = {}
@@ -127,24 +150,78 @@ def note_imports() -> None:
 
 def since_settled(modules: Iterable[str]) -> list[Change]:
     """What a worker that has imported these modules by itself would lack."""
-    if not (_noted and _modules.is_at_prompt()):
+    if not _noted or _sources.of("__main__"):
         return []
     return _changes((it.module for it in _sources.closure(modules)), is_settled=True)
 
 
-def that_travel(module: str, dumps: Callable[[object], bytes]) -> Iterator[Change]:
-    """Those of one module. `dumps` pickles as they will be."""
-    for change in _changes([module]) if _modules.is_at_prompt() else ():
+class Travelling:
+    """Chooses what travels with one job.
+
+    Whatever is pickled arrives as a copy. So an attribute that has such an object travels too, even
+    if it has not changed: otherwise the worker would have two objects where the notebook has one.
+    """
+
+    def __init__(self, dumps: Callable[[object], bytes]) -> None:
+        self.changes: list[Change] = []
+        self.entries: list[Entry] = []
+        self._dumps = dumps
+        self._modules: set[str] = set()
+        # The attributes that stay behind so far, each with the objects that it has.
+        self._others: list[tuple[Change, dict[int, object]]] = []
+        self._caches: dict[int, Any] = {}
+        self._remembered: set[tuple[int, int]] = set()
+
+    def add(self, modules: Iterable[str], pickled: dict[int, object]) -> bool:
+        """Says whether more travels now. `pickled` has all that does so far, by its identity."""
+        if _sources.of("__main__"):
+            return False
+        before = len(self.changes) + len(self.entries)
+        for module in sorted({*modules} - self._modules):
+            self._modules.add(module)
+            for holder in _noted.get(module, ()):
+                parts: Parts = {}
+                for change in holder.changes(holder.imported, parts):
+                    parts.pop(change.name, None)
+                    self._take(change, leave_behind)
+                values = _attributes(holder.it)
+                self._caches |= {id(it): it for it in values.values() if type(it) is CACHE}
+                for name in parts.keys() & values.keys():
+                    self._others.append((Change(holder.place, name, (values[name],)), parts[name]))
+        shared = [it for it, parts in self._others if not parts.keys().isdisjoint(pickled.keys())]
+        self._others = [it for it in self._others if it[1].keys().isdisjoint(pickled.keys())]
+        for change in sorted(shared, key=lambda it: repr(it[:2])):
+            self._take(change, _warn)
+        self._caches |= {id(it): it for it in pickled.values() if type(it) is CACHE}
+        for cache in self._caches.values():
+            self._take_entries(cache, pickled)
+        return len(self.changes) + len(self.entries) > before
+
+    def _take(self, change: Change, leave: Callable[[Change, str], None]) -> None:
         try:
-            size = len(dumps(change.values))
+            size = len(self._dumps(change.values))
             _try_unpickling(change.values)
         except Exception as error:  # noqa: BLE001
-            leave_behind(change, f"it cannot be pickled ({error})")
-            continue
+            return leave(change, f"it cannot be pickled ({error})")
         if size > MAX_CACHE_BYTES and not change.is_the_notebooks():
-            leave_behind(change, "it is too large")
-        else:
-            yield change
+            return leave(change, "it is too large")
+        self.changes.append(change)
+
+    def _take_entries(self, cache: Any, pickled: dict[int, object]) -> None:
+        """A function under `functools.cache` must go on giving the very objects that travel."""
+        found = []
+        for key, result in list(_entries_of(cache).items()):
+            is_new = (id(cache), id(key)) not in self._remembered
+            if is_new and id(result) in pickled and _has_identity(result):
+                self._remembered.add((id(cache), id(key)))
+                found.append(Entry(cache, _swapped(key, KEYWORDS, Entry), result))
+        with suppress(Exception):
+            self._dumps(found)
+            self.entries += found
+
+
+def _warn(change: Change, why: str) -> None:
+    warnings.warn(f"`{change}` stays as its import has made it, since {why}", stacklevel=1)
 
 
 def leave_behind(change: Change, why: str) -> None:
@@ -154,8 +231,13 @@ def leave_behind(change: Change, why: str) -> None:
     warnings.warn(f"{text}. It is taken for a cache", stacklevel=1)
 
 
-def reduce(value: object) -> Any:
+def reduce(value: Any) -> Any:
     """An object that an import has made stands for the worker's own, since `is` may compare them."""
+    if type(value) in (MethodType, BuiltinMethodType) and _is_generator(value.__self__):
+        # Such as `random.randint`, which must draw from the generator that `random.seed` seeds.
+        home, name = sys.modules.get(type(value.__self__).__module__), value.__name__
+        if getattr(home, name, None) is value:
+            return getattr, (home, name)
     holder = _holders.get(id(value))
     if not holder or _is_code(value) or holder.place[0] not in sys.modules:
         return NotImplemented
@@ -163,7 +245,7 @@ def reduce(value: object) -> Any:
     return _find, (sys.modules[module], names), _attributes(value), None, None, _fill
 
 
-def apply(changes: list[Change]) -> None:
+def apply(changes: list[Change], entries: Iterable[Entry] = ()) -> None:
     """In a worker."""
     holders: list[Any] = [_find(importlib.import_module(it[0][0]), it[0][1:]) for it in changes]
     for holder, (_, name, values) in zip(holders, changes, strict=True):
@@ -176,6 +258,8 @@ def apply(changes: list[Change]) -> None:
         else:
             with suppress(AttributeError):
                 base.__delattr__(holder, name)
+    for cache, key, result in entries:
+        _entries_of(cache)[_swapped(key, Entry, KEYWORDS)] = result
 
 
 class Settings:
@@ -198,7 +282,7 @@ def _is_watched(name: str) -> bool:
     if is_worker or not _sources.is_users(vars(module)):
         return False
     # A script that runs now may be followed by a prompt.
-    return hasattr(sys, "ps1") or bool(sys.flags.interactive) or _modules.is_at_prompt()
+    return hasattr(sys, "ps1") or bool(sys.flags.interactive) or not _modules.of("__main__")
 
 
 def _is_running(module: object) -> bool:
@@ -270,14 +354,37 @@ def _doubt_early_changes(name: str) -> None:
 
 
 def _changes(modules: Iterable[str], *, is_settled: bool = False) -> list[Change]:
-    changes: list[Change] = []
-    for holder in (it for module in sorted(modules) for it in _noted.get(module, ())):
-        before = holder.settled if is_settled else holder.imported
-        values, now = _attributes(holder.it), holder.digests(to_keep=False)
-        changes += (Change(holder.place, name, ()) for name in before if name not in values)
-        changed = (name for name in values if now.get(name) != before.get(name))
-        changes += (Change(holder.place, name, (values[name],)) for name in changed)
-    return changes
+    holders = (it for module in sorted(modules) for it in _noted.get(module, ()))
+    return [one for it in holders for one in it.changes(it.settled if is_settled else it.imported)]
+
+
+def _has_identity(value: object) -> bool:
+    """Whether a copy of it could be told from it, and it is pickled as one."""
+    kind = type(value)
+    if _is_code(value) or id(value) in _holders or issubclass(kind, enum.Enum):
+        return False
+    is_users = kind is object or kind.__module__ == "__main__" or _is_users(kind)
+    return kind.__hash__ is None or (is_users and kind.__eq__ is object.__eq__)
+
+
+def _entries_of(cache: object) -> dict[Any, object]:
+    """Only one without a limit has its results there."""
+    tables = (it for it in gc.get_referents(cache) if type(it) is dict and it is not vars(cache))
+    return next(tables, {})
+
+
+def _swapped(key: Any, old: object, new: object) -> object:
+    return tuple(new if it is old else it for it in key) if type(key) is tuple else key
+
+
+def _mark_of_keywords() -> object:
+    cache: Any = functools.cache(dict)
+    cache(any=None)
+    return next(iter(_entries_of(cache)), [Entry])[0]
+
+
+# In a cache's key, it comes before the arguments that were given by name.
+KEYWORDS = _mark_of_keywords()
 
 
 def _is_holder(value: object) -> bool:
@@ -335,14 +442,27 @@ def _fill(holder: object, attributes: dict[str, Any]) -> None:
         object.__setattr__(holder, name, value)
 
 
-def _digest(value: object, identity: Callable[[object, bool], int | None]) -> bytes:
+def _digest(
+    value: object, identity: Callable[[object, bool], int | None]
+) -> tuple[bytes, Iterable[object]]:
+    """With all that it has met."""
     if not _is_code(value):
         with suppress(Exception):
             digester = _Digester(file := _Hash(), PROTOCOL)
             digester.identity = identity
             digester.dump(value)
-            return file.hash.digest()
-    return b"%a" % identity(value, True)
+            return file.hash.digest(), pickled_by(digester)
+    return b"%a" % identity(value, True), ()
+
+
+def pickled_by(pickler: Any) -> Iterator[object]:
+    for _, value in pickler.memo.copy().values():
+        yield value
+
+
+def _is_generator(value: object) -> bool:
+    kind = type(value)
+    return issubclass(kind, random.Random) or kind.__module__.startswith("numpy.random")
 
 
 def _is_code(value: object) -> bool:
@@ -366,8 +486,9 @@ class _Digester(pickle.Pickler):
         if value is int:
             return NotImplemented
         # If a generator's state travelled once it had been used, all workers would draw alike.
-        is_random = issubclass(kind, random.Random) or kind.__module__.startswith("numpy.random")
-        if not self.identity(value, _is_code(value) or is_random or kind.__name__ == "memmap"):
+        if not self.identity(
+            value, _is_code(value) or _is_generator(value) or kind.__name__ == "memmap"
+        ):
             with suppress(Exception):
                 own = copyreg.dispatch_table.get(kind)
                 reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)

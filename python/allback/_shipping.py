@@ -42,8 +42,7 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     """The modules that a worker is to import, and the files."""
     met: list[Any] = []
     _dumps((task, arguments), met)
-    changes: list[_changes.Change] = []
-    searched: set[str] = set()
+    more = _changes.Travelling(lambda it: _dumps(it, []))
     while True:
         notebook = _definitions(met) if is_in_notebook("__main__") else {}
         _dumps(notebook, met)
@@ -66,16 +65,14 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         imported = _sources.with_parents(name for it in met for name in _imported_by(it))
         inner = [*filter(_sources.is_own, imported)]
         sources = _sources.closure([*modules, *inner])
-        # What has changed in those may lead to more code.
-        more = sorted({source.module for source in sources} - searched)
-        searched.update(more)
-        found = [
-            it for name in more for it in _changes.that_travel(name, lambda it: _dumps(it, []))
-        ]
-        if not found:
+        # A task is known by its name, and not only as a function.
+        tasks = [task for task in tasks if is_in_notebook(task._module)]
+        pickled: dict[int, object] = {}
+        _dumps((notebook, tasks, subclasses, more.changes, more.entries), [], pickled)
+        if not more.add((source.module for source in sources), pickled):
             break
-        _dumps(found, met)
-        changes += found
+        # That may lead to more code.
+        _dumps((more.changes, more.entries), met)
     own = [source for source in sources if not source.is_installed]
     files = {source.name: source.text for source in own}
     for source in own:
@@ -89,12 +86,10 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
             name = Path(package.module, path.relative_to(package.path.parent))
             files.setdefault(str(name), path.read_bytes())
         files = _sources.zipped_with(package) | files
-    if changes or any(map(is_in_notebook, names)):
-        # A task is known by its name, and not only as a function.
-        tasks = [task for task in tasks if is_in_notebook(task._module)]
-        whole = notebook, tasks, _sources.with_tasks(inner), subclasses, changes
+    if more.changes or any(map(is_in_notebook, names)):
+        whole = notebook, tasks, _sources.with_tasks(inner), subclasses, more.changes, more.entries
         python = _python() if any(type(it) is CodeType for it in met) else b""
-        files[NOTEBOOK] = python + b"\n" + _dumps((_changes.Settings(changes), whole), None)
+        files[NOTEBOOK] = python + b"\n" + _dumps((_changes.Settings(more.changes), whole), None)
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
@@ -117,10 +112,10 @@ def load_notebook(data: bytes) -> list[str]:
             f"and this worker has {_python().decode()}"
         )
     main = sys.modules["__main__"] = ModuleType("__main__")
-    _, (definitions, _tasks, inner, subclasses, changes) = _pickling.OrderedSets.loads(data)
+    _, (definitions, _tasks, inner, subclasses, *more) = _pickling.OrderedSets.loads(data)
     vars(main).update(definitions)
     _by_value.finish(subclasses)
-    _changes.apply(changes)
+    _changes.apply(*more)
     return list(inner)
 
 
@@ -199,7 +194,7 @@ def _python() -> bytes:
     return f"{sys.version_info.major}.{sys.version_info.minor}".encode()
 
 
-def _dumps(value: object, met: list[Any] | None) -> bytes:
+def _dumps(value: object, met: list[Any] | None, pickled: dict[int, object] | None = None) -> bytes:
     """With `met`, it only lists there the modules, classes and functions that `value` needs."""
     base: Any = pickle.Pickler
     if is_in_notebook("__main__"):
@@ -234,6 +229,8 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
     mender = _by_value.Mender(lambda it: base.reducer_override(pickler, it))
     try:
         pickler.dump(value)
+        if pickled is not None:
+            pickled |= {id(it): it for it in _changes.pickled_by(pickler)}
     finally:
         # It is in a cycle, and would keep the tables that it has met.
         pickler.clear_memo()

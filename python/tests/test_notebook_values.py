@@ -39,6 +39,13 @@ def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)
 K = 3
 def answer(): return [Clause((1, 2)).is_known(), fib(80), globals().get("K")]
 """,
+    "terms that a cache has interned": """
+class Term: pass
+@functools.cache
+def var(name): return Term()
+AXIOMS = {var("p"), var("q")}
+def answer(): return [var(it) in AXIOMS for it in "pr"]
+""",
     "attributes of a cache": """
 @functools.cache
 def cost(n): return n * getattr(cost, "weight", 1)
@@ -288,6 +295,12 @@ RULES = """
     CONFIG = Config()
     class Term:
         def __new__(cls, name): return POOL.setdefault(name, super().__new__(cls))
+    class Atom: pass
+    def atom(name): return ATOMS.setdefault(name, Atom())
+    @functools.cache
+    def var(name): return Atom()
+    ATOMS = {}
+    AXIOMS = [atom("p"), var("p")]
     def set_n(n):
         global N
         N = n
@@ -324,6 +337,24 @@ CHANGES = {
     "a later import": ("rules.N = 1000; import later", "later.TWICE"),
     "an earlier import": ("import later; rules.N = 1000", "later.TWICE, rules.N"),
     "a reload": ("rules.M = 1; rules.N = 5; importlib.reload(rules)", "rules.M, rules.N"),
+    "an imported object": (
+        "from rules import FAST, CONFIG",
+        "FAST is rules.FAST, CONFIG is rules.CONFIG",
+    ),
+    "an imported list": ("from rules import ALL", "ALL.append(1), rules.add(2), ALL[-1]"),
+    "a member": (
+        "P, V = rules.AXIOMS",
+        "P in rules.AXIOMS, rules.atom('p') is P, rules.var('p') is V",
+    ),
+    "interned terms": (
+        "rules.atom('q')",
+        "[it('p') in rules.AXIOMS for it in (rules.atom, rules.var)]",
+    ),
+    "a cached term": ("Q = rules.var(name='q')", "rules.var(name='q') is Q"),
+    "a seed": (
+        "import random, numpy; from random import randint; from numpy.random import rand",
+        "random.seed(1), numpy.random.seed(1), randint(0, 10**9), rand()",
+    ),
     "a cache": ("rules.square(3); rules.Flag(3)", "rules.square(3), rules.PID == os.getpid()"),
     "a connection": ("rules.base(); rules.LOG.warning('')", "rules.base()"),
     "a pool": ("rules.Term('a')", "rules.Term('a') is rules.Term('a')"),
@@ -352,6 +383,13 @@ def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F81
         output("-c", code + "print(*allback.Client().run(solve).results)", env=join_env(bare))
         == "1000"
     )
+
+
+def test_a_change_travels_from_a_program_that_is_read_from_a_pipe(bare):  # noqa: F811
+    put({"rules.py": "N = 2"})
+    code = f"import allback, rules\nrules.N = 1000\n{task('return rules.N')}"
+    code += "print(*allback.Client().run(solve).results)"
+    assert output("-", input=code, env=join_env(bare)) == "1000"
 
 
 def test_a_change_that_cannot_travel_is_refused(bare):  # noqa: F811
