@@ -69,3 +69,13 @@ A `submit` that is repeated after such a change is refused as another job, as it
 - A value that cannot be pickled, has over 256 MiB, or whose job cannot be shipped, stays behind with a warning if some module's code writes to it: a refusal would meet every lazily opened connection.
 - A random generator stays behind, or all workers would draw alike once the notebook had used it.
 - A module that is imported after a setter has changed another does not see that in the worker, unless it names the variable.
+
+## One task of a notebook ran another's code
+
+**Found by** a tester of the Python client. Of two tasks that were made of lambdas, bound methods or wrappers, the second was taken for a new definition of the first, and its answer for that one's.
+
+**Fix.** A task stands for a newer one only if a new `def` has put that under its function's name. To use any other that has been replaced is an error. It is not refused as it is made, since a cell may be run again.
+
+**Test.** `test_a_notebooks_task_is_not_taken_for_another_of_its_name`.
+
+**Cost.** A copy from `options` of a task that was made without `def` cannot be used once its cell has run again.

@@ -156,7 +156,27 @@ class Task(Generic[P]):
         newest: Task[Any] = TASKS[self.name] if self._is_defined else self
         if newest.function is self.function:
             return self
+        if (
+            self._module == "__main__"
+            and not _sources.of("__main__")
+            and not newest._redefines(self)
+        ):
+            raise AllbackError(
+                f"another task called {self.name} has been made since this one: use task(name=...)"
+            )
         return newest.options(priority=self._priority, key=self._key)
+
+    def _redefines(self, old: Task[...]) -> bool:
+        """In a notebook: whether a new `def` has put it in the place of `old`.
+
+        Lambdas, bound methods, wrappers and the turns of a loop share a name without being one function.
+        """
+        bound: Any = sys.modules["__main__"]
+        for name in self.function.__qualname__.split("."):
+            bound = getattr(bound, name, None)
+        codes = (getattr(inspect.unwrap(it.function), "__code__", None) for it in (self, old))
+        is_bound = isinstance(bound, Task) and bound.function is self.function
+        return is_bound and next(codes) is not next(codes)
 
     def __call__(self, cx: Context, /, *args: P.args, **kwargs: P.kwargs) -> object:
         return self.function(cx, *args, **kwargs)

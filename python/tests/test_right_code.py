@@ -1026,3 +1026,31 @@ def test_a_notebook_that_runs_again_gets_its_job_whatever_the_order_of_its_sets(
     code = "A = set('abcdefgh')\nB = [A, frozenset(A)]\n" + task("return B[0] is A and B[1] == A")
     code += "print(*client.submit('sets', solve).results())"
     assert [client(bare, code, env={"PYTHONHASHSEED": it}) for it in "12"] == ["True"] * 2
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        "allback.task(lambda cx: 2), allback.task(lambda cx: 3)",
+        "[allback.task(Scale(n).run) for n in (2, 3)]",
+        "[allback.task(functools.wraps(same)(lambda cx, n=n: n)) for n in (2, 3)]",
+        "looped",
+    ],
+)
+def test_a_notebooks_task_is_not_taken_for_another_of_its_name(bare, pair):
+    code = f"""
+        import functools
+        class Scale:
+            def __init__(self, n): self.n = n
+            def run(self, cx): return self.n
+        def same(cx): pass
+        looped = []
+        for n in 2, 3:
+            @allback.task
+            def turn(cx, n=n): return n
+            looped.append(turn)
+        for it in {pair}:
+            try: print(*client.run(it).results)
+            except allback.AllbackError as error: print("name=" in str(error))
+    """
+    assert client(bare, code).split() == ["True", "3"]
