@@ -72,3 +72,13 @@ broke all later imports. It now reads only regular files, by nothing that a test
 **Tests.** `test_a_worker_runs_what_it_has_digested_and_neither_bytecode_nor_a_later_edit` and `test_a_compiled_extension_is_part_of_a_version`, which expected the old code.
 
 **Cost.** An edit of a module that is imported only inside a function fails a running job, with a clear error, if a worker has yet to import it. That was already so if any of the tasks' code wrote a file or started a process.
+
+## A shipped script imported the worker's file
+
+**Found by** a tester of the Python client. A script began with `sys.path.insert(0, "/home/me/project")`. Its modules from there travelled, but the worker imported whatever its own machine had at that path.
+
+**Fix.** A program that a Python client has gathered lists its modules, and those are looked for in the program first, whatever the path has.
+
+**Test.** `test_a_shipped_script_that_puts_its_project_on_the_path_runs_what_has_travelled`.
+
+**Cost.** Every such program has one more file, and so another digest.

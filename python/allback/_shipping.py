@@ -19,6 +19,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from graphlib import TopologicalSorter
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
@@ -32,6 +33,8 @@ from .errors import AllbackError
 NOTEBOOK = "__notebook__.pickle"
 # The one that has the versions of the tasks that do not travel, since they are installed.
 INSTALLED = "__installed__.json"
+# The one that lists the modules which have travelled as the client has them.
+MODULES = "__modules__.json"
 
 
 def is_in_notebook(module: str | None) -> bool:
@@ -75,6 +78,7 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         _dumps((more.changes, more.entries), met)
     own = [source for source in sources if not source.is_installed]
     files = {source.name: source.text for source in own}
+    files[MODULES] = json.dumps(sorted(source.module for source in own)).encode()
     for source in own:
         for relative, data in source.libraries.items():
             shipped = os.path.normpath(Path(source.name).parent / relative)
@@ -117,6 +121,25 @@ def load_notebook(data: bytes) -> list[str]:
     _by_value.finish(subclasses)
     _changes.apply(*more)
     return list(inner)
+
+
+def prefer_own_modules(folder: Path) -> None:
+    """In a worker: a script may put its project first on the path, and this machine may have one there."""
+    if not (folder / MODULES).exists():
+        return
+    names = set(json.loads((folder / MODULES).read_bytes()))
+
+    class Finder:
+        @staticmethod
+        def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+            if name not in names:
+                return None
+            places = (it for it in path or sys.path if isinstance(it, str))
+            own = [it for it in places if Path(os.path.abspath(it)).is_relative_to(folder)]
+            spec = PathFinder.find_spec(name, own if path else [*own, str(folder)], target)
+            return spec if spec and spec.origin else None
+
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 
 
 def check_loaded(folder: Path) -> None:

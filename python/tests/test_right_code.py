@@ -1054,3 +1054,16 @@ def test_a_notebooks_task_is_not_taken_for_another_of_its_name(bare, pair):
             except allback.AllbackError as error: print("name=" in str(error))
     """
     assert client(bare, code).split() == ["True", "3"]
+
+
+@pytest.mark.parametrize("top", ["import rules, solvers.fast\n", ""])
+def test_a_shipped_script_that_puts_its_project_on_the_path_runs_what_has_travelled(bare, top):
+    script = f"import sys, allback\nsys.path.insert(0, {os.path.abspath('project')!r})\n{top}"
+    script += task("import rules, solvers.fast; return rules.N + solvers.fast.N")
+    script += """if __name__ == "__main__":
+    import rules, solvers.fast
+    for it in rules, solvers.fast: open(it.__file__, "w").write("N = 1000")
+    print(*allback.Client().run(solve).results)
+"""
+    put({"main.py": script, "project/rules.py": "N = 2", "project/solvers/fast.py": "N = 3"})
+    assert output("main.py", env=join_env(bare)) == "5"
