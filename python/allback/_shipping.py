@@ -9,6 +9,7 @@ from __future__ import annotations
 import dis
 import functools
 import gc
+import hashlib
 import io
 import json
 import linecache
@@ -236,7 +237,7 @@ def _dumps(value: object, met: list[Any] | None, pickled: dict[int, object] | No
             if type(value) is CodeType:
                 if met is not None:
                     met.append(value)
-                return _code, (marshal.dumps(value), linecache.getlines(value.co_filename))
+                return _code, _without_history(value)
             definition = value._newest().function if isinstance(value, Task) else value
             if met is not None and (callable(definition) or isinstance(definition, ModuleType)):
                 met.append(definition)
@@ -258,6 +259,21 @@ def _dumps(value: object, met: list[Any] | None, pickled: dict[int, object] | No
         # It is in a cycle, and would keep the tables that it has met.
         pickler.clear_memo()
     return file.getvalue()
+
+
+def _without_history(code: CodeType) -> tuple[bytes, list[str]]:
+    """With the lines of its cell. Both are the same whenever that runs, so a `submit` can be repeated."""
+
+    def renamed(code: CodeType, name: str) -> CodeType:
+        constants = (renamed(it, name) if type(it) is CodeType else it for it in code.co_consts)
+        return code.replace(co_filename=name, co_consts=tuple(constants))
+
+    lines = linecache.getlines(code.co_filename)
+    if lines and not os.path.isfile(code.co_filename):
+        text = "".join(lines).encode(errors="backslashreplace")
+        code = renamed(code, f"<cell {hashlib.blake2b(text, digest_size=6).hexdigest()}>")
+    # Later versions note which objects something else refers to.
+    return marshal.dumps(code, 2), lines
 
 
 def _code(data: bytes, lines: list[str]) -> Any:

@@ -1067,3 +1067,16 @@ def test_a_shipped_script_that_puts_its_project_on_the_path_runs_what_has_travel
 """
     put({"main.py": script, "project/rules.py": "N = 2", "project/solvers/fast.py": "N = 3"})
     assert output("main.py", env=join_env(bare)) == "5"
+
+
+def test_a_cell_that_runs_again_gets_its_job(bare):
+    cell = task("return [n + 0.5 for n in (1, 2)]") + "client.submit('cell', solve).wait()\n"
+    code = f"""
+        import linecache
+        for name in "<cell 1>", "<cell 2>":
+            linecache.cache[name] = 0, None, {cell!r}.splitlines(True), name
+            exec(compile({cell!r}, name, "exec"))
+        kept = [*solve.function.__code__.co_consts]
+        print(*client.submit('cell', solve).results())
+    """
+    assert client(bare, code) == "[1.5, 2.5]"
