@@ -79,3 +79,8 @@ A `submit` that is repeated after such a change is refused as another job, as it
 **Test.** `test_a_notebooks_task_is_not_taken_for_another_of_its_name`.
 
 **Cost.** A copy from `options` of a task that was made without `def` cannot be used once its cell has run again.
+
+## More values that did not travel
+
+**Found by** a tester of the Python client. What only the body of a class inside a function named stayed behind, which gave a `NameError`, or a builtin of that name. A `cached_property`, and a cache around an imported function, could not be pickled.
+All three now travel, as cases of `test_notebook_values.py` show.

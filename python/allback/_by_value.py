@@ -9,9 +9,11 @@ unpickled. Those that need no instance come first, for all the code that the fir
 import abc
 import builtins
 import copyreg
+import dis
 import enum
 import functools
 import gc
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, ModuleType
@@ -80,7 +82,10 @@ class Mender:
         self._base_to_copy: Callable[[type], Any] = functools.cache(_base_to_copy)
 
     def reduce(self, value: Any) -> Any:
-        if type(value) is CACHE and value.__module__ == "__main__":
+        if type(value) is functools.cached_property:
+            # It has a lock.
+            return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if type(value) is CACHE and (_is_typed_in(value) or not _has_its_name(value)):
             return _cached, (value.__wrapped__, value.cache_parameters()), _given_to(value)
         usual = self._reduce(value)
         if usual is NotImplemented and _is_typed_in(type(value)):
@@ -162,6 +167,13 @@ def _is_typed_in(code: Any) -> bool:
     return bool(code.__module__ == "__main__")
 
 
+def _has_its_name(function: Any) -> bool:
+    found = sys.modules.get(function.__module__)
+    for name in getattr(function, "__qualname__", "").split("."):
+        found = getattr(found, name, None)
+    return found is function
+
+
 def _base_to_copy(cls: type) -> Any:
     """`object`, `dict` or `list`, if its instances are nothing but that and their attributes.
 
@@ -207,6 +219,12 @@ def _parts_of_function(
 ) -> Iterator[tuple[_Step, object]]:
     """Each step, with the value that it sets."""
     variables, texts = dict(slots["__globals__"]), None
+    # cloudpickle passes over what the body of an inner class names. That may be the class's own.
+    steps = (step for it in _codes_in(function.__code__) for step in dis.get_instructions(it))
+    for name in dict.fromkeys(it.argval for it in steps if it.opname == "LOAD_NAME"):
+        is_missing = name in function.__globals__ and name not in variables and name != "__name__"
+        if is_missing and _can_travel(function.__globals__[name]):
+            variables[name] = function.__globals__[name]
     if "globals" in {name for it in _codes_in(function.__code__) for name in it.co_names}:
         constants = (constant for it in _codes_in(function.__code__) for constant in it.co_consts)
         # A text may be a variable's name by chance, so that is no reason to refuse the task.

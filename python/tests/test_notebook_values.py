@@ -46,6 +46,24 @@ def var(name): return Term()
 AXIOMS = {var("p"), var("q")}
 def answer(): return [var(it) in AXIOMS for it in "pr"]
 """,
+    "the body of an inner class": """
+N, max = 3, 4
+class Term: pass
+def answer():
+    @dataclasses.dataclass
+    class Entry:
+        term: Term
+        n = N, max
+    return Entry.n
+""",
+    "other caches": """
+import math
+class Goal:
+    @functools.cached_property
+    def size(self): return factorial(5) + len(GOALS)
+factorial, GOALS = functools.cache(math.factorial), [Goal()]
+def answer(): return Goal().size
+""",
     "attributes of a cache": """
 @functools.cache
 def cost(n): return n * getattr(cost, "weight", 1)
