@@ -84,3 +84,6 @@ A `submit` that is repeated after such a change is refused as another job, as it
 
 **Found by** a tester of the Python client. What only the body of a class inside a function named stayed behind, which gave a `NameError`, or a builtin of that name. A `cached_property`, and a cache around an imported function, could not be pickled.
 All three now travel, as cases of `test_notebook_values.py` show.
+
+**Terms that remember their hash** were not found in their sets, since a text's hash differs in each process, and Python cannot be started with the notebook's secret. An attribute that is exactly the `hash` of another, or of a tuple of the others,
+is now made anew in the worker. Any other formula still arrives as it is: nothing tells it from a hash that is the same everywhere, such as a Zobrist key, so a refusal would meet sound notebooks. `functools.singledispatch` cannot be pickled.

@@ -16,6 +16,7 @@ import gc
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from itertools import chain, permutations
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Generic, NoReturn
 
@@ -141,6 +142,11 @@ class Mender:
         # It is nested no deeper than it must be, since the pickler recurses.
         state: Any = object.__getstate__(value) or {}
         attributes, slots = (state[0] or {}, state[1]) if type(state) is tuple else (state, {})
+        if anew := _remembered_hash(value, attributes | slots):
+            attributes, slots = (
+                {k: anew.get(k, v) for k, v in it.items()} for it in (attributes, slots)
+            )
+            state = attributes
         if slots or base is not object:
             state = attributes, slots, None if base is object else base.copy(value)
         # One that is in a cycle is hashed before it has all of them.
@@ -183,6 +189,24 @@ def _base_to_copy(cls: type) -> Any:
     is_usual = all(getattr(cls, it, None) is getattr(object, it, None) for it in OWN_WAYS)
     has_a_say = any(vars(it).keys() & UNPICKLING for it in cls.__mro__ if _is_typed_in(it))
     return bases[0] if is_usual and has_a_say and bases[:-1] in ([], [dict], [list]) else None
+
+
+def _remembered_hash(instance: object, attributes: dict[str, Any]) -> dict[str, _Step]:
+    """Makes anew an attribute that is the `hash` of some others. That of a text differs in each process."""
+    kept = [name for name, it in attributes.items() if type(it) is int and it.bit_length() > 32]
+    try:
+        own = hash(instance) if kept else None
+    except Exception:  # noqa: BLE001
+        return {}
+    if not (kept := [name for name in kept if attributes[name] == own]):
+        return {}
+    others = [it for name, it in attributes.items() if name not in kept]
+    few = [*others[:3], type(instance), type(instance).__name__]
+    for hashed in chain(others, [tuple(others)], *(permutations(few, n) for n in (1, 2, 3))):
+        with suppress(Exception):
+            if hash(hashed) == own:
+                return dict.fromkeys(kept, _Step(hash, hashed))
+    return {}
 
 
 def _is_constant(value: object, depth: int = 2) -> bool:

@@ -56,6 +56,19 @@ def answer():
         n = N, max
     return Entry.n
 """,
+    "terms that remember their hash": """
+class Term:
+    def __init__(self, name, *parts): self.name, self.parts, self.h = name, parts, hash((name, parts))
+    def __hash__(self): return self.h
+    def __eq__(self, other): return (self.name, self.parts) == (other.name, other.parts)
+class Name:
+    __slots__ = "h", "text"
+    def __init__(self, text): self.text, self.h = text, hash(text)
+    def __hash__(self): return self.h
+    def __eq__(self, other): return self.text == other.text
+AXIOMS = {Term("f", Term("x"), Name("y")), Name("p")}
+def answer(): return [Term("f", Term("x"), Name("y")) in AXIOMS, Name("p") in AXIOMS]
+""",
     "other caches": """
 import math
 class Goal:

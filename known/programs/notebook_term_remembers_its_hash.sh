@@ -1,0 +1,22 @@
+# A notebook's term keeps a hash that it has made of a text's, and texts have other hashes in the worker.
+dir=$(mktemp -d) && cd "$dir" || exit 2
+trap 'rm -rf "$dir"' EXIT
+said=$(python -c '
+import allback
+
+class Term:
+    def __init__(self, name): self.name, self.hash = name, hash(name) ^ 1
+    def __hash__(self): return self.hash
+    def __eq__(self, other): return self.name == other.name
+
+AXIOMS = {Term("p")}
+
+@allback.task
+def solve(cx):
+    return Term("p") in AXIOMS
+
+with allback.LocalCluster(1) as cluster:
+    print("the job gave", *cluster.run(solve).results)
+') || exit 2
+echo "$said"
+[ "$said" != "the job gave False" ]
