@@ -13,7 +13,7 @@ After an edit it imports that anew if a task had imported it. Otherwise it fails
 The test is `test_a_zipped_package_travels_with_its_data_and_without_keys`.
 
 **A task that one module makes of another's function,** as `allback.task(Solver(3).solve)` does, had only the digest of the function's module, as a tester of the Python client found. It now belongs to the module that makes it,
-which is also the one that is shipped and that a `LocalCluster` imports. The test is `test_a_task_has_the_version_of_the_module_that_makes_it`.
+which is also the one that is shipped and that a `LocalCluster` imports. A plain function of another module was at first left out of that, as the same tester found. The test is `test_a_task_has_the_version_of_the_module_that_makes_it`.
 
 **A script that a worker is given, and that changes its tasks' module** as `RULES.append(rule)` does, was in no version and not watched, as that tester found too. It is now watched, if its top calls, assigns into or decorates with what it imports from those.
 Any other edit of a script, as under `if __name__ == "__main__":`, must fail no job. The test is `test_a_script_that_changes_the_tasks_module_never_runs_its_old_text`.

@@ -92,11 +92,10 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
 def _maker(function: Any, top: FrameType | None) -> str:
     """The module whose text decides what the task does, and which a worker imports to define it.
 
-    A bound method or a wrapper names its function's module, but has values from the one that made it.
+    A function may be of another module than the one that has chosen it, or bound or wrapped it.
     """
     own, maker = str(function.__module__), top.f_globals.get("__name__") if top else None
-    is_plain = getattr(sys.modules.get(own), function.__qualname__, None) is function
-    if is_plain or maker == own or not isinstance(maker, str):
+    if maker == own or not isinstance(maker, str):
         return own
     is_notebook = maker == "__main__" and not _sources.of(maker)
     return maker if is_notebook or _sources.is_own(maker) else own

@@ -803,6 +803,7 @@ def test_a_library_that_is_in_no_version_never_runs_its_old_build(work):
 
 
 MADE_ELSEWHERE = {
+    "function": "solve = allback.task(name='solve')(lib.give_3)",
     "method": "solve = allback.task(lib.Solver(3).solve)",
     "wrapper": "wrap = functools.wraps(lib.solve)\nsolve = allback.task(wrap(lambda cx: 3))",
 }
@@ -812,6 +813,9 @@ MADE_ELSEWHERE = {
 def test_a_task_has_the_version_of_the_module_that_makes_it(how):
     lib = """
         def solve(cx): pass
+        def give_3(cx): return 3
+        def give_7(cx): return 7
+        def give_1000(cx): return 1000
         class Solver:
             def __init__(self, n): self.n = n
             def solve(self, cx): return self.n
