@@ -87,3 +87,5 @@ All three now travel, as cases of `test_notebook_values.py` show.
 
 **Terms that remember their hash** were not found in their sets, since a text's hash differs in each process, and Python cannot be started with the notebook's secret. An attribute that is exactly the `hash` of another, or of a tuple of the others,
 is now made anew in the worker. Any other formula still arrives as it is: nothing tells it from a hash that is the same everywhere, such as a Zobrist key, so a refusal would meet sound notebooks. `functools.singledispatch` cannot be pickled.
+
+**A class lost its `__slots__` and its qualified name,** as that tester found too, so the notebook could not read its instances among the results. It is now made with both: `test_a_notebook_can_read_results_of_its_own_classes`.

@@ -97,6 +97,12 @@ class Mender:
         if isinstance(value, type):
             # Without its random name, so that a `submit` can be repeated.
             arguments = *arguments[:-2], None, None
+            if not issubclass(value, enum.Enum):
+                # Without these, its instances would be pickled in a way that the notebook cannot read.
+                arguments[3]["__qualname__"] = value.__qualname__
+                # A named tuple gives itself its slots.
+                if "__slots__" in vars(value) and not issubclass(value, tuple):
+                    arguments[3]["__slots__"] = vars(value)["__slots__"]
             parts = [(_Step(_taken), value.__bases__), *_parts_of_class(value, fill, *state)]
         else:
             if cells := value.__closure__:

@@ -69,6 +69,20 @@ class Name:
 AXIOMS = {Term("f", Term("x"), Name("y")), Name("p")}
 def answer(): return [Term("f", Term("x"), Name("y")) in AXIOMS, Name("p") in AXIOMS]
 """,
+    "slots": """
+T = typing.TypeVar("T")
+class Base(typing.Generic[T]): __slots__ = ()
+@dataclasses.dataclass(frozen=True, slots=True, weakref_slot=True)
+class Cell(Base[int]):
+    x: int = 1
+    def is_wall(self): return self in WALLS
+class Open(Base): __slots__ = "y", "__dict__"
+class Row(typing.TypedDict): x: int
+class Sized(typing.Protocol): __slots__ = ()
+WALLS, OPEN = {Cell(2)}, Open()
+OPEN.y, OPEN.z = 1, 2
+def answer(): return [Cell(2).is_wall(), Cell().x, OPEN.y, OPEN.z, Row(x=1), Sized.__name__]
+""",
     "other caches": """
 import math
 class Goal:
@@ -442,3 +456,17 @@ def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         assert client(cluster, code).split("\n") == ["3 False", "3 True", "1001 True"]
         assert client(cluster, code, ship=False).split("\n") == ["3 False", "3 False", "True"]
+
+
+@pytest.mark.parametrize(
+    "proof",
+    [
+        "@dataclasses.dataclass(slots=True)\nclass Proof: steps: int",
+        "class Proof:\n __slots__ = 'steps', '__own'\n def __init__(s, n): s.steps = s.__own = n",
+        "class Search:\n @dataclasses.dataclass\n class Found: steps: int\nProof = Search.Found",
+    ],
+    ids=["dataclass", "slots", "nested"],
+)
+def test_a_notebook_can_read_results_of_its_own_classes(bare, proof):  # noqa: F811
+    code = f"{START}{proof}\nONE = Proof(1)\n{task('return Proof(6 + ONE.steps)')}"
+    assert client(bare, code + "print(client.run(solve).results[0].steps)") == "7"
