@@ -80,13 +80,14 @@ class Client(Tables):
         self._ship = ship
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
-        """Runs a job to its end, and deletes it. Ctrl-C cancels it."""
+        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as does any other exception."""
         name = f"{checked(task).name}-{uuid.uuid4().hex}"
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
         key = os.getpid(), self, threading.get_ident()
         # Its first task, if that went without its code since there was no worker.
         unshipped: Call | None = None
+        status: JobStatus | None = None
         guesses = self._guesses
 
         def submit(first: Call, number: int) -> Job:
@@ -112,8 +113,10 @@ class Client(Tables):
                 # Closing the client may have done so.
                 job.delete()
             raise
-        except (KeyboardInterrupt, SystemExit):
-            _abandon([submission])
+        except BaseException as error:
+            # A job that is done is kept if its results cannot be read.
+            if not (status and isinstance(error, Exception)):
+                _abandon([submission])
             raise
         finally:
             _runs.pop(key, None)
@@ -140,11 +143,11 @@ class Client(Tables):
 
     def submit_json(self, name: str, task: str, arguments: object) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
-        return Job(self._native, self._native.submit_json(name, task, json.dumps(arguments)), name)
+        return Job(self, self._native.submit_json(name, task, json.dumps(arguments)), name)
 
     def job(self, name: str) -> Job:
         """The job that was submitted under `name`, by any client."""
-        return Job(self._native, self._native.job(name), name)
+        return Job(self, self._native.job(name), name)
 
     def jobs(self) -> list[JobStatus]:
         """Every job that has not been deleted, oldest first."""
@@ -201,7 +204,7 @@ class Client(Tables):
                     job = submit(first, number)
                     if may_repeat and self._guesses > guesses and first[0] == task._newest()._type:
                         job._is_stranded = partial(
-                            self._is_stranded, Job(self._native, job._job, job.name), first[0]
+                            self._is_stranded, Job(self, job._job, job.name), first[0]
                         )
                     return job
                 except NameTaken:
@@ -216,7 +219,7 @@ class Client(Tables):
                     raise
 
     def _submit(self, name: str, first: Call, number: int, *, keeps_lemmas: bool = False) -> Job:
-        return Job(self._native, self._native.submit(name, first, keeps_lemmas, number), name)
+        return Job(self, self._native.submit(name, first, keeps_lemmas, number), name)
 
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
         return next(self._forms(task, args, kwargs, may_repeat=False))
@@ -372,8 +375,10 @@ class Client(Tables):
 class Job:
     """A submitted job. It runs whether or not anyone holds this, and is kept until deleted."""
 
-    def __init__(self, client: _native.Client, job: object, name: str) -> None:
-        self._client, self._job, self.name = client, job, name
+    def __init__(self, client: Client, job: object, name: str) -> None:
+        self._client, self._job, self.name = client._native, job, name
+        # A `LocalCluster` ends once nothing refers to it.
+        self._owner = client
         # If it went without its code since there was no worker: waits to see whether that was wrong.
         self._is_stranded: Callable[[], bool] | None = None
         self._outlook: Future[bool] | None = None

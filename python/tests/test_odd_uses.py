@@ -168,3 +168,25 @@ def test_the_hook_harms_no_program_that_does_without_allback(code):
         "def load(path): return importlib.machinery.SourceFileLoader('it', path).load_module()\n"
     )
     output("-Bc", start + code)
+
+
+def test_a_run_that_any_exception_ends_leaves_no_job(bare):  # noqa: F811
+    code = f"""import signal, threading, time\n{task("time.sleep(100)", "endless")}
+def running(): return [it for it in client.jobs() if "endless" in it.name and not it.verdict]
+def interrupt():
+    while not running(): time.sleep(0.05)
+    signal.raise_signal(signal.SIGALRM)
+signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+threading.Thread(target=interrupt).start()
+try: client.run(endless)
+except ZeroDivisionError:
+    for _ in range(200): time.sleep(0.1 * len(running()))
+    print(running())
+"""
+    assert client(bare, code) == "[]"
+
+
+def test_a_job_keeps_its_local_cluster():
+    code = f"import gc, time\n{task('time.sleep(1)')}"
+    code += "job = allback.LocalCluster(1).submit('job', solve)\n"
+    assert output("-c", code + "gc.collect(); print(job.wait(20).verdict)") == "done"
