@@ -131,19 +131,16 @@ def note_imports() -> None:
         changes = [it for it in _changes([spec.name]) if it.place == (spec.name,)]
         reloaded = reload(spec, module)
         if _is_watched(spec.name):
-            _note(spec.name)
-            _settle()
             # A reload leaves what the file does not set.
-            for _, name, values in changes:
-                if values and vars(module).get(name) is values[0]:
-                    _holders[id(module)].doubt([name])
+            left = [name for _, name, it in changes if it and vars(module).get(name) is it[0]]
+            _note(spec.name, lambda place, _: place[1] not in left)
+            _settle()
+            _holders[id(module)].doubt(left)
         return reloaded
 
     for name in list(sys.modules):
         if _is_watched(name) and not _is_running(sys.modules[name]):
-            _note(name)
-            with suppress(AllbackError, SyntaxError, ValueError, RecursionError):
-                _doubt_early_changes(name)
+            _note_early(name)
     _unsettled.clear()
     bootstrap["_verbose_message"], bootstrap["_exec"] = after_import, around_reload
 
@@ -290,7 +287,8 @@ def _is_running(module: object) -> bool:
     return bool(getattr(spec, "_initializing", False))
 
 
-def _note(module: str) -> None:
+def _note(module: str, is_imported: Callable[[Place, object], bool] = lambda *_: True) -> None:
+    """`is_imported` says whether a worker's import will have made the like of something in its place."""
     for holder in _noted.pop(module, ()):
         del _holders[id(holder.it)]
     holders = _noted[module] = []
@@ -299,7 +297,8 @@ def _note(module: str) -> None:
         if id(it) not in _holders:
             holders.append(_holders.setdefault(id(it), _Holder(it, place)))
             parts = _attributes(it).items() if len(place) < MAX_DEPTH else ()
-            unread += ((part, (*place, name)) for name, part in parts if _is_holder(part))
+            inner = ((part, (*place, name)) for name, part in parts if _is_holder(part))
+            unread += ((part, at) for part, at in inner if is_imported(at, part))
     # Only now, since a holder is digested by its identity.
     for holder in holders:
         holder.imported = holder.digests(to_keep=True)
@@ -331,26 +330,33 @@ def _settle() -> None:
                     holder.doubt(name for name, it in values if _is_plain_data(it))
 
 
-def _doubt_early_changes(name: str) -> None:
+def _note_early(name: str) -> None:
     """Of a module that was imported before this package, only the text says how it began."""
-    source, holder = _sources.of(name), _noted[name][:1]
-    if not source or source.is_compiled or not holder:
-        return
-    tree, variables = ast.parse(source.text), vars(sys.modules[name])
-    names = [it.id for it in ast.walk(tree) if type(it) is ast.Name and type(it.ctx) is ast.Store]
+    tree, variables = ast.Module([], []), vars(sys.modules[name])
+    with suppress(AllbackError, SyntaxError, ValueError, RecursionError):
+        source = _sources.of(name)
+        tree = ast.parse(source.text if source and not source.is_compiled else "")
+    stored = [it.id for it in ast.walk(tree) if type(it) is ast.Name and type(it.ctx) is ast.Store]
+    changed = []
     for statement in tree.body:
         match statement:
             case (
                 ast.Assign(targets=[ast.Name(id=variable)], value=literal)
                 | ast.AnnAssign(target=ast.Name(id=variable), value=ast.expr() as literal)
-            ) if variable in holder[0].imported:
-                with suppress(ValueError, TypeError):
+            ):
+                with suppress(Exception):
                     began, value = ast.literal_eval(literal), variables[variable]
                     if type(began) is not type(value) or began != value:
-                        holder[0].imported[variable] = None
-                        # The module's own top may have done that.
-                        if names.count(variable) == 1:
-                            holder[0].settled[variable] = None
+                        changed.append(variable)
+    # Any other object may have been made since.
+    made = {(name, it) for it in stored if it not in changed}
+    _note(name, lambda place, value: _is_code(value) or place in made)
+    for holder in _noted[name][:1]:
+        for variable in holder.imported.keys() & changed:
+            holder.imported[variable] = None
+            # Otherwise the module's own top may have done that.
+            if stored.count(variable) == 1:
+                holder.settled[variable] = None
 
 
 def _changes(modules: Iterable[str], *, is_settled: bool = False) -> list[Change]:

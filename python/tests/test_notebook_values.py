@@ -430,6 +430,28 @@ def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F81
     )
 
 
+@pytest.mark.parametrize(
+    "start",
+    [
+        "import rules; rules.engine(); import allback",
+        "import allback, importlib, rules; rules.OWN = rules.Engine(); importlib.reload(rules)",
+    ],
+)
+def test_an_object_that_no_import_has_made_travels_whole(bare, start):  # noqa: F811
+    rules = """
+        class Engine: n = 2
+        _engine = None
+        def engine():
+            global _engine
+            _engine = _engine or Engine()
+            return globals().get("OWN", _engine)
+    """
+    put({"rules.py": rules})
+    code = f"{start}\nrules.engine().n = 1000\n{task('return rules.engine().n')}"
+    code += "print(*allback.Client().run(solve).results)"
+    assert output("-c", code, env=join_env(bare)) == "1000"
+
+
 def test_a_change_travels_from_a_program_that_is_read_from_a_pipe(bare):  # noqa: F811
     put({"rules.py": "N = 2"})
     code = f"import allback, rules\nrules.N = 1000\n{task('return rules.N')}"
