@@ -33,6 +33,9 @@ pub struct Search {
     pub ring: u32,
     /// Whether its tasks and waits have priorities.
     pub has_priorities: bool,
+    /// Beside the graph there is a scope that one of its tasks cancels with a result, while its premise
+    /// fails and other tasks run on. Each takes up to so long.
+    pub race: Option<Duration>,
 }
 
 /// A scope outside the goals that waits for one of them.
@@ -78,6 +81,7 @@ impl Search {
             // From a copy of the generator, which leaves the rest of every seed as it is.
             ring: pick(&mut rng.clone(), &[0, 0, 0, 0, 0, 0, 7, 60]),
             has_priorities: rng.clone().u8(..).is_multiple_of(2),
+            race: None,
         }
     }
 

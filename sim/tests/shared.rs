@@ -1,6 +1,6 @@
 //! Shared goals, in stories of what seeds meet too seldom or cannot judge.
 
-use allback_sim::{Mission, Search, Shape, World, ms};
+use allback_sim::{Fault, Mission, Search, Shape, World, ms};
 
 /// The limit on shared goals allows a ring of 2.6 million, which is 80 for each unit that an entry may
 /// spend. This has the same proportion, and so takes as many entries, each of some milliseconds.
@@ -13,4 +13,25 @@ fn the_largest_ring_is_told_within_five_seconds() {
     let root = world.search(Search { ring: 80 * work_per_entry, ..Search::default() });
     world.submit(Mission::new(root));
     assert_eq!(world.settle().done, 1);
+}
+
+/// A paused worker keeps the scope open, and a cut keeps the cancellation from the scope's home or the graph.
+#[test]
+fn a_premise_that_fails_after_a_cancellation_takes_no_result_away() {
+    for seed in 0..600 {
+        let (banks, rng) = (1 + seed as u16 % 2 * 2, &mut fastrand::Rng::with_seed(seed));
+        let workers = (0..3).map(|worker| Some(worker % banks)).collect();
+        let banks = vec![1; banks.into()];
+        let mut world =
+            World::new(Shape { seed, workers, banks: banks.clone(), ..Shape::default() });
+        world.run(ms(3000));
+        let root = world.search(Search { race: Some(ms(400)), ..Search::default() });
+        world.submit(Mission::new(root));
+        world.run(ms(rng.u64(..200)));
+        let [from, to] = [(); 2].map(|()| world.replicas(rng.u16(..banks.len() as u16)).start);
+        let pause = Fault::Pause(world.worker(rng.usize(..3)));
+        world.inject(if from == to { pause } else { Fault::Cut(from, to) });
+        world.run(ms(1000));
+        assert_eq!(world.settle().done, 1);
+    }
 }

@@ -30,6 +30,8 @@ pub(super) struct Job {
     orphanings_before: Option<u64>,
     /// Whether its own tally had a task that was run again, by its verdict.
     has_requeued: bool,
+    /// Whether the premise of its search's race may have failed before a task cancelled that scope.
+    pub may_be_refuted: bool,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
     optional: FxHashSet<TaskNo>,
 }
@@ -298,7 +300,7 @@ impl Checker {
         optional.len()
     }
 
-    fn job(&mut self, job: JobId) -> &mut Job {
+    pub(super) fn job(&mut self, job: JobId) -> &mut Job {
         self.jobs.entry(job).or_default()
     }
 }

@@ -2,6 +2,7 @@
 
 use allback_protocol::scope::Closing;
 use allback_protocol::status::JobStatus;
+use allback_protocol::{BankId, JobId};
 
 use super::Checker;
 use crate::{GoalNo, Search, TaskNo};
@@ -9,6 +10,7 @@ use crate::{GoalNo, Search, TaskNo};
 /// The names of a search's counters.
 pub(crate) const SEARCH_TASKS: &str = "search tasks";
 pub(crate) const ANSWERS: &str = "answers";
+pub(crate) const WINS: &str = "wins";
 
 pub(crate) fn expansions_of(goal: GoalNo) -> String {
     format!("expansions of {goal}")
@@ -49,6 +51,18 @@ impl Checker {
     pub fn concluded_ring(&mut self, closing: Closing) {
         let is_right = closing == Closing { is_provisional: true, ..Closing::default() };
         self.demand(is_right, format_args!("shared: the ring's waiter got {closing:?}"));
+    }
+
+    /// A run of the race's premise ends. It has lost if a client can see by now that the scope was cancelled.
+    pub fn premise_failed(&mut self, job: JobId) {
+        let has_lost = self.state.bank(BankId::FIRST).has_counter(job, WINS);
+        self.job(job).may_be_refuted |= !has_lost;
+    }
+
+    pub fn raced(&mut self, job: JobId, results: &[GoalNo], closing: Closing) {
+        let is_right = results.len() == 1 || results.is_empty() && self.job(job).may_be_refuted;
+        let why = format_args!("shared: a task cancelled its scope first, which got {results:?}");
+        self.demand(is_right && closing.was_cancelled, why);
     }
 
     fn judge(

@@ -66,6 +66,11 @@ impl Bank {
         self.jobs.get(job).into_iter().flat_map(|job| job.offers().bounds())
     }
 
+    /// Whether a client can see a counter of this name in a job whose home this is.
+    pub fn has_counter(&self, job: JobId, name: &str) -> bool {
+        self.jobs.get(job).is_some_and(|it| it.status(job, 0).counters.contains_key(name))
+    }
+
     /// How many tasks of a job whose home this is have been put back to run again.
     pub fn requeued(&self, job: JobId) -> u64 {
         self.jobs.get(job).map_or(0, |it| it.status(job, 0).tally.requeued)

@@ -18,7 +18,7 @@ use super::events::Stamp;
 use super::identities::{Identity, ShareSource, Staged};
 use super::scopes::Opening;
 use super::task::{Origin, Task};
-use super::task_report::TaskReport;
+use super::task_report::{Ending, TaskReport};
 use super::vetting::{Breach, read_commit, spawns, vet};
 use super::{Bank, Effect};
 
@@ -178,7 +178,13 @@ impl Bank {
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);
-        reports.into_iter().for_each(|report| self.send_home(report));
+        for mut report in reports {
+            // A task does not cancel a scope that is known to be cancelled. It would overrule a premise that has failed.
+            if self.cancelled.contains(&report.share.account()) {
+                report.ending.take_if(|ending| *ending == Ending::Cancelled);
+            }
+            self.send_home(report);
+        }
 
         self.serve(worker, role, commit.requests);
         if let Some(mut crash) = commit.crash {

@@ -22,8 +22,11 @@ pub(in crate::bank) enum Step {
     Unstarted { task: Task },
     /// In place of a `Lift` whose continuation was cancelled on its way.
     Orphan { scope: ScopeId, job: Share },
-    /// All the credit of a node's part is back. So many of its results, from the last, are [late](crate::bank::scopes).
-    Closed { part: ScopeId, job: Share, results: Results, late: usize, was_cancelled: bool },
+    /// A member has cancelled the task's part, which had these results with that member's own. The task
+    /// only keeps it open meanwhile.
+    Cancelled { task: Task, results: Box<Results> },
+    /// All the credit of a node's part is back.
+    Closed { part: ScopeId, job: Share, results: Results },
 }
 
 impl Step {
@@ -32,6 +35,7 @@ impl Step {
             Step::Wait { task, .. }
             | Step::Lift { continuation: task, .. }
             | Step::Idle { task }
+            | Step::Cancelled { task, .. }
             | Step::Unstarted { task } => task.job(),
             Step::Orphan { job, .. } | Step::Closed { job, .. } => job.account(),
         }
@@ -44,6 +48,7 @@ impl Step {
             Step::Wait { task, .. }
             | Step::Lift { continuation: task, .. }
             | Step::Idle { task }
+            | Step::Cancelled { task, .. }
             | Step::Unstarted { task } => Some(task),
             Step::Orphan { .. } | Step::Closed { .. } => None,
         }
@@ -52,6 +57,7 @@ impl Step {
     /// The size of the user's values in it.
     pub fn bytes(&self) -> usize {
         match self {
+            Step::Cancelled { results, .. } => results.bytes(),
             Step::Closed { results, .. } => results.bytes(),
             _ => self.task().map_or(0, |task| task.memory_size().1),
         }
@@ -63,6 +69,7 @@ impl Step {
                 (None, None)
             }
             Step::Orphan { job, .. } => (Some(job), None),
+            Step::Cancelled { results, .. } => (None, Some(&**results)),
             Step::Closed { job, results, .. } => (Some(job), Some(results)),
         };
         let of_task = self.task().into_iter().flat_map(Task::shares);
@@ -78,6 +85,10 @@ impl Step {
             | Step::Unstarted { task } => {
                 task.tables.into_iter().for_each(|share| ledger.give_back(share));
                 task.job
+            }
+            Step::Cancelled { task, results } => {
+                results.discard(ledger);
+                Step::Idle { task }.into_job(ledger)
             }
             Step::Orphan { job, .. } => job,
             Step::Closed { job, results, .. } => {
