@@ -12,14 +12,15 @@
 - Each receipt tells a worker its part of a quarter of that limit. With so many results in its next commit it starts no task, and a run sends ahead once it has more than its slot's part.
 - A run whose results get its job throttled waits on until that ends. Otherwise all slots could leave theirs at the same moment, and end.
 
-That job's verdict now comes after 0.5 to 1.1 s.
+That job's verdict now comes after 0.5 to 1.1 s. It came within 0.5 s with 3,000 results of 2 KB, with 12 of 900 KB, with 64 slots that each emit 60 KB at once, and on a link of 1 Mbit/s.
 
 **Not chosen:** a window that shrinks. Where slow disks make the round trip long, it would take a link for slow that is not, and drain the queues later than before.
 
 **Tests.** `a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link` in `sim/tests/channels.rs`, and `a_run_whose_results_get_its_job_throttled_…` in `crates/worker/tests/waits.rs`.
 
 **Cost.** A job that suddenly emits much is throttled for a few round trips, until the link has shown what it carries. At any bank but the first, a run that emits over 4 KiB may wait for a commit, and for as long as its job is throttled.
-Receipts and snapshots have another encoding.
+Where a round trip between banks takes over a second, as on very slow disks, a job's results go at about 256 KiB a trip. Receipts and snapshots have another encoding.
+On a fast link, 4,000 tasks of 50 KB took 2.7 and 3.0 s, against 2.3 and 4.0 s with the old limits (on 4 cores of a busy machine).
 
 **What is left.**
 

@@ -22,7 +22,7 @@ to reproduce the known issue that such links delay a verdict.
 Nothing ran while those 4.6 MB crossed, since a run kept up to 8 MiB of children until it ended, and always its last one. Its author found that too. Now `spawn` waits for the bank after every 512 KiB, the child
 that it has just made included. Behind 2 Mbit/s nothing runs for 9 s, where it was 20. The test is `early_results::a_large_child_is_at_the_bank_before_its_parent_ends`.
 
-**Cost.** A wide task makes up to twice as many commits. One with over 512 KiB of children now waits in `spawn` for the bank, and for the save of their tables, as one with over 8 MiB did.
+**Cost.** A wide task makes up to twice as many commits, though `allback bench fanout --tasks 3000000` took 10 to 12 s both before and after, on a busy machine. One with over 512 KiB of children now waits in `spawn` for the bank, and for the save of their tables, as one with over 8 MiB did.
 
 **What is left** is [the child's way to its worker](../../known/banks/slow_link_between_replicas.sh), here beside the copy for the third replica. A task cannot start before its bytes have come, and no task can wait for that:
 the child is not placed before its parent has ended, and a job's first task has no parent. So a task of 1 MiB needs a link of over 0.2 MB/s. Each run may also still end with under 512 KiB, and a worker may gather 4 MiB of those for one commit. That part could be cured, and is not.
