@@ -11,3 +11,6 @@
 **Test.** Existing tests refuse another version. None notices an encoding that changes under the same number.
 
 **Cost.** Those builds' folders are refused too.
+
+**It happened again.** A tester of the operator's tools found that replicas panicked on a folder of 30f47ee6, since later fixes had changed the log's commands under its numbers. They are now 9 and 6.
+There is still no test for this: a build between two raises is not safe to mix with another.
