@@ -129,6 +129,7 @@ Each says what happened, what found it, and what fixed it.
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [Nothing ran for seconds while a large ring of shared goals was told](bugs/no-task-while-a-ring-was-told.md).
 - [A huge ring still took over 5 s on a busy machine](bugs/rings-waited-for-memory.md).
+- [Nothing ran while one task's repeated waits crossed a link](bugs/repeated-waits.md).
 - [A graph of goals was walked again for each ring in it](bugs/goals-walked-again-for-each-ring.md).
 - [Each goal of a line copied the result that it passed on](bugs/each-goal-copied-its-result.md).
 - [The search for rings stalled a leader by reading ahead](bugs/ring-search-read-too-far-ahead.md).

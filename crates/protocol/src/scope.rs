@@ -32,7 +32,7 @@ pub struct Closing {
 }
 
 /// What the outcome of a goal means to a scope that waits for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// The scope gets the goal's results, and goes on.
     Plain,

@@ -103,9 +103,9 @@ pub enum Place {
     /// A reader, on the worker that it was dealt to.
     #[doc(hidden)]
     Beside(WorkerId),
-    /// The task's scope waits for the shared goal of this key. The task runs only if that is new.
+    /// The task's scope waits for the shared goal of this key, so many times. The task runs only if that is new.
     #[doc(hidden)]
-    Wait(GoalKey, Role),
+    Wait(GoalKey, Role, u32),
     /// The task is a goal. It goes to the bank that owns its key, and runs only if it is the first.
     #[doc(hidden)]
     Once(GoalKey),

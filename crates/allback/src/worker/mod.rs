@@ -18,6 +18,7 @@ mod log;
 mod pause;
 mod pool;
 mod putting;
+mod repeats;
 mod reporter;
 mod restart;
 mod run_queues;

@@ -68,12 +68,15 @@ impl Context {
         }
         let (at, bytes) = (self.count_children(), self.spending.children_bytes);
         self.spending.open_scopes += 1;
+        let outer_repeats = std::mem::take(&mut self.repeats);
         // The task may catch a panic and go on. A scope that was left open would take in whatever came next.
         let filled = catch_unwind(AssertUnwindSafe(|| {
             self.add_child(FILLING, then)?;
             members(self)
         }));
         self.spending.open_scopes -= 1;
+        self.release_repeats();
+        self.repeats = outer_repeats;
         let ended = match filled {
             Ok(Ok(())) => self.finish_scope(at),
             _ => self.undo_scope(at, bytes),

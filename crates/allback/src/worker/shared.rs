@@ -2,9 +2,10 @@
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::scope::Role;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Place, rank};
 
 use super::context::Context;
+use super::repeats::Made;
 use crate::{Error, Task};
 
 impl Context {
@@ -88,7 +89,32 @@ impl Context {
         if self.label.scope.is_none() && self.spending.open_scopes == 0 {
             return Err(Error::NoScope);
         }
-        self.spawn_at(Place::Wait(GoalKey::of(statement.as_ref()), role), task)
+        if self.repeats.is_full() {
+            self.release_repeats();
+        }
+        let key = GoalKey::of(statement.as_ref());
+        match self.repeats.count(key, role, rank(task.float_priority()))? {
+            Made::Never => {
+                self.spawn_at(Place::Wait(key, role, 1), task)?;
+                self.repeats.note_first(key, role);
+            }
+            Made::Once => {
+                self.spawn_at(Place::Wait(key, role, 1), task)?;
+                let wait = self.children().pop().expect("it was just spawned");
+                self.repeats.hold(key, role, wait);
+            }
+            Made::Oftener => {}
+        }
+        Ok(())
+    }
+
+    /// Makes children of the repeated waits that were held back.
+    #[inline]
+    pub(super) fn release_repeats(&mut self) {
+        if !self.repeats.is_empty() {
+            let held = std::mem::take(&mut self.repeats).into_held();
+            self.children().extend(held);
+        }
     }
 
     /// In a continuation: how many waits of its scope got no results because they were inside a ring

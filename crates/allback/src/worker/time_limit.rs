@@ -65,6 +65,7 @@ impl Context {
         self.effects.clear();
         self.spending.send_no_more();
         self.tags.forget();
+        self.repeats = Default::default();
         self.effects.children.push(instead);
         true
     }

@@ -605,7 +605,7 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
     let mut channels = Channels::new(1);
     let mut channel = channels.with(to);
     (0..3).for_each(|_| channel.push(Lane::Work, &Item::Task(Place::Anywhere, next())));
-    let wait = Step::Wait { key: GoalKey::of(b"goal"), role: Role::Plain, task: next() };
+    let wait = Step::Wait { key: GoalKey::of(b"goal"), role: Role::Plain, times: 1, task: next() };
     channel.push(Lane::Work, &message(wait));
     channel.push(Lane::Work, &message(Step::Lift { scope, continuation: next() }));
     channel.push(Lane::Work, &Item::Goal(GoalKey::of(b"other"), second));

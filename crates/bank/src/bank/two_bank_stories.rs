@@ -93,7 +93,7 @@ fn search(first: &mut Bank, second: &mut Bank, name: &str, goals: u32) -> (JobId
     let tasks = &second.identities.live[&identity(second)].tasks;
     let finished = tasks.ids();
     let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
-    let waits = (0..goals).map(|n| Place::Wait(GoalKey::of(&n.to_le_bytes()), Role::Plain));
+    let waits = (0..goals).map(|n| Place::Wait(GoalKey::of(&n.to_le_bytes()), Role::Plain, 1));
     let places = [Place::After(Members(goals))].into_iter().chain(waits);
     let sent = places.map(|place| Spawn { label, place, tables: Default::default(), payload: &[] });
     commit(second, Commit { finished, sent: sent.collect(), ..Commit::default() });
@@ -329,7 +329,7 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
         hop(here, there);
         banks.reverse();
     }
-    second.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain), member);
+    second.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1), member);
     let mut hops = 0;
     while first.queues.len() == 0 {
         hop(&mut second, &mut first);
@@ -583,7 +583,7 @@ fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lif
         let share = first.ledger.split(&mut member.job);
         let mut goal = Task::first(share, KIND, Vec::new(), &[0; 100_000], id);
         _ = goal.enter_scope(first.ledger.split(member.scope_mut().unwrap()));
-        first.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain), goal);
+        first.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1), goal);
         first.apply(&[]);
         assert!(!first.cancelled.contains(&job), "the job has failed");
     }

@@ -89,7 +89,7 @@ impl LargeRing {
             last = Some(id);
             if let Some(role) = edge.role.filter(|_| self.is_inside(&edge)) {
                 nodes.unlink_unlisted(id);
-                nodes[edge.from].note_unresolved(role);
+                nodes[edge.from].note_unresolved(role, edge.times);
             } else if self.contains(edge.to) {
                 // This does wait for memory, so it is enough for one step.
                 nodes.list_again(id);

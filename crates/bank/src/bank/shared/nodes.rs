@@ -95,6 +95,8 @@ pub(super) struct Edge {
     pub to: NodeId,
     /// An edge to a nested node has none.
     pub role: Option<Role>,
+    /// How many waits it stands for.
+    pub times: u32,
     /// The priority of the task that came with the wait.
     pub priority: i32,
     previous: [Option<EdgeId>; 2],
@@ -130,9 +132,9 @@ impl WaitNode {
         self.open_parts == 0 && self.first(Way::Out).is_some()
     }
 
-    /// One of its waits was inside a ring.
-    pub fn note_unresolved(&mut self, role: Role) {
-        self.closing.unresolved = self.closing.unresolved.saturating_add(1);
+    /// So many of its waits were inside a ring.
+    pub fn note_unresolved(&mut self, role: Role, times: u32) {
+        self.closing.unresolved = self.closing.unresolved.saturating_add(times);
         self.closing.is_provisional = true;
         decide(self, role, false);
     }
@@ -232,10 +234,14 @@ impl Nodes {
 
     pub fn link(&mut self, from: NodeId, to: NodeId, role: Option<Role>, priority: i32) -> EdgeId {
         let (previous, next) = Default::default();
-        let id = self.edges.insert(Edge { from, to, role, priority, previous, next });
+        let id = self.edges.insert(Edge { from, to, role, times: 1, priority, previous, next });
         self.join_list(id, from, Way::Out);
         self.join_list(id, to, Way::In);
         id
+    }
+
+    pub fn set_times(&mut self, id: EdgeId, times: u32) {
+        self.edges[id].times = times;
     }
 
     pub fn unlink(&mut self, id: EdgeId) -> Edge {

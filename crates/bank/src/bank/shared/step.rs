@@ -12,8 +12,8 @@ use crate::bank::task::Task;
 /// Each holds a share of its job, so a job that loses one with a bank fails.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::bank) enum Step {
-    /// The task's scope waits for this goal. The task runs only if the goal is new.
-    Wait { key: GoalKey, role: Role, task: Task },
+    /// The task's scope waits for this goal, so many times. The task runs only if the goal is new.
+    Wait { key: GoalKey, role: Role, times: u32, task: Task },
     /// The scope is a node of the graph from now on, and this is what follows it.
     Lift { scope: ScopeId, continuation: Task },
     /// The task's scope is lifted by a [shortcut](super::shortcuts). The task only keeps it open meanwhile.

@@ -1,11 +1,16 @@
-# Every wait takes its goal's task to the bank of the job's goals, though only the first for each goal is run.
+# A wait takes its task to the bank of the job's goals after its run, though the goal has finished. So does a tag that was seen.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root leaf
+echo allback 1 root again leaf
 while read -r _ type _; do
-    if [ "\$type" = root ]; then
-        echo 'scope leaf : 0'
-        for _ in \$(seq 120); do printf 'wait same leaf : "%0400000d"\n' 0; done
+    case \$type in
+    root) then=again digits=1 ;;
+    again) then=leaf digits=400000 ;;
+    *) then= ;;
+    esac
+    if [ -n "\$then" ]; then
+        echo "scope \$then : 0"
+        for n in \$(seq 120); do printf "wait g\$n leaf : \"%0\${digits}d\"\n" 0; done
         echo end
     fi
     date +%s%3N >>"$top/ran"
