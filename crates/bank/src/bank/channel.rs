@@ -210,7 +210,7 @@ impl Channels {
         }
     }
 
-    /// Takes back cancelled tasks that have not set out yet, for as long as `budget` lasts. A slow link would
+    /// Takes back cancelled tasks, and waits of cancelled jobs, that have not set out yet, for as long as `budget` lasts. A slow link would
     /// take minutes over them, and their job or scope would have to wait for that.
     ///
     /// Nothing stays queued behind a mark, so to a recount this is as if they had never been sent.
@@ -232,6 +232,14 @@ impl Channels {
                         {
                             task.shares().for_each(|share| self.balance.lower(share.credit()));
                             tasks.push(task);
+                        }
+                        Item::Shared(message)
+                            if message
+                                .task_of_wait()
+                                .is_some_and(|it| cancelled.contains(&it.job())) =>
+                        {
+                            message.shares().for_each(|share| self.balance.lower(share.credit()));
+                            tasks.extend(message.into_task_of_wait());
                         }
                         item => codec::append(&mut left, &item),
                     }

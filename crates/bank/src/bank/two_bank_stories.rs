@@ -594,3 +594,31 @@ fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lif
     assert!(!first.throttle.holds(job) && !second.throttle.holds(job));
     assert!(!first.cancelled.contains(&job) && first.shared.bytes() < 200_000);
 }
+
+#[test]
+fn the_waits_of_a_cancelled_job_do_not_cross_the_link() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    let tasks = &second.identities.live[&identity(&second)].tasks;
+    let finished = tasks.ids();
+    let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
+    let spawn = |place, payload| Spawn { label, place, tables: Default::default(), payload };
+    let (key, large) = (|n: u32| GoalKey::of(&n.to_le_bytes()), vec![0; 100_000]);
+    let waits = (0..300).map(|n| spawn(Place::Wait(key(n), Role::Plain, 1), &large[..]));
+    let sent = [spawn(Place::After(Members(300)), &[])].into_iter().chain(waits).collect();
+    commit(&mut second, Commit { finished, sent, ..Commit::default() });
+    while second.is_behind() {
+        second.apply(&[]);
+    }
+    assert!(second.channels.bytes() > 30_000_000);
+
+    first.end_early(job, Verdict::Cancelled);
+    catch_up(&mut first, &mut second);
+    while second.is_behind() {
+        second.apply(&[]);
+    }
+    assert!(second.channels.bytes() < 5_000_000, "{} bytes wait", second.channels.bytes());
+    assert!(second.is_in_balance());
+    talk(&mut first, &mut second);
+    assert_eq!(first.jobs.verdict(job), Some(&Verdict::Cancelled));
+}
