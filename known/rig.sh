@@ -17,6 +17,15 @@ ends() { # SECONDS TYPE TASK
     "$ALLBACK" wait job --timeout "$1s" >/dev/null 2>&1
     [ $? != 5 ] || { echo "no verdict after $1 s"; return 1; }
 }
+# Starts a bank of one replica, whose process is `$bank`, and a worker that runs `$top/prover`.
+one_bank() { # SLOTS FLAGS-OF-THE-BANK...
+    export ALLBACK_JOIN=127.0.0.1:7400
+    "$ALLBACK" bank create --bank 0 --dir "$top/b" --peers $ALLBACK_JOIN >/dev/null || exit 2
+    "$ALLBACK" bank --bank 0 --dir "$top/b" --listen $ALLBACK_JOIN "${@:2}" 2>/dev/null &
+    bank=$!
+    "$ALLBACK" worker --dir "$top/w" --slots "$1" -- sh "$top/prover" >/dev/null 2>&1 &
+    pids="$pids $bank $!"
+}
 # Starts two banks, and a worker of the second that runs `$top/prover`. The way to the first carries only so much.
 narrow_link() { # RATE
     export ALLBACK_JOIN=127.0.0.1:7400

@@ -31,3 +31,4 @@ With real processes in the tests' build, at a load of 40 to 55 on 32 cores:
 **Cost.** A graph's state in a snapshot has changed. An entry tells up to a million waits, which takes about 50 ms on a busy machine.
 
 **What is left.** The search of a random ring still waits for memory two or three times for each goal. Waits that are answered, and not told, are removed one by one: that is a known issue.
+To answer the waiters of several goals in turn, and read ahead for all of them, gained nothing: 14 s either way for 15 million.

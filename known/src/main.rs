@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use allback::{Context, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ enum Late {
     After(String),
     /// Opens a scope that waits for this goal.
     Ask(Box<Late>),
-    /// One goal of a graph in which each waits for the next, and for 130 later ones at random.
+    /// One goal of a graph in which each waits for 130 later ones. The last waits until there is a file `go`.
     Dense { at: u32, goals: u32 },
 }
 
@@ -30,11 +30,6 @@ fn now_ms() -> Result<u64, TaskError> {
 impl Task for Late {
     const NAME: &str = "late";
 
-    /// The goals that all others wait for run last.
-    fn priority(&self) -> i32 {
-        if let Late::Dense { at, .. } = self { -(*at as i32) } else { 0 }
-    }
-
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let after = Late::After(String::new());
         match self {
@@ -44,12 +39,15 @@ impl Task for Late {
                 return Ok(());
             }
             Late::Ask(goal) => cx.scope(&after, |cx| wait(cx, Role::Plain, 0, *goal))?,
+            Late::Dense { at, goals } if at == goals => {
+                while !std::env::temp_dir().join("go").exists() {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+            }
             Late::Dense { at, goals } => {
-                let later = |k| {
-                    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((at, k));
-                    at + 1 + if k == 0 { 0 } else { hash as u32 % (goals - at) }
-                };
-                for at in (0..=130).filter(|_| at < goals).map(later) {
+                let hash = |k| BuildHasherDefault::<DefaultHasher>::new().hash_one((at, k)) as u32;
+                let random = (0..128).map(|k| at + 1 + hash(k) % (goals - at));
+                for at in random.chain([1, 2].map(|k| goals.min(2 * at + k))) {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
                 }
             }
