@@ -55,8 +55,9 @@ struct Stamp {
 
 impl Stamp {
     /// Gives none for a file that has just changed, since a second change might leave the same time.
+    /// Nor for one that cannot be opened: a failed disk still tells the times of what it cannot read.
     fn of(file: &Path) -> Option<Stamp> {
-        let about = fs::metadata(file).ok()?;
+        let about = fs::File::open(file).ok()?.metadata().ok()?;
         let modified = about.modified().ok()?;
         let stamp =
             Stamp { modified, inode: about.ino(), len: about.len(), blocks: about.blocks() };
@@ -86,6 +87,8 @@ impl Worker {
                     (offset, known.unwrap_or(name))
                 };
                 let names = copies::in_file(file.clone()).into_iter().map(name).collect();
+                // The disk may have failed meanwhile, and then some copies were missed.
+                let stamp = stamp.filter(|stamp| Stamp::of(&file).as_ref() == Some(stamp));
                 count(&seen, -1);
                 seen = Seen { stamp, names };
                 count(&seen, 1);
