@@ -20,7 +20,7 @@ use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
     bounds, crash, editions, flood, graphs, is_expected, job_name, job_number, lemmas, lines, pace,
-    programs, prover, questions, ring, stranded, swarm, tails, timed, tower, wander,
+    programs, prover, puts, questions, ring, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -97,6 +97,10 @@ pub enum Mix {
     LargeResults,
     /// One run that puts a large table then
     LargePut,
+    /// Many runs that each put a large table then
+    ManyPuts,
+    /// Many runs that each pass a table on then, for workers whose disks have room for few of them
+    SmallDisks,
     /// A job that is cancelled while one worker has a million tables
     ManyTables,
     /// A job whose tasks wait at the second bank when a fault strikes
@@ -281,6 +285,8 @@ impl Mix {
             }
             Mix::LargeResults => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::results)],
             Mix::LargePut => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::table)],
+            Mix::ManyPuts => vec![Work::Jobs(Short), Work::Pins, Work::Once(puts::at_once)],
+            Mix::SmallDisks => vec![Work::Jobs(Short), Work::Pins, Work::Once(puts::in_turn)],
             Mix::ManyTables => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::cancel)],
             Mix::Deserted => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::deserted)],
             Mix::Nameless => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::nameless)],

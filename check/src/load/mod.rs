@@ -19,6 +19,7 @@ mod object;
 pub mod pace;
 mod programs;
 pub mod prover;
+pub mod puts;
 mod questions;
 mod ring;
 mod search;

@@ -114,7 +114,7 @@ pub fn cancel(client: &Client, name: &str, _: u64) -> Result<Option<String>, Err
 }
 
 /// Runs a job once the rig has narrowed the links, and writes down how long its verdict took.
-fn run(client: &Client, name: &str, task: &Tail) -> Result<JobStatus, Error> {
+pub fn run(client: &Client, name: &str, task: &impl Task) -> Result<JobStatus, Error> {
     record::await_strike();
     let job = client.submit(name, task)?;
     let status = persist(|| job.wait())?;
@@ -125,6 +125,6 @@ fn run(client: &Client, name: &str, task: &Tail) -> Result<JobStatus, Error> {
 }
 
 /// Tells the judge when the 30 s begin in which the table must go.
-fn release(table: String) {
+pub fn release(table: String) {
     record::write(Entry::Released { table });
 }

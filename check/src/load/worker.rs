@@ -11,6 +11,7 @@ use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
+use super::puts::Puts;
 use super::questions::Talker;
 use super::ring::Ring;
 use super::search::Seek;
@@ -43,6 +44,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Stranded>()
         .task::<Flood>()
         .task::<Tail>()
+        .task::<Puts>()
         .task::<Pace>()
         .task::<Talker>()
         .task::<Graph>()

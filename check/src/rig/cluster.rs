@@ -19,6 +19,7 @@ use crate::judge::FREED_WITHIN;
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
+use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
 use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
 
@@ -422,6 +423,7 @@ impl Cluster {
             let cache = format!("--cache-name m{} --memory-budget", number / 2);
             let cache = match load {
                 Load::Rust(Mix::Library) => format!("{cache} 8MiB --cache-dir DIR-cache"),
+                Load::Rust(Mix::SmallDisks) => format!("{cache} 400MiB --disk-budget {DISK_MB}MiB"),
                 _ => format!("{cache} 400MiB"),
             };
             let flags = format!("{place} --slots {slots} --cores 2 {cache} {patient}");

@@ -124,6 +124,8 @@ pub enum Fault {
     Narrow(u32),
     /// The same for each worker.
     NarrowWorkers(u32),
+    /// The same for all that the first send to the second, together.
+    Bottleneck(Who, Who, u32),
     /// The last bank's workers are killed, and stay dead until the clients' long job has ended.
     Desert,
     /// Every look-up of a name hangs.
@@ -331,6 +333,9 @@ impl Strike<'_> {
             }
             Fault::Narrow(mbit) => network::narrow(&self.cluster.all(Role::Replica), mbit),
             Fault::NarrowWorkers(mbit) => network::narrow(&self.cluster.all(Role::Worker), mbit),
+            Fault::Bottleneck(from, to, mbit) => {
+                network::bottleneck(&self.find(from)?, &self.find(to)?, mbit)
+            }
             Fault::Desert => {
                 let them = self.cluster.of_bank(self.cluster.banks - 1, Role::Worker);
                 self.record(&them, |c| c.kill(&them))?;

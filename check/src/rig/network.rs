@@ -81,6 +81,22 @@ pub fn narrow(nodes: &[usize], mbit: u32) -> Result<()> {
     crate::record::strike()
 }
 
+/// From now on, all that `from` send to `to` shares one link. Each sender can have only one such.
+pub fn bottleneck(from: &[usize], to: &[usize], mbit: u32) -> Result<()> {
+    let link = format!("neck{}", from[0]);
+    system(&format!("ip link add name {link} up type ifb"), "")?;
+    let mut tc = format!("qdisc add dev {link} root tbf rate {mbit}mbit burst 256k latency 20ms\n");
+    for i in from {
+        writeln!(tc, "qdisc add dev v{i} ingress")?;
+        for host in to.iter().map(|&j| host(j)) {
+            let filter = format!("parent ffff: protocol ip prio 1 u32 match ip dst {host}");
+            writeln!(tc, "filter add dev v{i} {filter} action mirred egress redirect dev {link}")?;
+        }
+    }
+    system("tc -batch -", &tc)?;
+    crate::record::strike()
+}
+
 /// Ends every cut and loss.
 pub fn heal() -> Result<()> {
     nft("flush chain bridge rig cuts")

@@ -271,6 +271,26 @@ pub const FULL: &[Scenario] = &[
     scenario("floods-outage-late", mix(Mix::LateFloods), 1, &[CalmUntilTried, Calm(1_000), PileUp(20_000, 100), Calm(10_000)]),
     scenario("tail-results", mix(Mix::LargeResults), 1, &[Narrow(200), CalmUntilTried]),
     scenario("tail-put", mix(Mix::LargePut), 1, &[NarrowWorkers(80), CalmUntilTried]),
+    scenario("puts-at-once", mix(Mix::ManyPuts), 1, &[NarrowWorkers(100), CalmUntilTried]),
+    // On such links many copies are half written at the same time.
+    scenario("puts-small-disks", mix(Mix::SmallDisks), 1, &[NarrowWorkers(400), CalmUntilTried]),
+    scenario("puts-small-disks-faults", mix(Mix::SmallDisks), 1, &[
+        NarrowWorkers(400), Crash(Worker), Crash(Leader), Pause(Worker, 4_000), CalmUntilTried,
+    ]),
+    scenario("links-results", mix(Mix::LargeResults), 1, &[NarrowWorkers(16), CalmUntilTried]),
+    scenario("links-one-slow", mix(Mix::Heavy), 1, &[
+        Bottleneck(Workers(0, 1), Everything, 16), Calm(20_000), Crash(Leader), Crash(AllWorkers), Calm(10_000),
+    ]),
+    scenario("links-shared", Layout { workers: 8, ..mix(Mix::LargeResults) }, 1, &[
+        Bottleneck(AllWorkers, Everything, 40), CalmUntilTried,
+    ]),
+    scenario("links-shared-faults", Layout { workers: 8, ..mix(Mix::Heavy) }, 1, &[
+        Bottleneck(AllWorkers, Everything, 80), Calm(15_000), Crash(Leader), Pause(Worker, 4_000), Calm(10_000),
+    ]),
+    scenario("links-between-banks", mix(Mix::Questions), 1, &[
+        Bottleneck(BankNumber(0), BankNumber(1), 4), Bottleneck(BankNumber(1), BankNumber(0), 4), Calm(20_000),
+        Crash(Leader), Crash(Worker), Split(Bank, OtherBanks, 3_000), Calm(10_000),
+    ]),
     scenario("pace-deserted", Layout { slots: 2, ..mix(Mix::Deserted) }, 1, &[Calm(3_000), Desert]),
     scenario("pace-nameless", mix(Mix::Nameless), 1, &[NoNames(WITHOUT_NAMES_MS), CalmUntilTried]),
     scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
