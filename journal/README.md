@@ -297,5 +297,6 @@ Each says what happened, what found it, and what fixed it.
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
 - [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
+- [Millions of open scopes delayed the verdict after a cancellation](bugs/many-scopes-delayed-a-cancel.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
 - [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).

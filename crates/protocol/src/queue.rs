@@ -202,11 +202,17 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     pub fn take_of_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool, most: usize) -> Vec<T> {
         let mut taken = Vec::new();
         self.jobs.retain(|_, levels| {
-            levels.retain(|&Level { scope, .. }, tasks| {
-                let wanted = if scope.is_some_and(&scopes) { most - taken.len() } else { 0 };
-                taken.extend(std::iter::from_fn(|| tasks.pop_newest()).take(wanted));
-                !tasks.is_empty()
-            });
+            // There may be millions of levels, so the search ends as soon as it has enough.
+            let mut found = levels.extract_if(.., |level, _| level.scope.is_some_and(&scopes));
+            let mut rest = None;
+            while taken.len() < most
+                && let Some((level, mut tasks)) = found.next()
+            {
+                taken.extend(std::iter::from_fn(|| tasks.pop_newest()).take(most - taken.len()));
+                rest = (!tasks.is_empty()).then_some((level, tasks));
+            }
+            drop(found);
+            levels.extend(rest);
             !levels.is_empty()
         });
         self.len -= taken.len();
@@ -350,4 +356,23 @@ mod tests {
         let jobs: Vec<_> = std::iter::from_fn(|| queue.pop_next()).map(|task| task.0).collect();
         assert_eq!(jobs, [0, 1, 0, 1, 0]);
     }
+}
+
+#[test]
+fn members_of_many_scopes_are_taken_without_a_look_at_the_rest() {
+    let account = |serial| JobId::new(crate::BankId::FIRST, serial);
+    let (mut queue, looks) = (Queue::default(), std::cell::Cell::new(0));
+    for task in 0..3000 {
+        let (job, scope, family) = (account(0), Some(account(1 + task / 3)), Family::default());
+        let label = Label { job, scope, kind: crate::task::Kind(0), depth: 0, priority: 0, family };
+        queue.push(&label, task);
+    }
+    let is_cancelled = |_| {
+        looks.set(looks.get() + 1);
+        true
+    };
+    let mut taken = Vec::from_iter((0..30).flat_map(|_| queue.take_of_scopes(is_cancelled, 100)));
+    taken.sort_unstable();
+    assert!(taken.into_iter().eq(0..3000) && queue.is_empty());
+    assert!(looks.get() < 1100, "{} looks", looks.get());
 }

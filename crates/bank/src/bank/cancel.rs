@@ -72,6 +72,8 @@ impl Bank {
         {
             let spills = self.queues.all_mut().filter_map(|it| it.take_spill(account));
             spills.for_each(|spill| self.deferred.add(spill.into_deferred()));
+            // These come first, so that the verdict need not wait for their scopes to close.
+            self.drop_continuations(account, budget);
             let mut tasks = Vec::new();
             while !budget.is_spent() {
                 let Some(task) = self.queues.pop_next_of(account) else { break };
@@ -79,7 +81,6 @@ impl Bank {
                 tasks.push(task);
             }
             self.drop_tasks(tasks);
-            self.drop_continuations(account, budget);
             if budget.is_spent() {
                 self.cancelled.sweep_again(account);
             }

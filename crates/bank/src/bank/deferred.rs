@@ -31,7 +31,8 @@ pub(super) struct DeferredWork {
     items: VecDeque<VecDeque<Deferred>>,
     /// Jobs and scopes whose credit is all back. They do not wait behind a million tables.
     closing: VecDeque<AccountId>,
-    closing_tables: VecDeque<AccountId>,
+    /// Tables, and scopes whose continuations have been dropped. No verdict waits for those.
+    closing_later: VecDeque<AccountId>,
     /// How many kinds of work share the budget of the entry that is being applied.
     busy_kinds: usize,
 }
@@ -93,16 +94,16 @@ impl DeferredWork {
     }
 
     /// Notes an account whose credit is all back.
-    pub fn close(&mut self, account: AccountId, is_table: bool) {
-        if is_table { &mut self.closing_tables } else { &mut self.closing }.push_back(account);
+    pub fn close(&mut self, account: AccountId, can_wait: bool) {
+        if can_wait { &mut self.closing_later } else { &mut self.closing }.push_back(account);
     }
 
     pub fn next_closing(&mut self) -> Option<AccountId> {
-        self.closing.pop_front().or_else(|| self.closing_tables.pop_front())
+        self.closing.pop_front().or_else(|| self.closing_later.pop_front())
     }
 
     pub fn len(&self) -> usize {
-        self.items.len() + self.closing.len() + self.closing_tables.len()
+        self.items.len() + self.closing.len() + self.closing_later.len()
     }
 
     pub fn child_batches(&self) -> impl Iterator<Item = &ChildBatch> {
@@ -162,7 +163,7 @@ impl Bank {
         [
             !self.unplaced.is_empty(),
             !self.deferred.items.is_empty(),
-            !self.deferred.closing.is_empty() || !self.deferred.closing_tables.is_empty(),
+            !self.deferred.closing.is_empty() || !self.deferred.closing_later.is_empty(),
             self.goals.due(self.id, &self.cancelled).next().is_some(),
             self.shared.has_work(),
             self.queues.has_displaced(),

@@ -604,3 +604,33 @@ fn a_cleanup_whose_own_run_outgrows_the_bank_is_not_tried_for_ever() {
     }
     assert_eq!(story.finish_all(), 0);
 }
+
+#[test]
+fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_to_close() {
+    const SCOPES: usize = 20_000;
+    for is_job_cancelled in [true, false] {
+        let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
+        let (job, family) = (story.submit(0), Default::default());
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let inner = [Place::After(Members(1)), Place::Anywhere].repeat(SCOPES);
+        let places = [Place::After(Members(inner.len() as u32))].into_iter().chain(inner);
+        let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let (finished, sent) = (vec![TaskId::delivered(0)], places.map(child).collect());
+        let outer = story.bank.ledger.next_account();
+        story.commit(Commit { finished, sent, ..Commit::default() });
+        if is_job_cancelled {
+            story.ask([Request::Cancel(job)]);
+        } else {
+            story.bank.cancel(outer);
+        }
+        while story.bank.jobs.verdict(job).is_none() {
+            let finished = story.bank.identities.live[&story.worker].tasks.ids();
+            story.commit(Commit { finished, ..Commit::default() });
+        }
+        assert!(story.bank.scopes.len() > SCOPES / 2, "{} are left", story.bank.scopes.len());
+        while story.bank.is_behind() {
+            story.bank.apply(&[]);
+        }
+        assert_eq!(story.bank.scopes.remembered(), 0);
+    }
+}
