@@ -298,5 +298,6 @@ Each says what happened, what found it, and what fixed it.
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
 - [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
 - [Millions of open scopes delayed the verdict after a cancellation](bugs/many-scopes-delayed-a-cancel.md).
+- [A wide task's scopes were opened only to be dropped](bugs/scopes-opened-to-be-dropped.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
 - [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).

@@ -1,6 +1,6 @@
 //! Children that were staged together. They may be millions, so they stay packed while they wait.
 
-use allback_credit::{Ledger, Pool};
+use allback_credit::{Bundle, Ledger, Pool};
 use allback_protocol::pack::Pack;
 use allback_protocol::task::{Label, Members, Place, Spawn};
 use allback_protocol::{JobId, WorkerId};
@@ -13,6 +13,8 @@ use super::task_sums::TaskSums;
 
 /// Fewer children are dropped one by one about as quickly.
 const SUMS_FROM: usize = 256;
+/// The sums are kept only while each stands for so many children, since they take memory.
+const CHILDREN_PER_SUM: usize = 16;
 
 /// The children of one task that came in one commit.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,7 +28,7 @@ pub(crate) struct ChildBatch {
     bytes: usize,
     job: Option<JobId>,
     /// Their credit once more, so that a wide task's children can be dropped unread. There is none if it
-    /// would take much memory, or if one of them opens a scope.
+    /// would take much memory.
     sums: Option<Box<TaskSums>>,
     /// Whether any is a unique task or a wait, which a cancelled scope does not simply drop.
     pub(super) has_goals: bool,
@@ -46,17 +48,18 @@ impl ChildBatch {
             spawns.iter().all(|spawn| (spawn.label, spawn.place) == (*label, Place::Anywhere))
         };
         let mut bytes = 0;
-        let is_plain = |spawn: &Spawn| {
-            spawn.tables == spawns[0].tables
-                && !matches!(spawn.place, Place::After(_) | Place::Parked)
-        };
-        let has_sums = spawns.len() >= SUMS_FROM && spawns.iter().all(is_plain);
+        let has_sums =
+            spawns.len() >= SUMS_FROM && spawns.iter().all(|spawn| spawn.place != Place::Parked);
+        // However many tables they have, those that they all have in common take little room: a sum for each issuer.
+        let common = spawns.first().map_or(0, |spawn| spawn.tables.len());
+        let most_sums = spawns.len() / CHILDREN_PER_SUM + 3 * common;
         let mut sums = has_sums.then(Box::<TaskSums>::default);
         let tasks = Pack::handing_on(spawns.iter().map(accept), usize::MAX, |task| {
             bytes += task.memory_size().1;
             if let Some(sums) = &mut sums {
                 sums.add(task);
             }
+            sums.take_if(|sums| sums.bundles().map(Bundle::len).iter().sum::<usize>() > most_sums);
         });
         ChildBatch {
             tasks,
@@ -83,7 +86,7 @@ impl ChildBatch {
         let mut places = Vec::with_capacity(self.len());
         self.places.visit(|&place| places.push(place));
         places[at] = Place::After(Members(members));
-        (self.places, self.alike, self.sums) = (places.into_iter().collect(), None, None);
+        (self.places, self.alike) = (places.into_iter().collect(), None);
     }
 
     /// Takes out the children from `at` on.

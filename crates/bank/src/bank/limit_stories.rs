@@ -634,3 +634,44 @@ fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_t
         assert_eq!(story.bank.scopes.remembered(), 0);
     }
 }
+
+#[test]
+fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_in_their_tables() {
+    for is_job_cancelled in [true, false] {
+        let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
+        let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
+        let tables = story.open_tables(20);
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        // The inner scopes do not end where the parts do.
+        let place = |n| match n {
+            0 => Place::After(Members(101 * 1000)),
+            _ if n % 101 == 1 => Place::After(Members(100)),
+            _ => Place::Anywhere,
+        };
+        let child = |n: usize| {
+            let tables = [tables[n % 20]].into_iter().collect();
+            Spawn { label, place: place(n), tables, payload: &[] }
+        };
+        for part in Vec::from_iter(0..=101 * 1000).chunks(5000) {
+            let children = part.iter().copied().map(child).collect();
+            let (outputs, goes_ahead, cancels) = (vec![], false, false);
+            let part = Part { parent, account: job, children, outputs, goes_ahead, cancels };
+            story.commit(Commit { staged: vec![part], ..Commit::default() });
+        }
+        story.commit(Commit { finished: vec![parent], ..Commit::default() });
+        let scope = story.bank.unplaced.shares().next().unwrap().account();
+        story.bank.handle_cancel(if is_job_cancelled { job } else { scope });
+        let (opened, mut entries) = (story.bank.ledger.next_account(), 0);
+        while !story.bank.unplaced.is_empty() {
+            story.bank.apply(&[]);
+            entries += 1;
+        }
+        assert!(entries < 15, "{entries} entries");
+        assert_eq!(story.bank.ledger.next_account(), opened);
+        while story.bank.is_behind() || story.bank.scopes.len() > 0 {
+            let finished = story.bank.identities.live[&story.worker].tasks.ids();
+            story.commit(Commit { finished, ..Commit::default() });
+        }
+        assert!(story.bank.is_in_balance());
+    }
+}
