@@ -87,6 +87,12 @@ impl TaskTypes {
         self.0.binary_search_by_key(&kind.without_results(), |(kind, _)| *kind).is_ok()
     }
 
+    /// If `kind` is that of a first task [in JSON](Kind::of_json), the kind of the type that reads it here.
+    pub fn reader_of_json(&self, kind: Kind) -> Option<Kind> {
+        let (_, name) = self.iter().find(|&(it, name)| it == kind && it == Kind::of_json(name))?;
+        self.iter().find(|&(other, its_name)| its_name == name && other != kind).map(|it| it.0)
+    }
+
     /// Each type, in order of kind.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (Kind, &str)> {
         self.0.iter().map(|(kind, name)| (*kind, &**name))

@@ -238,6 +238,9 @@ fn flush(
     deferred: &mut DeferredWork,
 ) -> Vec<ChildBatch> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
+    if task.depth == 0 && task.flushes() == 0 {
+        task.keep_to_version(&identity.profile.types);
+    }
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(Staged::take_children).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {

@@ -171,7 +171,7 @@ impl Job {
 
     /// The name of its first task's type, if that is of this kind.
     pub(super) fn name_of_type(&self, kind: Kind) -> Option<&str> {
-        (self.first_task.kind == kind).then_some(&self.first_task.type_name)
+        self.first_task.kind.has_same_name(kind).then_some(&self.first_task.type_name)
     }
 }
 

@@ -675,3 +675,41 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
         assert!(story.bank.is_in_balance());
     }
 }
+
+#[test]
+fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
+    let (mut story, json) = (Story::new(Rules::default()), Kind::of_json("split"));
+    let join = |story: &mut Story, version: &str| {
+        let types = [json, Kind::new("split", version)].map(|kind| (kind, "split"));
+        let (host, disk, inbox) = Default::default();
+        story.worker.serial += 1;
+        let (nonce, types) = (u64::from(story.worker.serial) + 1, types.into_iter().collect());
+        story.apply(Command::Join(Profile { nonce, host, pid: 1, slots: 8, disk, inbox, types }));
+        story.commit(Commit::default());
+    };
+    let delivered = |story: &Story| {
+        let task = story.bank.identities.live[&story.worker].tasks.get(&TaskId::delivered(0));
+        task.map(|task| task.delivery(story.worker, None).label.kind)
+    };
+    let leave = |story: &mut Story, flushed| {
+        let (worker, role) = (story.worker, Credential::PLAIN_TEXT.role);
+        let seq = story.bank.identities.live[&worker].commits + 1;
+        let commit = &codec::encode(&Commit { flushed, leaving: true, ..Commit::default() });
+        story.apply(Command::Commit { worker, role, seq, commit });
+    };
+    let mut request = submission(0);
+    if let Request::Submit { kind, .. } = &mut request {
+        *kind = json;
+    }
+    story.ask([request]);
+
+    join(&mut story, "0");
+    leave(&mut story, Vec::new());
+    join(&mut story, "1");
+    assert_eq!(delivered(&story), Some(json), "until it flushes, any version will do");
+    leave(&mut story, vec![(TaskId::delivered(0), 0)]);
+    join(&mut story, "2");
+    assert_eq!(delivered(&story), None);
+    join(&mut story, "1");
+    assert_eq!(delivered(&story), Some(json));
+}

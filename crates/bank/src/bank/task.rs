@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
@@ -76,6 +77,8 @@ pub(crate) struct History {
     /// How many runs were stopped through no fault of its own, and what stopped the last.
     pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
+    /// The kind that a first task in JSON had until it flushed. Workers still decode it by that.
+    pub json_kind: Option<Kind>,
     /// Whether it is a table's clean-up, and not just a descendant of one. Few are, so this is kept here.
     pub is_cleanup: bool,
     /// Whether such a one has been given a job of its own.
@@ -196,14 +199,24 @@ impl Task {
         self.history.as_ref().map_or(0, |history| history.flushed.len())
     }
 
+    /// Keeps a first task in JSON to the version that a worker with these `types` has. Another would
+    /// give the names that this one flushes to other children.
+    pub fn keep_to_version(&mut self, types: &TaskTypes) {
+        if let Some(own) = types.reader_of_json(self.kind) {
+            self.history.get_or_insert_default().json_kind = Some(self.kind);
+            self.kind = own;
+        }
+    }
+
     pub fn label(&self) -> Label {
         let Task { kind, depth, priority, family, .. } = *self;
         Label { job: self.job(), scope: self.scope(), kind, depth, priority, family }
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
+        let kind = self.history.as_ref().and_then(|it| it.json_kind).unwrap_or(self.kind);
         Delivery {
-            label: self.label(),
+            label: Label { kind, ..self.label() },
             keyed: self.keyed,
             is_reader: self.is_reader && self.keyed,
             moved: self.born.worker() != to,
