@@ -27,7 +27,7 @@ pub struct Catalog {
     orphans: BTreeSet<TableId>,
     /// Lost homes of which any table may be an orphan, since those are not all known yet.
     unsettled: BTreeSet<BankId>,
-    /// Without the disks that have come back since.
+    /// Without the disks and tables that have come back since.
     written_off: WrittenOff,
 }
 
@@ -59,6 +59,8 @@ impl Catalog {
     /// Notes that a table's account has opened.
     pub fn open(&mut self, table: TableId) {
         self.records.entry(table).or_default();
+        // An operator may have mistyped an id.
+        self.end_write_off(table);
         self.newest = self.newest.max(Some(table));
     }
 
@@ -83,6 +85,7 @@ impl Catalog {
             Change::Saved(Copies { table, digest, disks }) => {
                 let Some(record) = self.records.get_mut(&table) else { return };
                 if record.digest.is_none() {
+                    self.written_off.tables.remove(&table);
                     record.digest = Some(digest);
                     self.bytes = self.bytes.wrapping_add(digest.len);
                     self.reserved_ids -= usize::from(std::mem::take(&mut record.is_reserved));
@@ -94,6 +97,7 @@ impl Catalog {
             Change::Absent(absences) => self.absences = absences,
             Change::Found(disk, tables) => {
                 self.written_off.disks.remove(&disk);
+                tables.iter().for_each(|&table| self.end_write_off(table));
                 self.update(tables, |record| record.add(disk));
             }
             Change::Lost(disk, tables) => {
@@ -159,6 +163,16 @@ impl Catalog {
     /// Whether `disk` is written off, and has not been seen here since.
     pub fn has_given_up_on(&self, disk: DiskId) -> bool {
         self.written_off.disks.contains(&disk)
+    }
+
+    /// Whether `table` itself is written off, and no copy of it has been seen since.
+    pub fn has_given_up_on_table(&self, table: TableId) -> bool {
+        self.written_off.tables.contains(&table)
+    }
+
+    /// Has readers wait for `table` again, like any other.
+    pub fn end_write_off(&mut self, table: TableId) {
+        self.written_off.tables.remove(&table);
     }
 
     /// Whether readers are to give up on `table` when none of its copies is in reach.

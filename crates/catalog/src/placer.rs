@@ -47,6 +47,8 @@ pub struct Placer {
     expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
+    /// The same for a copy of each table that is written off.
+    returning_tables: BTreeMap<TableId, Time>,
     /// The disks that were chosen for each table after their write-off. One that saves it is back.
     trials: BTreeMap<TableId, BTreeSet<DiskId>>,
     sweep: Sweep,
@@ -79,7 +81,7 @@ const RECORDS_PER_TIMEOUT: usize = 1024;
 const HOLDER_MEMORY: Time = Time::from_secs(30);
 /// After this long without a new reader, the old ones may well have evicted the table.
 const TREE_MEMORY: Time = Time::from_secs(3);
-/// A disk that is written off is back once it has been heard for this long.
+/// A disk or table that is written off is back once it has been heard for this long.
 const RETURN: Time = Time::from_secs(3);
 
 impl Placer {
@@ -103,6 +105,7 @@ impl Placer {
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
             returning: BTreeMap::new(),
+            returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
             repairs_begin: now + WARM_UP,
@@ -216,6 +219,7 @@ impl Placer {
             }
             Change::Found(disk, tables) => {
                 self.returning.remove(disk);
+                tables.iter().for_each(|table| _ = self.returning_tables.remove(table));
                 tables
             }
             Change::Lost(_, tables) => tables,
@@ -240,6 +244,7 @@ impl Placer {
         self.savers.remove(&table);
         self.announced.remove(&table);
         self.trials.remove(&table);
+        self.returning_tables.remove(&table);
     }
 
     /// Does the regular work. Call it about every 50 ms.
@@ -427,6 +432,10 @@ impl Placer {
             if record.digest.is_none() {
                 // Its put may yet begin anew with other bytes, so this is no copy of it so far.
                 self.holders.entry(table).or_default().insert(from, now);
+            } else if catalog.has_given_up_on_table(table) {
+                // As for a disk, the first word of it may be older than its loss.
+                let is_back = now >= *self.returning_tables.entry(table).or_insert(now) + RETURN;
+                found.extend(is_back.then_some(table));
             } else if disk.is_some_and(|disk| !record.disks.contains(&disk)) {
                 found.push(table);
             }

@@ -256,6 +256,35 @@ fn a_disk_that_has_come_back_is_waited_for_until_it_is_written_off_again() {
 }
 
 #[test]
+fn a_table_of_which_a_copy_has_come_back_is_waited_for_until_it_is_written_off_again() {
+    let mut bank = Bank::with_a_table();
+    let write_off = |bank: &mut Bank, n| bank.catalog.write_off([].into_iter(), &[table(n)].into());
+    let is_lost_after = |bank: &mut Bank, n, audits| {
+        bank.disk_list(0..10, |n| n);
+        for _ in 0..audits {
+            for action in bank.tell(0, ToCatalog::Audit { saved: vec![table(n)], cached: vec![] }) {
+                if let Action::Propose(change) = action {
+                    bank.catalog.apply(change.clone());
+                    bank.placer.handle_applied(&change, &bank.catalog);
+                }
+            }
+            bank.wait(Time::from_secs(5));
+        }
+        bank.disk_list(3..10, |n| n);
+        let lost = Action::Send(worker(5), FromCatalog::Answer(table(n), Answer::Lost));
+        bank.tell(5, ToCatalog::Find(table(n))).contains(&lost)
+    };
+    write_off(&mut bank, 0);
+    assert!(!is_lost_after(&mut bank, 0, 2));
+    write_off(&mut bank, 0);
+    assert!(is_lost_after(&mut bank, 0, 1), "a late audit has undone the write-off");
+
+    write_off(&mut bank, 1);
+    bank.save(table(1), 1000, [0, 1, 2]);
+    assert!(!is_lost_after(&mut bank, 1, 0), "it was made after the write-off");
+}
+
+#[test]
 fn a_copy_shows_that_its_disk_is_back_only_if_it_was_placed_after_the_write_off() {
     let mut bank = Bank::new();
     bank.disk_list(0..3, |n| n);

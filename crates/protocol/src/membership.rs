@@ -43,6 +43,8 @@ pub struct Membership {
     pub written_off: WrittenOff,
     /// The version in which each of those disks was last written off. One may come back, and be lost again.
     pub written_off_in: BTreeMap<DiskId, u64>,
+    /// The same for each of those tables.
+    pub tables_written_off_in: BTreeMap<TableId, u64>,
     /// The credentials that nobody is to accept.
     pub revoked: BTreeSet<Credential>,
 }

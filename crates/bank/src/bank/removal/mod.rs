@@ -20,7 +20,7 @@ use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
 use allback_protocol::tables::DiskId;
-use allback_protocol::{AccountId, BankId, codec};
+use allback_protocol::{AccountId, BankId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::recounter::{PendingLosses, Recounter};
@@ -58,6 +58,8 @@ pub(super) enum RemovalMessage {
     /// From a retiring bank to the first, before its accounts: the disks that it has seen come back, each
     /// with the version of the membership in which it had been written off.
     DisksBack(Vec<(DiskId, u64)>),
+    /// The same for its tables.
+    TablesBack(Vec<(TableId, u64)>),
     /// From a retiring bank to the first: one of its accounts.
     TransferredAccount(Box<TransferredAccount>),
     /// From a retiring bank to the first: all that it ever sent has arrived.
@@ -178,6 +180,9 @@ impl Bank {
                 let mut membership = self.directory.next_membership();
                 let version = membership.version;
                 membership.written_off_in.extend(more.disks.iter().map(|&disk| (disk, version)));
+                membership
+                    .tables_written_off_in
+                    .extend(more.tables.iter().map(|&it| (it, version)));
                 membership.written_off.disks.extend(more.disks);
                 membership.written_off.tables.extend(more.tables);
                 self.adopt(membership);
@@ -227,7 +232,8 @@ impl Bank {
         self.queues.note_change();
         let new =
             membership.written_off_in.iter().filter(|(_, version)| **version > before.version);
-        self.catalog.write_off(new.map(|(&disk, _)| disk), &membership.written_off.tables);
+        let tables = membership.tables_written_off_in.iter().filter(|it| *it.1 > before.version);
+        self.catalog.write_off(new.map(|(&disk, _)| disk), &tables.map(|(&it, _)| it).collect());
         for (&bank, &stage) in &membership.removals {
             let is_anew =
                 stage == Removal::HandingOver && membership.hand_overs > before.hand_overs;
@@ -317,6 +323,7 @@ impl Bank {
             RemovalMessage::Last(number) => self.removals.departure.handle_last(from, lane, number),
             RemovalMessage::CalledOff => self.take_back_turn(from),
             RemovalMessage::DisksBack(disks) => self.accept_disks_back(disks),
+            RemovalMessage::TablesBack(tables) => self.accept_tables_back(tables),
             RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
             RemovalMessage::Finished => self.removals.retirees.add(Stage::Finished, from),
             RemovalMessage::Counted(membership) => {

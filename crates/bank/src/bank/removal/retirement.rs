@@ -9,11 +9,11 @@
 
 use allback_catalog::{Change, Record};
 use allback_credit::{Books, Credit, Share};
-use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::tables::DiskId;
 use allback_protocol::task::Place;
+use allback_protocol::{BankId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::RemovalMessage;
@@ -185,6 +185,12 @@ impl Bank {
             let back = written_off.filter(|(disk, _)| !self.catalog.has_given_up_on(**disk));
             let back = back.map(|(&disk, &version)| (disk, version)).collect();
             self.tell_first_bank(RemovalMessage::DisksBack(back));
+            let written_off = self.directory.membership().tables_written_off_in.iter();
+            let back = written_off.filter(|&(&table, _)| {
+                self.catalog.contains(table) && !self.catalog.has_given_up_on_table(table)
+            });
+            let back = back.map(|(&table, &version)| (table, version)).collect();
+            self.tell_first_bank(RemovalMessage::TablesBack(back));
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
         while !budget.is_spent() {
@@ -227,6 +233,15 @@ impl Bank {
         for (disk, version) in disks {
             if self.directory.membership().written_off_in.get(&disk) == Some(&version) {
                 self.catalog.apply(Change::Found(disk, Vec::new()));
+            }
+        }
+    }
+
+    /// Likewise, only a table's home hears that a copy of it is back.
+    pub(super) fn accept_tables_back(&mut self, tables: Vec<(TableId, u64)>) {
+        for (table, version) in tables {
+            if self.directory.membership().tables_written_off_in.get(&table) == Some(&version) {
+                self.catalog.end_write_off(table);
             }
         }
     }

@@ -226,3 +226,19 @@ fn a_retiring_bank_hands_over_which_disks_it_has_seen_come_back() {
         [back, gone, lost_again].map(|disk| story.banks[0].catalog.has_given_up_on(disk));
     assert_eq!(is_given_up, [false, true, true]);
 }
+
+#[test]
+fn a_table_that_has_come_back_stays_so_through_later_decisions_and_a_hand_over() {
+    let mut story = Story::with(2, 2, 0);
+    let mut tables = story.banks[REMOVED].catalog.after(None).map(|(table, _)| table);
+    let [back, gone] = [(); 2].map(|()| tables.next().unwrap());
+    drop(tables);
+    let lost = WrittenOff { tables: [back, gone].into(), ..WrittenOff::default() };
+    story.banks[0].take_order(Order::WriteOffBytes(lost)).unwrap();
+    story.banks[0].apply(&[]);
+    story.exchange_all();
+    story.apply(REMOVED, &codec::encode(&Command::Catalog(Change::Found(DiskId(0), vec![back]))));
+    story.carry_out(Order::Retire(BankId(REMOVED as u16)), Removal::Retired);
+    let is_given_up = [back, gone].map(|table| story.banks[0].catalog.has_given_up_on_table(table));
+    assert_eq!(is_given_up, [false, true]);
+}
