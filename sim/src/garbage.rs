@@ -168,7 +168,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
             _ if action != 8
                 && matches!(
                     codec::decode(frame),
-                    Ok(FromBank::Fenced | FromBank::Move) | Err(_)
+                    Ok(FromBank::Fenced | FromBank::Move | FromBank::Rejoin) | Err(_)
                 ) => {}
             _ => worker.handle_link(&LinkEvent::Frame(link, Bytes::copy_from_slice(frame)), now),
         }

@@ -175,6 +175,7 @@ impl Dialer {
             }
             FromBank::Fenced
             | FromBank::Move
+            | FromBank::Rejoin
             | FromBank::Membership(_)
             | FromBank::Leaderless(_) => Some(message),
             _ if leads => {

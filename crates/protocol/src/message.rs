@@ -139,8 +139,7 @@ pub enum FromBank<'a> {
     WrongBank(String),
     /// The caller's identity no longer stands.
     Fenced,
-    /// The bank is being retired, or a revoked node may know the worker's secret: let the running tasks
-    /// finish, leave, and join anew.
+    /// The bank is being retired: let the running tasks finish, leave, and join another.
     Move,
     /// What is known of removals. A bank hears it before its welcome, or in place of one if it is out.
     Membership(Membership),
@@ -211,6 +210,8 @@ pub enum FromBank<'a> {
     Trading,
     /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
     MoveTo(BankId),
+    /// A revoked node may know the worker's secret: let the running tasks finish, leave, and join anew.
+    Rejoin,
     /// Too much of these jobs waits to go to other banks: hand back their tasks instead of starting
     /// them. They are in order, and each link begins with none.
     Throttled(Vec<JobId>),

@@ -28,6 +28,7 @@ pub(crate) enum Stage {
 pub(crate) struct Lifecycle {
     stage: Stage,
     is_moving: bool,
+    is_dismissed: bool,
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
@@ -56,6 +57,16 @@ impl Lifecycle {
     pub fn move_out(&mut self, stage: Stage) {
         self.is_moving = true;
         self.advance(stage);
+    }
+
+    /// Drains at its bank's order. The next identity may join the same bank.
+    pub fn dismiss(&mut self) {
+        self.is_dismissed = true;
+        self.advance(Stage::Draining);
+    }
+
+    pub fn must_leave(&self) -> bool {
+        self.is_moving || self.is_dismissed
     }
 
     pub fn is_moving(&self) -> bool {
@@ -104,4 +115,12 @@ fn only_a_relocation_is_ever_given_up() {
     life.handle_timeout(s(9));
     life.advance(Stage::Relocating);
     assert_eq!(life.stage(), Stage::Draining);
+}
+
+#[test]
+fn a_dismissed_worker_drains_and_needs_no_other_bank() {
+    let mut life = Lifecycle::default();
+    life.dismiss();
+    assert!(life.is_draining() && life.must_leave());
+    assert!(!life.is_moving() && life.destination().is_none());
 }

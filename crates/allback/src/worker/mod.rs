@@ -239,7 +239,7 @@ impl Worker {
                 match to {
                     Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
                     None => {
-                        tracing::info!("joining anew: a bank is removed, or a credential revoked")
+                        tracing::info!("joining anew: its bank is removed")
                     }
                 }
                 let known =
@@ -251,6 +251,10 @@ impl Worker {
                     }
                     () = signals.next() => return Ok(()),
                 }
+                continue;
+            }
+            if identity.with(|state, _| state.worker.must_leave()) {
+                tracing::info!("joining anew: a credential was revoked");
                 continue;
             }
             // It has no id if a duplicate's hello overtook the answer to its own.
@@ -318,9 +322,9 @@ async fn find_next_post(
     }
 }
 
-/// If the worker's bank is retired, gives the running tasks as long to finish as a signal would.
+/// If the worker is told to leave its bank, gives the running tasks as long to finish as a signal would.
 async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible {
-    while !identity.with(|state, _| state.worker.is_moving()) {
+    while !identity.with(|state, _| state.worker.must_leave()) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     tokio::time::sleep(timeout).await;

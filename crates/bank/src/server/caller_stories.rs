@@ -115,7 +115,7 @@ fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret
     story.call(2, Role::Operator, Caller::Joining(client(2)));
     story.commit(2, Role::Operator, 1, asking(vec![Request::Remove(Order::Revoke(STOLEN))]));
 
-    let must_move = |sent: Vec<_>| sent.iter().any(|(_, it)| matches!(it, FromBank::Move));
+    let must_move = |sent: Vec<_>| sent.iter().any(|(_, it)| matches!(it, FromBank::Rejoin));
     assert!(must_move(story.call(3, Role::Worker, Caller::Joining(worker(1)))));
     assert!(!must_move(story.call(4, Role::Worker, Caller::Joining(worker(4)))));
 }

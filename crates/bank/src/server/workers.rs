@@ -233,7 +233,7 @@ impl Leader {
                         links.send_revoked(line.link, revoked);
                         let has_secret = identity.profile.inbox.is_some();
                         if has_secret && identity.revoked_before < bank.revoked_nodes() {
-                            links.send(line.link, &FromBank::Move);
+                            links.send(line.link, &FromBank::Rejoin);
                         }
                     }
                     let has_receipt = line.receipts < identity.commits;

@@ -97,6 +97,7 @@ impl Worker {
                 self.events.push_back(Event::FirstBank(replicas))
             }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
+            Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {
                 self.lifecycle.advance(Stage::Ended);

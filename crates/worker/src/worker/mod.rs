@@ -252,6 +252,11 @@ impl Worker {
         self.lifecycle.is_moving()
     }
 
+    /// Whether it has been told to leave, for that reason or because a credential was revoked.
+    pub fn must_leave(&self) -> bool {
+        self.lifecycle.must_leave()
+    }
+
     /// Lets its bank send it to another that has fewer workers.
     pub fn allow_relocation(&mut self) {
         self.lifecycle.allow_relocation();
