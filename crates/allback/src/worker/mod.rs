@@ -38,7 +38,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use allback_net::{NetError, Security};
-use allback_protocol::message::{Answer, Query};
+use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::{BankId, ClusterId, credential};
 use allback_store::Role;
 use clap::Parser;
@@ -63,8 +63,13 @@ const GOODBYE: Duration = Duration::from_secs(2);
 /// Signals within this time are one. A service manager signals a whole group of processes, of which
 /// the worker's parent may pass its own on.
 const SIGNAL_ECHO: Duration = Duration::from_secs(1);
-/// A worker that has left its bank only to even them out goes back if it finds no other in this time.
+/// A worker that has left its bank only to even them out goes back if the other has not answered in this time.
 const RELOCATION: Duration = Duration::from_secs(2);
+/// It then stays for this long, and for twice as long each time, since its disk is out of use at each try.
+const FIRST_STAY: Duration = Duration::from_secs(10);
+const LONGEST_STAY: Duration = Duration::from_secs(600);
+/// One that may join any bank takes the first, if the one that it is referred to is silent for this long.
+const REFERRAL: Duration = Duration::from_secs(10);
 /// One that is refused on its way to another bank waits this long.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 
@@ -195,6 +200,7 @@ impl Worker {
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         let (witness, mut lookout) = (Witness::new()?, Lookout::default());
+        let mut stay = Duration::ZERO;
         loop {
             tokio::select! {
                 () = node.locate_inbox(&post) => {}
@@ -207,9 +213,6 @@ impl Worker {
             let reporter = Reporter { identity: identity.clone(), handlers: handlers.clone(), log };
             let reporting =
                 tokio::spawn(async move { reporter.run(|| store.neighbours().len()).await });
-            if options.bank.is_none() {
-                identity.with(|state, _| state.worker.allow_relocation());
-            }
             let mut is_restarting = false;
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
@@ -219,6 +222,7 @@ impl Worker {
                     is_restarting = true;
                     drain(&identity, tokio::time::sleep(options.drain_timeout)).await;
                 } => Ok(()),
+                never = allow_relocation(&identity, stay), if own_bank.is_none() => match never {},
                 never = move_in_time(&identity, options.drain_timeout) => match never {},
                 () = witness.testify(&identity) => Ok(()),
             };
@@ -244,10 +248,19 @@ impl Worker {
                 }
                 let known =
                     ClientOptions { join: post.first_bank.clone(), ..options.cluster.clone() };
+                let (cluster, wish) = (post.cluster, if is_moving { own_bank } else { to });
+                let search = async {
+                    let new = find_next_post(&node, &known, cluster, wish, &security).await?;
+                    if !is_moving {
+                        reach(&new, &security).await;
+                    }
+                    Ok::<_, Error>(new)
+                };
                 tokio::select! {
-                    new = find_next_post(&node, &known, post.cluster, to.or(own_bank), &security) => post = new?,
+                    new = search => (post, stay) = (new?, Duration::ZERO),
                     () = tokio::time::sleep(RELOCATION), if !is_moving => {
-                        tracing::warn!("staying at bank {}: the first bank does not answer", post.bank)
+                        stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
+                        tracing::warn!("staying at bank {}: that bank or the first does not answer", post.bank)
                     }
                     () = signals.next() => return Ok(()),
                 }
@@ -280,6 +293,24 @@ async fn find_post(
         };
         security.revoke(membership.revoked);
     }
+    let post_at = async |wish| {
+        let bank = refer(node, &queries, wish).await?;
+        let first_bank = options.join_with(queries.replicas());
+        Ok::<_, Error>(Post { cluster, bank: bank.id, replicas: bank.replicas, first_bank })
+    };
+    let post = post_at(wish).await?;
+    // A bank that no worker can reach always has the fewest, so all would be referred to it.
+    if wish.is_none()
+        && post.bank != BankId::FIRST
+        && tokio::time::timeout(REFERRAL, reach(&post, security)).await.is_err()
+    {
+        tracing::warn!("bank {} does not answer; joining the first bank", post.bank);
+        return post_at(Some(BankId::FIRST)).await;
+    }
+    Ok(post)
+}
+
+async fn refer(node: &Node, queries: &Queries, wish: Option<BankId>) -> Result<BankInfo, Error> {
     let disk = node.store.disk().map(|disk| disk.id);
     let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
     let answer = loop {
@@ -292,16 +323,23 @@ async fn find_post(
         }
     };
     let Answer::Banks(mut banks) = answer else { return Err(Error::Protocol) };
-    let bank = banks.pop().ok_or(Error::Protocol)?;
-    Ok(Post {
-        cluster,
-        bank: bank.id,
-        replicas: bank.replicas,
-        first_bank: options.join_with(queries.replicas()),
-    })
+    banks.pop().ok_or(Error::Protocol)
 }
 
-/// The same for a worker that has been at work. An old address of the first bank may be another's by
+/// Returns once the leader of that bank has answered this machine.
+async fn reach(post: &Post, security: &Security) {
+    let queries = Queries::start(post.bank, &post.replicas, Some(post.cluster), security);
+    queries.ask(Query::Position).await;
+}
+
+/// Lets the worker's bank send it to another, once it has been there for its `stay`.
+async fn allow_relocation(identity: &Arc<Identity>, stay: Duration) -> Infallible {
+    tokio::time::sleep(stay).await;
+    identity.with(|state, _| state.worker.allow_relocation());
+    std::future::pending().await
+}
+
+/// Like `find_post`, for a worker that has been at work. An old address of the first bank may be another's by
 /// now, and the only one that answers during an outage. So a refusal is no reason to give up.
 async fn find_next_post(
     node: &Node,

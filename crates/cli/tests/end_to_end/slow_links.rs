@@ -167,3 +167,43 @@ fn the_credential_of_a_bank_that_only_the_operator_cannot_reach_is_not_revoked()
     is_shut.store(true, Relaxed);
     run(command("revoke").arg(all.join("own"))).assert_error("out of this machine's reach");
 }
+
+#[test]
+fn a_bank_that_no_worker_can_reach_takes_none_away() {
+    let turn = Turn::take();
+    let (proxy, is_shut) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let (first, real, slow) =
+        (free_address(), free_address(), proxy.local_addr().unwrap().to_string());
+    relay(proxy, real.clone(), is_shut.clone());
+    let bank = |bank: u16, listen: &str, known: &str| {
+        let dir = turn.path(&format!("bank{bank}"));
+        let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
+        assert_eq!(run(create.arg(&dir)).code, Some(0));
+        let args = format!(
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+        );
+        Process::start(allback(&args).arg(&dir))
+    };
+    let worker = |flags: &str, prover: &str| {
+        let mut worker = allback(&format!("worker --join {first} --slots 1 {flags} -- sh -c"));
+        Process::start(worker.arg(prover))
+    };
+    let _first_bank = bank(0, &first, &first);
+    let (client, _old) = (connect(&first), [(); 3].map(|()| worker("", PROVER)));
+    let serials = || -> Vec<_> {
+        client.status().unwrap().banks[0].workers.iter().map(|it| it.id.serial).collect()
+    };
+    eventually("the workers join", || serials().len() == 3);
+
+    // Whoever has a link to the new bank by the time that it runs a job keeps that.
+    let _new_bank = bank(1, &real, &slow);
+    let _witness = worker("--bank 1", &PROVER.replace("root leaf", "there"));
+    done(&client.submit_json("job", "there", "0").unwrap());
+    is_shut.store(true, Relaxed);
+    let (before, _new) = (serials(), worker("", PROVER));
+    within(60, "one that was sent there comes back, and the new one comes too", || {
+        let now = serials();
+        now.len() == 4 && !before.iter().all(|it| now.contains(it))
+    });
+}
