@@ -78,6 +78,11 @@ impl DiskList {
         self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
     }
 
+    /// Whether a live worker has `disk`, at a bank that would say if it had gone.
+    pub fn is_sure(&self, disk: DiskId) -> bool {
+        self.by_disk(disk).is_some_and(|(worker, _)| !self.away.contains(&worker.bank))
+    }
+
     pub fn set_away(&mut self, banks: BTreeSet<BankId>) {
         self.away = banks;
     }

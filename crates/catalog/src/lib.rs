@@ -8,6 +8,7 @@
 
 mod absences;
 mod catalog;
+mod census;
 mod disk_list;
 mod missed;
 mod placer;

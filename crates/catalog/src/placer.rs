@@ -11,6 +11,7 @@ use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
+use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
 use crate::repair::Repairs;
@@ -30,7 +31,9 @@ pub struct Placer {
     shortage: Shortage,
     /// What the last whole sweep counted. Before the first, every table that was there at the start:
     /// operators go by a zero to stop the next worker.
-    short_of_copies: Option<u64>,
+    census: Option<Census>,
+    /// How many tables were open at the last timeout.
+    tables: u64,
     /// Who may hold bytes of each open table that its record does not show, and since when.
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
@@ -70,7 +73,7 @@ pub enum Action {
 struct Sweep {
     starts: Time,
     reached: Option<TableId>,
-    short_of_copies: u64,
+    census: Census,
 }
 
 /// Until the other banks have sent a new leader their disk lists, all their disks look absent.
@@ -96,7 +99,8 @@ impl Placer {
             repairs: Repairs::new(bank, copies),
             missed: Missed::default(),
             shortage: Shortage::default(),
-            short_of_copies: None,
+            census: None,
+            tables: 0,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -205,6 +209,7 @@ impl Placer {
                 self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {
+                        self.count_copy(copies.table, disk);
                         let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
                         self.expected
                             .entry(worker)
@@ -249,7 +254,8 @@ impl Placer {
 
     /// Does the regular work. Call it about every 50 ms.
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
-        self.short_of_copies.get_or_insert_with(|| catalog.len() as u64);
+        self.tables = catalog.len() as u64;
+        self.census.get_or_insert_with(|| Census::of_unseen(self.tables));
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
@@ -275,9 +281,11 @@ impl Placer {
         self.shortage.need()
     }
 
-    /// How many saved tables had live copies in too few failure domains, a few seconds ago.
+    /// How many saved tables have live copies in too few failure domains. Until a sweep has seen the
+    /// last change, it may say too many.
     pub fn short_of_copies(&self) -> u64 {
-        self.short_of_copies.unwrap_or(0)
+        let counted = self.census.as_ref().map_or(0, |it| it.at_most(&self.disk_list));
+        counted.max(self.sweep.census.short).min(self.tables)
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -492,7 +500,7 @@ impl Placer {
         if records.next().is_none() {
             let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
-            self.short_of_copies = Some(finished.short_of_copies);
+            self.census = Some(finished.census);
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
@@ -516,9 +524,20 @@ impl Placer {
             }
         }
         let is_short = self.disk_list.sure_domains(&record.disks) < self.copies;
-        self.sweep.short_of_copies += u64::from(is_short && record.digest.is_some());
+        self.sweep.census.short += u64::from(is_short && record.digest.is_some());
+        for &disk in record.disks.iter().filter(|&&it| !is_short && self.disk_list.is_sure(it)) {
+            self.sweep.census.rely_on(disk);
+        }
         if absent.len() > self.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
+        }
+    }
+
+    /// Adds a new copy to the counts that have passed its table by.
+    fn count_copy(&mut self, table: TableId, disk: DiskId) {
+        self.census.iter_mut().for_each(|census| census.rely_on(disk));
+        if Some(table) <= self.sweep.reached {
+            self.sweep.census.rely_on(disk);
         }
     }
 

@@ -323,6 +323,21 @@ fn tables_that_are_short_of_copies_are_counted() {
 }
 
 #[test]
+fn tables_count_as_short_as_soon_as_their_disk_has_left() {
+    let mut bank = Bank::with_a_table();
+    bank.save(table(1), 1000, [3, 4, 5]);
+    bank.report_copy(table(1), 5);
+    bank.wait(Time::ZERO);
+    assert_eq!(bank.placer.short_of_copies(), 0);
+    bank.disk_list(1..10, |n| n);
+    assert_eq!(bank.placer.short_of_copies(), 1);
+    bank.disk_list(1..5, |n| n);
+    assert_eq!(bank.placer.short_of_copies(), 2, "no sweep has seen the second");
+    bank.disk_list(0..10, |n| n);
+    assert_eq!(bank.placer.short_of_copies(), 0);
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn what_a_large_catalog_costs_its_leader() {
     let mut bank = Bank::new();

@@ -1,0 +1,35 @@
+//! How many tables may be short of copies, between two looks at them all.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::tables::DiskId;
+
+use crate::disk_list::DiskList;
+
+/// What a sweep has counted. With millions of tables the next is a minute away, and operators go by a
+/// zero to stop the next worker.
+#[derive(Default)]
+pub(crate) struct Census {
+    /// How many tables were short.
+    pub short: u64,
+    /// How many of the others have a copy on each disk.
+    relying: BTreeMap<DiskId, u64>,
+}
+
+impl Census {
+    /// One that has looked at none of so many `tables`.
+    pub fn of_unseen(tables: u64) -> Census {
+        Census { short: tables, ..Census::default() }
+    }
+
+    /// Notes that one more table counts on `disk`.
+    pub fn rely_on(&mut self, disk: DiskId) {
+        *self.relying.entry(disk).or_default() += 1;
+    }
+
+    /// Those that were short, and those that have lost a copy since.
+    pub fn at_most(&self, disk_list: &DiskList) -> u64 {
+        let gone = self.relying.iter().filter(|(disk, _)| !disk_list.is_sure(**disk));
+        self.short + gone.map(|(_, tables)| tables).sum::<u64>()
+    }
+}
