@@ -99,7 +99,14 @@ pub struct Hindrance {
 impl Hindrance {
     /// Shortens the reason: a worker may have one for each slot, and a bank for each task.
     pub fn new(task: TaskId, reason: String) -> Hindrance {
-        let line = reason.lines().next().unwrap_or_default();
+        let mut lines = reason.lines();
+        let mut line = lines.next().unwrap_or_default().to_string();
+        // Python begins with its stack, which is indented, and gives the error after that.
+        if let Some(task) = line.strip_suffix("Traceback (most recent call last):")
+            && let Some(error) = lines.rfind(|it| it.starts_with(|c: char| !c.is_whitespace()))
+        {
+            line = format!("{task}{error}");
+        }
         Hindrance { task, reason: line[..line.floor_char_boundary(200)].into() }
     }
 }
@@ -339,4 +346,11 @@ pub enum Refusal {
     /// It takes credentials of another role.
     #[error("credentials of the role {0} do not allow that")]
     NotAllowed(Role),
+}
+
+#[test]
+fn a_hindrance_keeps_the_error_of_a_traceback() {
+    let reason = "task `t`: Traceback (most recent call last):\n  File \"t.py\"\nError: no table\n";
+    let hindrance = Hindrance::new(TaskId::delivered(0), reason.into());
+    assert_eq!(hindrance.reason, "task `t`: Error: no table");
 }

@@ -458,6 +458,8 @@ pub enum Query {
     Activity(#[serde(deserialize_with = "codec::at_most::<MAX_JOBS_ASKED, _, _>")] Vec<JobId>),
     /// Whether one of this bank's workers knows a task type.
     CanRun(Kind),
+    /// What waits here for an operator, and may hold up an account.
+    Waits(AccountId),
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
     /// The best offer so far to one of a job's bounds, as a page of one result or none.
@@ -490,6 +492,8 @@ pub enum Answer {
     Membership(Membership),
     /// How this bank is, and what waits there for an operator.
     Status(Box<BankStatus>, Vec<Wait>),
+    /// What waits for an operator.
+    Waits(Vec<Wait>),
     /// The jobs asked for that exist.
     Jobs(Vec<JobStatus>),
     /// Results, which are empty only when all have been read.

@@ -36,6 +36,19 @@ impl Client {
         Ok(status)
     }
 
+    /// What waits for an operator, and may hold up this job or table. A status lists only so many.
+    pub fn waits(&self, account: AccountId) -> Result<Vec<Wait>, Error> {
+        let answers = self.query_every_bank(Query::Waits(account))?;
+        let mut waits = self.leaderless();
+        for (_, answer) in answers {
+            if let Some(Answer::Waits(more)) = answer {
+                waits.extend(more);
+            }
+        }
+        wait::tidy(&mut waits);
+        Ok(waits)
+    }
+
     /// Why a job has no verdict yet, or a table is not freed: who holds its credit, at every bank.
     ///
     /// Each bank reads all of its state for this, so it is meant for people and not for polling.

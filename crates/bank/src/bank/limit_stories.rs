@@ -713,3 +713,18 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
     join(&mut story, "1");
     assert_eq!(delivered(&story), Some(json));
 }
+
+#[test]
+fn a_job_is_told_why_it_waits_however_many_others_do() {
+    let mut story = Story::new(Rules::default());
+    let unknown = (0..150).map(submission).map(|mut request| {
+        if let Request::Submit { kind, .. } = &mut request {
+            *kind = Kind::of("unknown");
+        }
+        request
+    });
+    for reply in story.ask(unknown) {
+        let Reply::Job(job) = reply else { panic!("it was refused") };
+        assert!(story.bank.unmatched(Some(job)).map(|wait| wait.account).eq([Some(job)]));
+    }
+}

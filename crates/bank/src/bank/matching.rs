@@ -106,14 +106,15 @@ impl Bank {
             && self.directory.get(to).is_some_and(|it| it.open && it.types.contains(kind))
     }
 
-    /// The tasks that no worker can run, by job and type.
-    pub(crate) fn unmatched(&self) -> impl Iterator<Item = Wait> {
+    /// The tasks that no worker can run, by job and type, or `only` those of one job.
+    pub(crate) fn unmatched(&self, only: Option<JobId>) -> impl Iterator<Item = Wait> {
         let is_unknown = |kind| banks_knowing(&self.directory, kind).next().is_none();
         let unknown = self.queues.unmatched().filter(move |(kind, _)| is_unknown(**kind));
-        let by_job = unknown.flat_map(|(&kind, tasks)| {
+        let by_job = unknown.flat_map(move |(&kind, tasks)| {
             tasks
                 .in_memory()
                 .jobs()
+                .filter(move |&job| only.is_none_or(|it| it == job))
                 .map(move |job| (job, kind, tasks.count(job, None, usize::MAX) as u64))
         });
         by_job.take(MAX_LISTED).map(|(job, kind, tasks)| {

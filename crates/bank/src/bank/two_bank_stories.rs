@@ -459,7 +459,7 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     while first.is_behind() {
         first.apply(&[]);
     }
-    assert_eq!((first.queues.len(), first.unmatched().count()), (10_000, 0));
+    assert_eq!((first.queues.len(), first.unmatched(None).count()), (10_000, 0));
 
     assert!(first.strays(second.id) == [(strays, (0, 0))]);
     assert!(second.is_short_of(strays, (0, 0), STOCK));

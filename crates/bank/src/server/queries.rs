@@ -93,8 +93,7 @@ impl Leader {
     pub fn complete(&self, state: &ServerState, mut explanation: Explanation) -> Answer {
         let is_live = |worker: &_| state.bank.identities.live.contains_key(worker);
         explanation.long_runs = self.reports.long_runs(explanation.account, is_live);
-        explanation.waits = waits::of(self, state);
-        explanation.waits.retain(|wait| wait.may_hold_up(explanation.account));
+        explanation.waits = waits::of(self, state, Some(explanation.account));
         Answer::Explanation(explanation)
     }
 
@@ -127,7 +126,10 @@ impl Leader {
                 Answer::Banks(bank.directory.infos().into_iter().filter(trades).collect())
             }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
-            Query::Status => Answer::Status(Box::new(self.status(state)), waits::of(self, state)),
+            Query::Status => {
+                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))
+            }
+            &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());

@@ -1,5 +1,6 @@
 //! Everything that a leader knows to wait for an operator. `status` and `explain` both ask here.
 
+use allback_protocol::AccountId;
 use allback_protocol::wait::{Need, Wait};
 
 use super::ServerState;
@@ -8,7 +9,8 @@ use super::leader::Leader;
 /// A bank names the hindered tasks of so many jobs.
 const MAX_HINDERED: usize = 20;
 
-pub(super) fn of(leader: &Leader, state: &ServerState) -> Vec<Wait> {
+/// Lists are cut short, so whoever wants `only` what may hold up one account must say so here.
+pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) -> Vec<Wait> {
     let mut waits = Vec::new();
     let witnesses = leader.missing_witnesses(&state.bank);
     if !witnesses.is_empty() {
@@ -19,8 +21,10 @@ pub(super) fn of(leader: &Leader, state: &ServerState) -> Vec<Wait> {
     if !state.bank.queues.common().is_empty() && !state.bank.queues.has_workers() {
         waits.push(Wait::of_bank(state.bank.id, Need::AnyWorker));
     }
-    waits.extend(state.bank.unmatched());
-    for (job, (runs, reason)) in state.bank.identities.hindered().into_iter().take(MAX_HINDERED) {
+    waits.extend(state.bank.unmatched(only));
+    let hindered = state.bank.identities.hindered().into_iter();
+    let hindered = hindered.filter(|(job, _)| only.is_none_or(|it| it == *job));
+    for (job, (runs, reason)) in hindered.take(MAX_HINDERED) {
         let need = Need::Unhindered { runs: *runs, reason: reason.clone() };
         waits.push(Wait { bank: state.bank.id, account: Some(job), need });
     }
@@ -36,5 +40,6 @@ pub(super) fn of(leader: &Leader, state: &ServerState) -> Vec<Wait> {
     waits.extend(cut_off.map(|(&other, _)| Wait::of_bank(state.bank.id, Need::Link(other))));
     let halts = leader.peers.iter().filter_map(|(&bank, peer)| Some((bank, peer.halt.clone()?)));
     waits.extend(halts.map(|(bank, need)| Wait::of_bank(bank, need)));
+    waits.retain(|wait| only.is_none_or(|account| wait.may_hold_up(account)));
     waits
 }

@@ -39,8 +39,7 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.client)?;
     if let Some(name) = args.job {
         let job = job::find(&client, &name)?.status()?;
-        let mut waits = if job.verdict.is_none() { client.status()?.waits } else { Vec::new() };
-        waits.retain(|wait| wait.may_hold_up(job.id));
+        let waits = if job.verdict.is_none() { client.waits(job.id)? } else { Vec::new() };
         let mut json = job::to_json(&job);
         json["waits"] = waits_json(&waits);
         let parts = [job::to_text(&job)].into_iter().chain(waits.iter().map(wait_text));

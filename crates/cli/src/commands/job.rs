@@ -240,7 +240,7 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
         // Otherwise a misspelt type would wait in silence.
         let mut looks = (0..).flat_map(|n| {
             thread::sleep(Duration::from_secs(1 << n.min(5)));
-            client.status().map(|cluster| cluster.waits).unwrap_or_default()
+            client.waits(id).unwrap_or_default()
         });
         let first = looks.find(|wait| wait.account == Some(id));
         first.map(|wait| warnings.send(Ok(News::Wait(wait))).ok())
