@@ -243,6 +243,7 @@ Each says what happened, what found it, and what fixed it.
 - [A new bank that the workers could not reach took them all away](bugs/new-bank-swallows-workers.md).
 - [With many tables, none was counted as short for 13 s after a worker had gone](bugs/short-count-is-stale.md).
 - [Two waits whose cause `status` and `explain` did not give](bugs/unnamed-waits.md).
+- [A Python job that was submitted while its workers were away was shipped, and never ran](bugs/shipped-during-an-outage.md).
 - [A folder of an earlier build was taken for damaged](bugs/versions-not-raised.md).
 - [`up` never started again if it was killed while it made credentials](bugs/half-made-credentials.md).
 - [`revoke` took the credential of a running replica whose bank had no leader](bugs/revoked-a-running-replica.md).

@@ -272,13 +272,10 @@ class Client(Tables):
             return False
         if _shipping.is_in_notebook(task._module):
             return True
-        if not (self._native.can_run(first) or self._native.allows_programs()):
-            workers = self._first_workers()
-            if not workers:
-                return self._must_ship_to_newcomers(task)
-            if not any(worker["task_types"] for worker in workers):
-                # Those that run tasks come when some wait, as under Slurm, whose `up` tells of them.
-                return os.environ.get("ALLBACK_SHIP") != "false"
+        if not (
+            self._native.can_run(first) or self._native.allows_programs() or self._has_workers()
+        ):
+            return self._must_ship_to_newcomers(task)
         is_in_doubt = _sources.edits > self._edits or not self._workers_have(task, needs)
         if is_in_doubt and self._native.allows_programs():
             return True
@@ -355,13 +352,16 @@ class Client(Tables):
         time.sleep(LOOK_EVERY)
         return self._turns_out_to_need_shipping(job, first)
 
-    def _first_workers(self) -> list[Any]:
-        """The cluster's workers. It gives the first some time to join."""
+    def _has_workers(self) -> bool:
+        """Whether any worker runs tasks. It gives the first some time to join, or to come back."""
         deadline = time.monotonic() + self._timeout
         while True:
             workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
-            if workers or time.monotonic() > deadline:
-                return workers
+            if any(worker["task_types"] for worker in workers):
+                return True
+            # Under Slurm they come only once a task waits, and its `up` tells of them.
+            if (workers and "ALLBACK_SHIP" in os.environ) or time.monotonic() > deadline:
+                return False
             time.sleep(0.1)
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:

@@ -214,6 +214,21 @@ def test_a_job_is_not_shipped_to_workers_that_will_not_take_it(tmp_path):
                     assert client.stdout.read() == "submitting\ndone\n"
 
 
+def test_a_job_is_not_shipped_because_its_workers_are_away_for_a_moment(tmp_path):
+    script = write(tmp_path, LATE, "late.py")
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        os.kill(*pids(cluster.dir, "worker"), signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        env = join_env(cluster)
+        with started("-m", "allback", "worker", "--dir=tables", "--tables-only", env=env):
+            within(60, lambda: cluster.status()["banks"][0]["workers"])
+            with started(script, env=env) as client:
+                client.stdout.readline()
+                time.sleep(0.5)
+                with started("-Pm", "allback._worker", script, env=env):
+                    assert client.stdout.readline() == "done\n"
+
+
 def test_a_job_that_comes_before_any_worker_runs(tmp_path):
     with allback.LocalCluster(1, modules=[]) as cluster:
         [worker] = pids(cluster.dir, "worker")
