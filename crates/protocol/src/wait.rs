@@ -253,7 +253,11 @@ impl Wait {
                 "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
                     .into()
             }
-            Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
+            Need::Worker(_) => {
+                "start a worker that matches or, unless it is an object's clean-up that waits, run \
+                 `allback cancel JOB`"
+                    .into()
+            }
             Need::Unhindered { .. } => {
                 "remove the cause, which for a prover that is killed is often \
                  a lack of memory, or run `allback cancel JOB`"
