@@ -18,12 +18,21 @@ At first each table could take half by itself, so that many took nearly all, and
 
 **The second fix.** A check afterwards misses a disk that is wrong only once: a test on a loop device still got a wrong `done`. So a page is now checked *before* its reader sees it, and then never leaves memory (`store/src/cache/lock.rs`).
 
-- The first `map` locks the file's pages and checks them, and the last to let go unlocks them. Provers and other workers map those very pages. The witness spares the hash of what has stayed in memory since the last lock.
+- The first `map` locks the file's pages and checks them, which stay locked until nobody maps them. Provers and other workers map those very pages. The witness spares the hash of what has stayed in memory since the last lock.
 - Locks take at most half of the memory that is left, by the kernel's own count for the machine and each control group, which is read again after every 16 MiB.
-- A worker puts on disk only as much as it may lock, which by default is 8 MiB for an ordinary user. Beyond that it does as a client does.
 - `read` takes each chunk into a buffer of its own, and hashes that. It is exact for a table of any size.
 
-**What is left.** A mapping for which the machine has no memory. Its pages must come and go while it is read, by a task's own instructions, a system call or a prover, and only the kernel is there when one comes. We tried, as an ordinary user on Linux 7.3:
+**What that broke.** A tester of the fix found three things.
+
+- A worker that might not lock a copy sealed it in memory instead, as a client does. So an ordinary user's worker, or any behind `up --tls`, kept 300 MB under a budget of 32 MB, where no kernel could reclaim them,
+  and fetched them anew for each task. That part is undone: it broke the budget on every sound disk, and a user who wants both can raise the limit or the budget.
+- A lock was never given up, so a task that then took memory of its own went over its container's limit. A worker now looks every 5 to 500 ms, by how much is left, and gives up all locks once less is left than is locked.
+  That was measured against a stand-in for a control group's files, and never with a real limit.
+- Locking and unlocking counted toward a run's time limit, and stopped 8 of 13 runs that read one byte of 1 GB. Now the clock stands for the first, and no run does the second.
+
+Their tests are `a_worker_that_may_not_lock_memory_keeps_to_its_budget`, `a_lock_is_given_up…` and `reading_in_a_copy_that_is_cached_on_disk…`.
+
+**What is left.** A mapping for which the machine has no memory, or that a worker may not lock. Its pages must come and go while it is read, by a task's own instructions, a system call or a prover, and only the kernel is there when one comes. We tried, as an ordinary user on Linux 7.3:
 
 | | |
 |---|---|
@@ -33,8 +42,8 @@ At first each table could take half by itself, so that many took nearly all, and
 `known/tables/disk_wrong_under_a_huge_table.sh` shows it. A file system of our own, through FUSE, would be there too. We did not build one: most containers lack the device, and it needs a process that outlives the workers. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
 Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
 
-**Tests.** `cache::no_page_of_a_mapped_copy…`, `a_partial_read_of_a_copy_on_disk…`, `a_worker_caches_on_disk_only_what_it_could_lock…`, `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
+**Tests.** `cache::no_page_of_a_mapped_copy…`, `a_partial_read_of_a_copy_on_disk…`, `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
 
-**Cost.** What is mapped can no longer be reclaimed by the kernel. A client, and a worker that may not lock memory, may hold more than the memory budget, and fetch again what the disk would have kept. A `read` of a copy on disk hashes 256 KiB at least. A run that maps one of 100 MB, which no other has locked, went from 1.4 to 7.5 ms (one run each of 300 tasks, the second of a development build).
+**Cost.** What is mapped is reclaimed only once its worker has seen that memory is short. A client may hold more than its memory budget. A `read` of a copy on disk hashes 256 KiB at least. A run that maps one of 100 MB, which no other has locked, went from 1.4 to 7.5 ms (one run each of 300 tasks, the second of a development build).
 The witness costs only for tables that are cached on disk: 0.7 ms for each run that maps one of 100 MB, where an empty run took 0.04 (one run each, on a busy machine), and in proportion for larger ones. Each worker that adopts such a copy hashes it once, and the witness counts in its resident size.
 The first run after the kernel has dropped a table's pages reads them all again, however few it needed. Without `/proc/self/pagemap`, every run hashes all that it has mapped.

@@ -1,7 +1,7 @@
 # A task maps a table that its machine has no memory for, so that it cannot be locked there. The disk gives one wrong
 # byte for a page that the kernel had dropped, and is right again by the time that the page is checked.
 . "$(dirname "$0")/../rig.sh"
-sed 's/^MemAvailable:.*/MemAvailable: 4000 kB/' /proc/meminfo >"$top/meminfo" && mount --bind "$top/meminfo" /proc/meminfo || exit 2
+[ -n "${ENOUGH_MEMORY-}" ] || { sed 's/^MemAvailable:.*/MemAvailable: 4000 kB/' /proc/meminfo >"$top/meminfo" && mount --bind "$top/meminfo" /proc/meminfo; } || exit 2
 truncate -s 32M "$top/image" && mkfs.ext4 -q -b 4096 "$top/image" && mkdir "$top/cache" || exit 2
 mount -o loop "$top/image" "$top/cache" || exit 2
 trap 'kill $pids 2>/dev/null; wait 2>/dev/null; umount -l "$top/cache"; rm -rf "$top"' EXIT
@@ -35,7 +35,7 @@ def read(cx):
     drop_pages()
 END
 export TOP=$top ALLBACK_PYTHON=python
-up --banks 1 --workers 1 -- "$ALLBACK" worker --python "$top/work.py" --memory-budget 1MB --cache-dir "$top/cache"
+up --banks 1 --workers 1 -- ${WRAPPER-} "$ALLBACK" worker --python "$top/work.py" --memory-budget 1MB --cache-dir "$top/cache"
 ends 30 read '[]' || exit 0
 said=$("$ALLBACK" status job) && [ -n "$said" ] || exit 2
 grep -q "a mark" <<<"$said" && exit 0

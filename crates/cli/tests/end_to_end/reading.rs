@@ -210,6 +210,29 @@ fn a_task_can_map_more_than_the_memory_budget() {
 }
 
 #[test]
+fn a_worker_that_may_not_lock_memory_keeps_to_its_budget() {
+    const CAP_IPC_LOCK: libc::c_ulong = 14;
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());
+    // SAFETY: these are plain system calls.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(&mut reader, || {
+            libc::prctl(libc::PR_CAPBSET_DROP, CAP_IPC_LOCK, 0, 0, 0);
+            libc::setrlimit(libc::RLIMIT_MEMLOCK, &libc::rlimit { rlim_cur: 0, rlim_max: 0 });
+            Ok(())
+        })
+    };
+    let _reader = Process::start(reader.env("ALLBACK_MEMORY_BUDGET", "8MB"));
+    let tables = put(&client, 1, 20 * MB);
+    let status = done(&client.submit("job", &Reader::Hold(tables.clone())).unwrap());
+    assert_eq!(status.counters["wrong"], 0);
+    let on_disk =
+        || total(&client, |bank| bank.workers.iter().map(|it| it.usage.overflow_bytes).sum());
+    eventually("it is cached on disk", || on_disk() > 0);
+}
+
+#[test]
 fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");

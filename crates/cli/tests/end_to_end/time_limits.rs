@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback::status::EventKind;
@@ -228,4 +230,26 @@ fn a_wait_for_a_table_does_not_use_up_a_limit() {
     assert_eq!(job.wait_timeout(Duration::from_millis(3500)).unwrap().verdict, None);
     signal(up.pids("worker")[0], libc::SIGCONT);
     assert!(!done(&job).counters.contains_key("instead"));
+}
+
+/// Stands in for the system's, and is slow in a worker that is told so.
+#[unsafe(no_mangle)]
+extern "C" fn mlock(start: *const libc::c_void, len: usize) -> i32 {
+    static CALLS: AtomicUsize = AtomicUsize::new(0);
+    if std::env::var_os("SLOW_THIRD_LOCK").is_some() && CALLS.fetch_add(1, Relaxed) == 2 {
+        std::thread::sleep(Duration::from_millis(3500));
+    }
+    // SAFETY: the call changes no memory.
+    unsafe { libc::syscall(libc::SYS_mlock, start, len) as i32 }
+}
+
+#[test]
+fn reading_in_a_copy_that_is_cached_on_disk_does_not_count_toward_a_limit() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--workers 1 --banks 1");
+    let flags = [("ALLBACK_MEMORY_BUDGET", "0"), ("SLOW_THIRD_LOCK", "1")];
+    let (_reader, client) = (Process::start(lone_worker(&up).envs(flags)), up.client());
+    let [one, two] = [1, 2].map(|it| Timed::Map(client.put(vec![it; 1 << 20]).unwrap()));
+    let task = Timed::Within(3000, vec![one.clone(), two, one, Timed::Effects]);
+    assert!(!done(&client.submit("job", &task).unwrap()).counters.contains_key("instead"));
 }

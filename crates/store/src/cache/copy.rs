@@ -6,8 +6,8 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(crate) struct Cached {
     progress: watch::Receiver<FillProgress>,
     /// Set once it is whole.
     whole: OnceLock<Whole>,
+    /// How many readers want it [locked](super::lock).
+    lockers: AtomicUsize,
     /// Last, so that the budget is given back after the memory.
     pub(super) charge: Charge,
 }
@@ -54,7 +56,7 @@ pub(crate) struct Span<'a> {
     chunks: Range<usize>,
 }
 
-/// While this lives, a copy on disk is [locked](super::lock) in memory.
+/// While this lives, a copy on disk is [locked](super::lock) in memory, unless that runs short.
 pub(super) struct Locked(Arc<Cached>);
 
 /// Why a copy will never be whole.
@@ -138,9 +140,18 @@ impl Cached {
     }
 
     /// Locks a copy on disk in memory, if it can, and then checks it. This may read the disk.
-    pub(super) fn lock(self: &Arc<Self>) -> Option<Locked> {
-        let (disk, whole) = self.on_disk().zip(self.whole.get())?;
-        disk.lock((self.table, whole.digest), &whole.is_spoilt).then(|| Locked(self.clone()))
+    pub(super) fn lock(&self) -> bool {
+        let on_disk = self.on_disk().zip(self.whole.get());
+        on_disk.is_some_and(|(disk, whole)| disk.lock((self.table, whole.digest), &whole.is_spoilt))
+    }
+
+    /// Unlocks a copy on disk if memory `is_short` or no reader wants it locked, and says whether any does.
+    pub(super) fn unlock(&self, is_short: bool) -> bool {
+        let is_wanted = self.lockers.load(SeqCst) > 0;
+        if let Some(disk) = self.on_disk().filter(|_| is_short || !is_wanted) {
+            disk.unlock();
+        }
+        is_wanted
     }
 
     /// Appends a `range` of its bytes to `out`, unless it is damaged, and says whether it has. This may read the disk.
@@ -216,9 +227,17 @@ impl Cached {
     }
 }
 
+impl Locked {
+    pub fn new(copy: &Arc<Cached>) -> Option<Locked> {
+        copy.on_disk()?;
+        copy.lockers.fetch_add(1, SeqCst);
+        Some(Locked(copy.clone()))
+    }
+}
+
 impl Drop for Locked {
     fn drop(&mut self) {
-        self.0.on_disk().expect("no other is locked").unlock();
+        self.0.lockers.fetch_sub(1, SeqCst);
     }
 }
 
@@ -231,7 +250,15 @@ impl Filler {
     ) -> Self {
         let (sender, progress) = watch::channel(FillProgress::default());
         let (manifest, whole) = Default::default();
-        let copy = Arc::new(Cached { table, backing, manifest, progress, whole, charge });
+        let copy = Arc::new(Cached {
+            table,
+            backing,
+            manifest,
+            progress,
+            whole,
+            lockers: 0.into(),
+            charge,
+        });
         let chunks = 0..(copy.len() as usize).div_ceil(CHUNK_BYTES);
         let writer = writer.map(|file| Arc::new(Aside::new(file)));
         let untaken = Mutex::new(Vec::from_iter((!chunks.is_empty()).then_some(chunks)));

@@ -16,7 +16,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, SystemTime};
 
 use allback_protocol::TableId;
@@ -44,8 +44,9 @@ struct MappedFile {
     memory: MmapRaw,
     file: File,
     witness: Mutex<Witness>,
-    /// For how many readers it is locked in memory.
-    locks: Mutex<usize>,
+    /// Held while it is being locked in memory and checked.
+    locking: Mutex<()>,
+    is_locked: AtomicBool,
 }
 
 /// Is dropped on a thread of its own, since letting go of a file takes as long as its disk likes.
@@ -129,7 +130,8 @@ impl OnDisk {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
         let witness = Mutex::new(Witness::new(&file)?);
         let _explained = Explained::new(&memory);
-        Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, witness, locks: 0.into() })))
+        let (locking, is_locked) = Default::default();
+        Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, witness, locking, is_locked })))
     }
 
     fn file(&self) -> &File {
@@ -168,27 +170,25 @@ impl OnDisk {
         }
     }
 
-    /// Keeps it in memory for one more reader, if it can, and says whether that must [unlock](OnDisk::unlock) it.
-    /// Notes that it `is_spoilt` if the pages that it then has are not the table's.
+    /// Keeps it in memory, if it can, and says whether it does. Notes that it `is_spoilt` if the pages that it then
+    /// has are not the table's.
     pub fn lock(&self, of: (TableId, Digest), is_spoilt: &AtomicBool) -> bool {
-        let mut readers = self.0.locks.lock();
-        if *readers == 0 {
+        let _turn = self.0.locking.lock();
+        // It is noted first, so that an unlock which comes meanwhile has the last word.
+        if !self.0.is_locked.swap(true, SeqCst) {
             if !lock::lock(&self.0.memory) {
+                self.0.is_locked.store(false, SeqCst);
                 return false;
             }
             let mut witness = self.0.witness.lock();
             self.judge(of.0, is_spoilt, || witness.check_locked(self.file(), of));
         }
-        *readers += 1;
         true
     }
 
     pub fn unlock(&self) {
-        let mut readers = self.0.locks.lock();
-        *readers -= 1;
-        if *readers == 0 {
-            lock::unlock(&self.0.memory);
-        }
+        lock::unlock(&self.0.memory);
+        self.0.is_locked.store(false, SeqCst);
     }
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.

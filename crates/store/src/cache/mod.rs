@@ -73,8 +73,6 @@ pub(crate) struct Cache {
     max_small_copies: usize,
     /// Says how much more memory this process could take.
     spare_memory: fn() -> u64,
-    /// How much of the copies on disk it could lock in memory. A client locks none that it could seal there.
-    lockable: u64,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
     /// Set once the node knows its cluster, before which it reads nothing.
@@ -193,8 +191,13 @@ impl Cache {
             return Err(StoreError::Folder { path: overflow.0, cause });
         }
         let descriptors = files::allow_many();
+        lock::allow_much();
         let max_files = if options.as_files { descriptors as usize / 4 } else { usize::MAX };
-        let disk = overflow.capacity().min(options.cache_disk_budget.unwrap_or(u64::MAX));
+        // A client has no flags, so what its disk cannot take may stay in the rest of its memory.
+        let instead =
+            if role == Role::Client { options.memory_budget.saturating_mul(2) } else { 0 };
+        let disk =
+            overflow.capacity().max(instead).min(options.cache_disk_budget.unwrap_or(u64::MAX));
         let copies = || LruCache::unbounded_with_hasher(FxBuildHasher);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u64;
         let transfers = MIN_TRANSFERS.max(cores / 2);
@@ -219,7 +222,6 @@ impl Cache {
             descriptors,
             max_small_copies: MAX_SMALL_COPIES.min(max_files),
             spare_memory: spare::memory,
-            lockable: if role == Role::Disk { lock::allow_much() } else { 0 },
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
             own: Mutex::new(own),
@@ -453,10 +455,13 @@ impl Cache {
         let still_hangs =
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
-        // A disk may change a page under its reader. So a copy that could not be locked stays in memory beyond
-        // the budget, but with all others of its kind it takes only half of what is left.
-        let lockable = if self.has_descriptor() { self.lockable } else { 0 };
-        let stretch = (lockable < self.budget.disk).then(|| (self.spare_memory)() / 2);
+        // A disk may change a page under its reader, and a client has no run that could be voided for that. A copy
+        // there also takes a descriptor. So such a copy stays in memory beyond the budget, but with all others of
+        // its kind it takes only half of what is left, unless a client's disk is in trouble.
+        let spare = (self.name.is_none() || !self.has_descriptor()).then(self.spare_memory);
+        let has_no_other_way =
+            self.name.is_none() && trouble.is_some() && spare.is_some_and(|it| len <= it);
+        let trouble = trouble.filter(|_| !has_no_other_way);
         let decision = self.update(|machine| {
             // The lock may have taken a while.
             let now = uptime();
@@ -480,8 +485,8 @@ impl Cache {
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
-                    let shuns_disk = on_disk + len > lockable
-                        && stretch.is_some_and(|most| beyond + len <= most);
+                    let shuns_disk =
+                        has_no_other_way || spare.is_some_and(|it| beyond + len <= it / 2);
                     let tier = if shuns_disk { Tier::Memory } else { tier };
                     let room = Arc::new(Room {
                         number: fastrand::u64(..),
@@ -868,24 +873,48 @@ fn small_copies_are_bounded_while_idle_and_stay_private_while_in_use() {
     assert_eq!(cache.tables().len(), 4);
 }
 
+/// Gives a copy that is yet to be filled, if there is room for one at once.
+#[cfg(test)]
+async fn claim_now(cache: &Cache, serial: u64, len: u64) -> Option<Filler> {
+    let table = TableId::new(allback_protocol::BankId::FIRST, serial);
+    let digest = Digest { len, checksum: [0; 32], likeness: Default::default() };
+    match cache.claim(Wanted { table, len, job: None }, digest, InHand::default(), Need::Now).await
+    {
+        Claim::Fill(filler) => Some(filler),
+        _ => None,
+    }
+}
+
 #[tokio::test]
-async fn a_worker_caches_on_disk_only_what_it_could_lock_and_keeps_to_both_budgets_together() {
+async fn a_worker_goes_beyond_its_memory_budget_only_for_descriptors_and_keeps_to_both_budgets_together()
+ {
     let (folder, len) = (tempfile::tempdir().unwrap(), 2 * SMALL_BYTES);
     let (cache_dir, cache_disk_budget) = (Some(folder.path().into()), Some(3 * len));
     let options = Options { memory_budget: 0, cache_dir, cache_disk_budget, ..Options::default() };
-    let mut cache = Cache::new(&options, Role::Disk).unwrap();
-    (cache.lockable, cache.spare_memory) = (len, || u64::MAX);
-    let (bank, mut held) = (allback_protocol::BankId::FIRST, Vec::new());
+    let (mut cache, mut held) = (Cache::new(&options, Role::Disk).unwrap(), Vec::new());
+    cache.spare_memory = || u64::MAX;
     for serial in 0..4 {
-        let wanted = Wanted { table: TableId::new(bank, serial), len, job: None };
-        let digest = Digest { len, checksum: [0; 32], likeness: Default::default() };
-        if let Claim::Fill(filler) = cache.claim(wanted, digest, InHand::default(), Need::Now).await
-        {
-            held.push(filler);
-        }
+        held.extend(claim_now(&cache, serial, len).await);
+        cache.descriptors = 0;
     }
     let on_disk = Vec::from_iter(held.iter().map(|it| it.copy().is_on_disk()));
     assert_eq!(on_disk, [true, false, false]);
+}
+
+#[tokio::test]
+async fn a_client_without_a_disk_keeps_a_table_in_whatever_memory_is_left() {
+    let (folder, len) = (tempfile::tempdir().unwrap(), 4 * SMALL_BYTES);
+    // No folder can be made there.
+    let file = folder.path().join("file");
+    std::fs::write(&file, "").unwrap();
+    let options =
+        Options { memory_budget: len, dir: Some(file.join("folder")), ..Options::default() };
+    let mut cache = Cache::new(&options, Role::Client).unwrap();
+    cache.spare_memory = || 5 * SMALL_BYTES;
+    cache.check_fit(len, 0).unwrap();
+    assert!(claim_now(&cache, 0, len).await.is_none(), "it tries the disk first");
+    assert!(claim_now(&cache, 0, len + 2 * SMALL_BYTES).await.is_none());
+    assert!(!claim_now(&cache, 0, len).await.unwrap().copy().is_on_disk());
 }
 
 #[tokio::test]

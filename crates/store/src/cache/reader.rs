@@ -16,7 +16,9 @@ use rustc_hash::FxHashMap;
 
 use super::copy::{Cached, Locked};
 use super::index::uptime;
+use super::lock::Locks;
 use super::machine::Uptime;
+use super::spare;
 use super::witness::Sight;
 
 /// A table's bytes, read-only and page-aligned, shared by every reader on this machine.
@@ -62,6 +64,7 @@ pub(crate) struct Watch {
     /// Whether runs may hand each other mappings even while they last.
     are_all_shared: AtomicBool,
     has_misled: AtomicBool,
+    locks: Arc<Locks>,
 }
 
 struct Watched {
@@ -71,6 +74,11 @@ struct Watched {
 }
 
 impl Watch {
+    /// Keeps its locks from taking memory that is needed.
+    pub async fn tend_locks(&self) {
+        self.locks.clone().tend(spare::memory_to_lock).await
+    }
+
     pub fn share_all(&self) {
         if !self.are_all_shared.load(Relaxed) {
             self.are_all_shared.store(true, Relaxed);
@@ -237,7 +245,7 @@ impl Reader {
 
 impl Hold {
     fn new(copy: Arc<Cached>, watch: &Arc<Watch>, has_outlived_its_run: bool) -> Option<Arc<Hold>> {
-        let _locked = copy.lock();
+        let _locked = watch.locks.lock(&copy);
         if copy.is_damaged() {
             return None;
         }

@@ -12,6 +12,9 @@ struct Pool {
     locked: u64,
 }
 
+/// Tasks could take so much before anybody has looked again, so no lock may leave less.
+const LEAST_LEFT: u64 = 64 << 20;
+
 /// The least that its machine, or any control group that it is in, has in all.
 pub(crate) fn all_memory() -> Option<u64> {
     pools().iter().map(|it| it.all).min()
@@ -24,7 +27,11 @@ pub(super) fn memory() -> u64 {
 
 /// How much more may be locked, so that each of those still has as much left as is locked in it.
 pub(super) fn memory_to_lock() -> u64 {
-    pools().iter().map(|it| it.left.saturating_sub(it.locked) / 2).min().unwrap_or(0)
+    pools()
+        .iter()
+        .map(|it| it.left.saturating_sub(it.locked.max(LEAST_LEFT)) / 2)
+        .min()
+        .unwrap_or(0)
 }
 
 fn pools() -> Vec<Pool> {
