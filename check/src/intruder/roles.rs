@@ -150,7 +150,7 @@ impl<'a> Intruder<'a> {
         let mut link = self.admitted(&client, joining(0))?;
         let opened = link.commit(1, vec![Request::OpenTable]).unwrap_or_default();
         let [Reply::Table(table, extent)] = opened[..] else { bail!("a client gets no table") };
-        let cycle = Request::Fill { table, references: vec![(table, extent)] };
+        let cycle = Request::Fill { table, references: vec![(table, extent)], job: None };
         let nowhere = Request::ReserveIds { home: BankId(999), count: 1 };
         let replies = link.commit(2, vec![cycle, nowhere]).context("no receipt")?;
         for (reply, what) in replies.into_iter().zip(["a table in itself", "ids at no bank"]) {

@@ -177,6 +177,8 @@ pub enum Request {
         table: TableId,
         /// The tables that it contains, with their extents. All were made before it.
         references: Vec<(TableId, Extent)>,
+        /// As in [`Contents::job`].
+        job: Option<JobId>,
     },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),
@@ -254,6 +256,8 @@ pub struct Contents {
     pub references: Vec<(TableId, Extent)>,
     /// The task to run when it is freed.
     pub cleanup: Option<Cleanup>,
+    /// The job whose task waits for this put, and whose part of the bank's limit it counts toward.
+    pub job: Option<JobId>,
 }
 
 /// A task that belongs to no job, and runs when a table is freed.
@@ -273,7 +277,7 @@ impl Request {
         match self {
             Request::Submit { tables, .. } => tables.len(),
             Request::Fill { references, .. } => references.len(),
-            Request::OpenTableWith(Contents { references, cleanup }) => {
+            Request::OpenTableWith(Contents { references, cleanup, .. }) => {
                 references.len() + cleanup.as_ref().map_or(0, |task| task.tables.len())
             }
             _ => 0,

@@ -30,7 +30,7 @@ impl Identity {
                 self.fill_reserved_id(beside.handle.table().home(), references, inner).await?
             }
             None => {
-                let contents = Contents { references, cleanup: None };
+                let contents = Contents { references, cleanup: None, job: None };
                 self.open_with(Request::OpenTableWith(contents), inner).await?
             }
         };
@@ -45,7 +45,7 @@ impl Identity {
         let cleanup = Some(Cleanup { kind: CLEANUP, tables, payload });
         let table = self
             .open_with(
-                Request::OpenTableWith(Contents { references: Vec::new(), cleanup }),
+                Request::OpenTableWith(Contents { references: Vec::new(), cleanup, job: None }),
                 carried,
             )
             .await?;
@@ -115,8 +115,10 @@ impl Identity {
         let opened = self.request(Request::ReserveIds { home, count: 1 }, &[]).await;
         let Outcome::Tables(mut reserved_ids) = opened else { return None };
         let reserved_id = self.hold(reserved_ids.pop()?.0);
-        let filled =
-            self.request(Request::Fill { table: reserved_id.handle.table(), references }, inner);
+        let filled = self.request(
+            Request::Fill { table: reserved_id.handle.table(), references, job: None },
+            inner,
+        );
         let is_filled = match filled.await {
             Outcome::Cancelled if self.has_file_failed() => return None,
             outcome => matches!(outcome, Outcome::Ok),

@@ -4,6 +4,7 @@
 //! before anyone can refer to the table, so tables cannot form a cycle.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Add, Sub};
 
 use allback_catalog::Catalog;
 use allback_credit::{Ledger, Share};
@@ -11,7 +12,7 @@ use allback_protocol::limits::REFERENCE_BYTES;
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
 use allback_protocol::task::Kind;
-use allback_protocol::{TableId, WorkerId};
+use allback_protocol::{JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
@@ -27,10 +28,9 @@ pub(crate) struct Containers {
     of_clients: usize,
     /// The same for the limit on those that tasks have put.
     of_tasks: usize,
+    /// Each job's part of that. A table that was unsaved is no job's, since any worker may have saved it.
+    of_jobs: BTreeMap<JobId, usize>,
 }
-
-/// How large a table may be that tasks put when they have just reached their limit.
-const LARGEST_OVER_LIMIT: usize = 100_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
@@ -40,6 +40,7 @@ pub(crate) struct Contents {
     pub born: WorkerId,
     pub since: Stamp,
     pub is_a_clients: bool,
+    pub job: Option<JobId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,7 +113,7 @@ impl Containers {
     /// Takes over a table from a bank that retires, without moving any credit.
     pub fn adopt(&mut self, table: TableId, contents: Contents) {
         self.remove(table);
-        *self.total_for(&contents) += contents.weight();
+        self.count(&contents, usize::add);
         self.by_table.insert(table, contents);
     }
 
@@ -124,19 +125,25 @@ impl Containers {
     }
 
     pub fn remove(&mut self, table: TableId) -> Option<Contents> {
-        self.by_table.remove(&table).inspect(|it| *self.total_for(it) -= it.weight())
+        self.by_table.remove(&table).inspect(|it| self.count(it, usize::sub))
     }
 
-    /// Whether `contents` are a task's, and too much beside the others. Beyond the `limit` ever smaller ones
-    /// are, so that a job with long lists fails while others still have room for their short ones.
+    /// Whether `contents` are a task's, and too much beside the others. Beyond the `limit`, a job may have only as
+    /// many as are left below twice that. So one that has many fails, and leaves room for those that have few.
     pub fn is_too_much_for_tasks(&self, contents: &Contents, limit: usize) -> bool {
         let left = (2 * limit).saturating_sub(self.of_tasks);
-        let is_over = self.of_tasks >= limit && !contents.is_a_clients;
-        is_over && contents.weight() * limit > LARGEST_OVER_LIMIT * left
+        let has_its_part = |job| self.of_jobs.get(&job).unwrap_or(&0) + contents.weight() > left;
+        self.of_tasks >= limit && !contents.is_a_clients && contents.job.is_none_or(has_its_part)
     }
 
-    fn total_for(&mut self, contents: &Contents) -> &mut usize {
-        if contents.is_a_clients { &mut self.of_clients } else { &mut self.of_tasks }
+    /// Has `contents` `change` each total that they are part of.
+    fn count(&mut self, contents: &Contents, change: fn(usize, usize) -> usize) {
+        let total = if contents.is_a_clients { &mut self.of_clients } else { &mut self.of_tasks };
+        *total = change(*total, contents.weight());
+        if let Some(job) = contents.job {
+            let part = change(self.of_jobs.remove(&job).unwrap_or(0), contents.weight());
+            self.of_jobs.extend((part > 0).then_some((job, part)));
+        }
     }
 
     pub fn of_clients(&self) -> usize {
@@ -186,6 +193,7 @@ fn a_table_keeps_its_first_contents() {
             born,
             since: Stamp::default(),
             is_a_clients: false,
+            job: None,
         };
         containers.fill(outer, contents, &mut ledger);
         table

@@ -276,6 +276,7 @@ mod tests {
                 born,
                 since,
                 is_a_clients: false,
+                job: None,
             }))
         });
         bank.deferred.give_back([head].into_iter());

@@ -318,7 +318,8 @@ fn a_task_that_flushes_too_many_names_fails_its_job() {
 fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
     let mut story = Story::new(Rules::default());
     let references = vec![(story.open_tables(1)[0], Default::default()); 100_000];
-    let outer = story.ask([Request::OpenTableWith(Contents { references, cleanup: None })]);
+    let outer =
+        story.ask([Request::OpenTableWith(Contents { references, cleanup: None, job: None })]);
     let Reply::Table(outer, _) = outer[0] else { panic!("it was refused") };
     let replies = story.ask(vec![Request::KeepReferences(outer); 100]);
     assert!(matches!(replies[..2], [Reply::Tables(_), Reply::Later]));
@@ -338,7 +339,7 @@ fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     // Searching the task for each of them takes over ten seconds.
     let before = computed();
     let references = tables.iter().map(|&table| (table, Default::default())).collect();
-    let requests = vec![Request::OpenTableWith(Contents { references, cleanup: None })];
+    let requests = vec![Request::OpenTableWith(Contents { references, cleanup: None, job: None })];
     let replies = story.commit(Commit { sent: vec![child()], requests, ..Commit::default() });
     let took = computed() - before;
     assert!(matches!(replies[..], [Reply::Table(..)]) && took < Duration::from_secs(3), "{took:?}");
@@ -513,7 +514,7 @@ const OBJECTS: usize = 100;
 fn object() -> Request {
     let cleanup =
         Some(Cleanup { kind: KIND, tables: Default::default(), payload: vec![0; 20_000] });
-    Request::OpenTableWith(Contents { references: Vec::new(), cleanup })
+    Request::OpenTableWith(Contents { references: Vec::new(), cleanup, job: None })
 }
 
 impl Story {

@@ -69,7 +69,7 @@ impl Bank {
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
             Request::ReserveIds { home, count } => self.keep_reserved_ids(worker, home, count),
-            Request::Fill { table, references } => self.fill(worker, table, references),
+            Request::Fill { table, references, job } => self.fill(worker, table, references, job),
             Request::KeepReferences(table) => self.keep_references(worker, table),
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
             Request::NameType(kind, name) => {

@@ -9,7 +9,7 @@ use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
 
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, TableId, WorkerId};
+use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -59,6 +59,7 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
         references: Vec<(TableId, Extent)>,
+        job: Option<JobId>,
     ) -> Result<Reply, Refusal> {
         let identity = self.identities.committing(worker);
         let is_client = identity.profile.is_client();
@@ -66,7 +67,8 @@ impl Bank {
             return Err(Refusal::NoSuchTable);
         }
         let done = self.call_home(worker, Purpose::Fill(table), |bank| {
-            let contents = bank.gather(worker, commit::Contents { references, cleanup: None })?;
+            let contents =
+                bank.gather(worker, commit::Contents { references, cleanup: None, job })?;
             Ok(TableWork::Fill(table, contents.into()))
         })?;
         let Some(unwanted) = done else { return Ok(Reply::Later) };
@@ -85,7 +87,7 @@ impl Bank {
     pub(super) fn gather(
         &mut self,
         worker: WorkerId,
-        commit::Contents { references, cleanup }: commit::Contents,
+        commit::Contents { references, cleanup, job }: commit::Contents,
     ) -> Result<Contents, Refusal> {
         if cleanup.is_some() && self.frontier().cleanup_bytes() > self.rules.cleanup_bytes {
             return Err(Refusal::OverLimit(Limit::Cleanups));
@@ -116,6 +118,7 @@ impl Bank {
             born: worker,
             since: self.events.now(),
             is_a_clients,
+            job: job.filter(|_| !is_a_clients),
         })
     }
 
@@ -313,7 +316,7 @@ fn what_is_put_in_an_unsaved_table_whose_home_was_written_off_is_held_back() {
     let (references, since) = (vec![(inner, Extent::default())], bank.events.now());
     bank.keep_contents(
         outer,
-        Contents { references, cleanup: None, born, since, is_a_clients: false },
+        Contents { references, cleanup: None, born, since, is_a_clients: false, job: None },
     );
     assert_eq!(bank.epochs.shares().count(), 1);
 }

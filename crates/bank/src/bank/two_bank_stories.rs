@@ -247,12 +247,12 @@ fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
     let Reply::Tables(ids) = call(Request::ReserveIds { home: BankId(1), count: 3 }) else {
         panic!()
     };
-    let fill = |&(table, _): &_| Request::Fill { table, references: references.clone() };
+    let fill = |&(table, _): &_| Request::Fill { table, references: references.clone(), job: None };
     let replies = Vec::from_iter(ids.iter().map(fill).map(call));
     assert_eq!(replies, [Reply::Ok, Reply::Ok, over.clone()]);
 
     // At its own, until it lets go of some.
-    let open = Request::OpenTableWith(Contents { references, cleanup: None });
+    let open = Request::OpenTableWith(Contents { references, cleanup: None, job: None });
     let replies = [(); 3].map(|()| ask(&mut first, open.clone()));
     let [Reply::Table(outer, _), Reply::Table(..), refused] = replies else { panic!() };
     assert_eq!(refused, over);
@@ -278,19 +278,23 @@ fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
     let Reply::Tables(ids) = call(Request::ReserveIds { home: BankId::FIRST, count: 3 }) else {
         panic!()
     };
-    let fill = |&(table, _): &_| Request::Fill { table, references: references(80_000) };
+    let fill = |&(table, _): &_| Request::Fill { table, references: references(80_000), job: None };
     let replies = Vec::from_iter(ids.iter().map(fill).map(call));
     assert_eq!(replies, [Reply::Ok, Reply::Ok, over.clone()]);
     assert!(first.contents.get(ids[2].0).is_some());
 
-    // At its own, where long lists are refused first, until it lets go of some.
-    let open =
-        |count| Request::OpenTableWith(Contents { references: references(count), cleanup: None });
-    let replies = [80_000, 80_000, 80_000, 39_990, 10].map(|it| ask(&mut second, open(it)));
-    assert_eq!(replies.each_ref().map(|it| *it == over), [false, false, true, false, true]);
+    // At its own, where a job that has many is refused, however short its lists, until it lets go of some.
+    let open = |job, count| {
+        let job = Some(JobId::new(BankId::FIRST, job));
+        Request::OpenTableWith(Contents { references: references(count), cleanup: None, job })
+    };
+    let puts = [(0, 80_000), (0, 30_000), (0, 10), (1, 80_000), (1, 10), (2, 9_990), (3, 10)];
+    let replies = puts.map(|(job, count)| ask(&mut second, open(job, count)));
+    let refused = replies.each_ref().map(|it| *it == over);
+    assert_eq!(refused, [false, false, true, false, true, false, true]);
     let Reply::Table(outer, _) = replies[0] else { panic!() };
     commit(&mut second, Commit { dropped: vec![outer], ..Commit::default() });
-    assert!(matches!(ask(&mut second, open(10)), Reply::Table(..)));
+    assert!(matches!(ask(&mut second, open(0, 10)), Reply::Table(..)));
 }
 
 /// Has `to` take all that `sender` has for it.

@@ -58,7 +58,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
     let long = "x".repeat(257);
     let commits = |table| {
         let references = vec![(table, extent); 200_000];
-        let outer = Request::OpenTableWith(Contents { references, cleanup: None });
+        let outer = Request::OpenTableWith(Contents { references, cleanup: None, job: None });
         let saved = vec![Copies { table, digest, disks: (0..1000).map(DiskId).collect() }];
         [
             Commit { saved, ..Commit::default() },
@@ -102,8 +102,9 @@ fn a_client_fills_only_the_ids_that_it_has_reserved_and_makes_no_cycle() {
     let reserve = |home| Request::ReserveIds { home: BankId(home), count: 1 };
     let [plain, id, other] = [Request::OpenTable, reserve(0), reserve(0)].map(|it| client.open(it));
     let within = |table| vec![(table, Default::default())];
-    let fill = |table, inner| Request::Fill { table, references: within(inner) };
-    let outer = Request::OpenTableWith(Contents { references: within(id), cleanup: None });
+    let fill = |table, inner| Request::Fill { table, references: within(inner), job: None };
+    let outer =
+        Request::OpenTableWith(Contents { references: within(id), cleanup: None, job: None });
     let pin = Request::Pin { name: "pin".into(), table: id, extent: Default::default() };
     for request in [fill(plain, plain), fill(id, id), fill(id, other), outer, pin] {
         let replies = client.commit(asking([request.clone()])).unwrap();
