@@ -8,6 +8,8 @@
 
 **Fix.** Once three quarters of the descriptors are in use, a worker adopts no copy, and makes new ones in private memory. They count toward the machine's budget as before.
 
-**Tests.** `cache::a_copy_needs_no_descriptor_when_few_are_left_and_still_counts` in `crates/store`.
+A tester of the fix found that copies on disk still took them all, and 5 of 6 such jobs hung: each opens two files and closes the lower, and only the lowest free descriptor was looked at. Now the second is.
+
+**Tests.** `reading::copies_on_disk_leave_a_worker_some_descriptors`, and `cache::a_copy_needs_no_descriptor_when_few_are_left_and_still_counts` in `crates/store`.
 
 **Cost.** Only then: each worker fetches such a table for itself, and writes it to a temporary file for a prover.

@@ -233,6 +233,23 @@ fn a_worker_that_may_not_lock_memory_keeps_to_its_budget() {
 }
 
 #[test]
+fn copies_on_disk_leave_a_worker_some_descriptors() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());
+    // SAFETY: this is a plain system call.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(&mut reader, || {
+            libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 128, rlim_max: 128 });
+            Ok(())
+        })
+    };
+    let _reader = Process::start(reader.env("ALLBACK_MEMORY_BUDGET", "0"));
+    let status = done(&client.submit("job", &Reader::Hold(put(&client, 200, 300_000))).unwrap());
+    assert_eq!(status.counters["wrong"], 0);
+}
+
+#[test]
 fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");

@@ -328,8 +328,9 @@ impl Cache {
 
     /// Whether one more copy may be a file, and still leave descriptors for links and saved copies.
     fn has_descriptor(&self) -> bool {
-        let lowest_free = std::fs::File::open("/").map(|it| it.as_raw_fd() as u64);
-        lowest_free.is_ok_and(|it| it < self.descriptors - self.descriptors / 4)
+        // A copy on disk opens two and keeps the second, so the lowest that is free would never rise.
+        let [_first, second] = [(); 2].map(|()| std::fs::File::open("/"));
+        second.is_ok_and(|it| (it.as_raw_fd() as u64) < self.descriptors - self.descriptors / 4)
     }
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
