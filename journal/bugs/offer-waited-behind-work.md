@@ -16,3 +16,9 @@ An offer still followed the window of 4 MiB that had been given to its link: 1 s
 - **Tests:** `an_offer_does_not_wait_behind_what_is_on_the_link_already` in `sim/tests/channels.rs`, and `plain_frames_overtake_bulk_…` in `crates/net/src/hub.rs`.
 - **Cost:** the receiver copies each batch once more, and the protocol has one more message.
 - **What is left:** an offer cannot overtake the 32 KiB that are being written, [what the kernel has](slow-link-hung-a-job.md#what-the-fix-broke), or what waits in the network's own queues.
+
+## Then work waited behind offers
+
+A tester of the fix found that offers could take nearly all of a link: bulk got 32 KiB for each 2 MiB of them. Beside a job that kept offering results of 200 KB on a link of 2 MB/s, another's result of 900 KB had not arrived after a minute.
+Now bulk gets as many bytes as the frames that have just overtaken it, and that job ends after 11 s. Before work made way at all, it took 4 s. An offer that follows large ones may wait for as much work again.
+The test is `bulk_gets_as_much_of_a_link_as_plain_frames` in `crates/net/src/hub.rs`.

@@ -220,7 +220,7 @@ const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Stands for the unsent bytes of a link that was closed for that reason.
 const GIVEN_UP: usize = usize::MAX / 2;
 const MAX_FRAMES_AT_ONCE: usize = 256;
-/// Nothing can overtake the bulk that is being written, so that is little.
+/// Nothing can overtake the bulk that is being written, so that is little unless other frames are many.
 const BULK_AT_ONCE_BYTES: usize = 32 << 10;
 /// How often the core hears of a frame that is still arriving.
 const PROGRESS: Duration = Duration::from_millis(200);
@@ -267,14 +267,15 @@ impl Outbox {
                 Queued::Plain(frame) => frames.push(frame),
                 Queued::Bulk(frame) => self.bulk.push_back(frame),
             }
-            // Bulk must not overtake the plain frames that are left in the queue.
+            // The bulk so far was sent before all that is left in the queue, and so overtakes nothing.
             if frames.len() == MAX_FRAMES_AT_ONCE {
-                return;
+                break;
             }
             next = self.queue.try_recv().ok();
         }
-        let mut bytes = 0;
-        while bytes < BULK_AT_ONCE_BYTES
+        // Plain frames could fill the link by themselves, so bulk gets as much of it as they take.
+        let (mut bytes, room) = (0, BULK_AT_ONCE_BYTES.max(frames.iter().map(cost).sum()));
+        while bytes < room
             && let Some(frame) = self.bulk.pop_front()
         {
             bytes += cost(&frame);
@@ -410,4 +411,17 @@ async fn plain_frames_overtake_bulk_and_bulk_overtakes_nothing() {
     plain(4);
     drop(sender);
     assert_eq!([next().await, next().await, next().await], [vec![4, 2], vec![3], vec![]]);
+}
+
+#[tokio::test]
+async fn bulk_gets_as_much_of_a_link_as_plain_frames() {
+    for (frames, len) in [(1, 1 << 20), (MAX_FRAMES_AT_ONCE, 4 << 10)] {
+        let (sender, queue) = mpsc::unbounded_channel();
+        let (mut outbox, mut taken) = (Outbox::new(queue, Arc::default()), Vec::new());
+        (0..256).for_each(|_| sender.send(Queued::Bulk(vec![0; 16 << 10].into())).unwrap());
+        (0..frames).for_each(|_| sender.send(Queued::Plain(vec![1; len].into())).unwrap());
+        outbox.take(&mut taken).await;
+        let bulk: usize = taken.iter().filter(|it| it[0] == 0).map(Bytes::len).sum();
+        assert!((1 << 20..2 << 20).contains(&bulk), "{bulk} bytes");
+    }
 }
