@@ -13,3 +13,11 @@ A run that was handed back also logged "the job or scope is ending early". The e
 **Tests.** `crates/worker/tests/waits.rs`, in simulated time.
 
 **Cost.** One more thread or prover than `--waiting-tasks`. A seated run whose job is throttled for 3 s on end loses its work, even if no bank is down. A suspect that keeps waiting has its worker for ever longer between its rests.
+
+## A fourth: what waits for a save
+
+A flush, or what a run sends ahead, is postponed until its tables are saved, and while the run is in a hold or a claim. A seated run was never unseated for that. It hardly showed until `emit` came to wait
+[from 4 KiB](results-on-a-slow-link.md) and `spawn` [from 512 KiB](slow-link-between-replicas.md#a-large-child). A tester of those fixes found it: with one failure domain too few, eight runs that each put a byte
+and emitted 40 KB kept every other job off their worker until the disk was back.
+
+Such a run is now unseated after 3 s too, and so loses its work even if the save is only slow. The test is `a_seated_run_is_unseated_if_what_it_sends_ahead_waits_for_a_save`.

@@ -74,6 +74,15 @@ impl Holds {
         })
     }
 
+    /// Takes out the one of those that is of the task in `held[at]`.
+    pub fn withdraw_staging(&mut self, at: usize) -> Option<Staging> {
+        let is_it = |it: &mut Postponed| it.at == at && matches!(it.step, Step::Stage(_));
+        match self.postponed.extract_if(.., is_it).next()?.step {
+            Step::Stage(staging) => Some(staging),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub fn has_postponed(&self, at: usize) -> bool {
         self.postponed.iter().any(|it| it.at == at)

@@ -29,7 +29,8 @@ pub enum WaitsFor {
     Home,
     /// A read or a save, which may take any time while its bytes move.
     Table(TableId),
-    /// Its own bank, to take a flush or what it sends ahead. That may have to go on to one that is down.
+    /// Its own bank, to take a flush or what it sends ahead. That may have to go on to one that is down,
+    /// or name a table that no disk takes.
     Bank,
 }
 
@@ -175,7 +176,9 @@ impl Worker {
             let what = match what {
                 WaitsFor::Home => "a table's home".into(),
                 WaitsFor::Table(table) => format!("the home of table {table}, a copy or a disk"),
-                WaitsFor::Bank => "a bank to take its children or results".into(),
+                WaitsFor::Bank => {
+                    "a bank to take its children or results, or for their tables".into()
+                }
             };
             let reason = format!("it waited in its slot for {what}");
             self.backoff.rest(&mut self.tasks, task, reason, now);
