@@ -13,7 +13,8 @@ END
 ip link set lo mtu 1500 || exit 2
 up --banks 1 --workers 1 --slots 1 -- "$ALLBACK" worker -- sh "$top/prover"
 tc qdisc add dev lo root tbf rate 2mbit burst 8kb latency 200ms || exit 2
-"$ALLBACK" submit job root >/dev/null && "$ALLBACK" wait job --timeout 100s >/dev/null || exit 2
-idle=$(($(cat "$top/leaf") - $(cat "$top/root")))
-echo "nothing ran for $idle ms"
-((idle <= 5000))
+ends 100 root null || exit 1
+[ -e "$top/leaf" ] || exit 2
+idle=$(($(cat "$top/leaf") - $(cat "$top/root"))) late=$(($(date +%s%3N) - $(cat "$top/leaf")))
+echo "nothing ran for $idle ms, and the verdict came $late ms after the last task"
+((idle <= 5000 && late <= 5000))
