@@ -8,8 +8,10 @@
 
 **Fix.** If that sum is over the limit, the worker adds up each one's proportional part instead, and leaves out a process whose memory is another's.
 
+**A tester of the fix** found that it all but hung a prover with 600 MB and twelve children. Counting took over the 0.1 s between two looks, so the worker counted again before each line. That time now starts when a look ends.
+
 **What is left.** Linux before 5.3 does not give those parts, and a container may forbid the `kcmp` that tells the second case.
 
-**Test.** `provers::memory_that_a_provers_processes_share_counts_once`.
+**Tests.** `provers::memory_that_a_provers_processes_share_counts_once` and `a_prover_is_heard_though_it_takes_long_to_count_its_memory`.
 
-**Cost.** While the plain sum is over the limit, the kernel walks the family's pages ten times a second.
+**Cost.** While the plain sum is over the limit, the kernel walks the family's pages up to ten times a second.

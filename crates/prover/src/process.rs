@@ -440,12 +440,13 @@ impl Process {
         if self.looked_at.elapsed() < POLL {
             return Ok(());
         }
-        self.looked_at = Instant::now();
         self.groups.follow(self.child.id());
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
         let exceeded = self.memory.filter(|&most| memory::family_exceeds(self.child.id(), most));
+        // Only now, since that may have taken longer than the time between two looks.
+        self.looked_at = Instant::now();
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
     }
 

@@ -592,6 +592,24 @@ fn memory_that_a_provers_processes_share_counts_once() {
 }
 
 #[test]
+fn a_prover_is_heard_though_it_takes_long_to_count_its_memory() {
+    const POOL: &str = r#"
+import os, sys, time
+problem = b"x" * (300 << 20)
+for _ in range(60):
+    os.fork() or (os.closerange(0, 3), time.sleep(600), os._exit(0))
+print("allback 1 talk", flush=True)
+while sys.stdin.readline():
+    time.sleep(0.2)
+    print("add lines 1\n" * 5000 + "done", flush=True)
+"#;
+    let (turn, flags) =
+        (Turn::take(), "--workers 1 --banks 1 --slots 1 ALLBACK_PROVER_MEMORY=1GiB");
+    let up = up(&turn, flags, &["python3", "-c", POOL]);
+    assert_eq!(done(&submit(&up.client(), "talk", "0")).counters["lines"], 5000);
+}
+
+#[test]
 fn a_prover_may_ask_many_questions_before_it_reads_an_answer() {
     const ASKER: &str = r#"
 import sys
