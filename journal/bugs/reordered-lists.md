@@ -8,13 +8,18 @@
 
 **Fix.** Order counts in every list, unless it is known to be a hash table. Serde gives a collection's iterator to the serializer, and the name of its type shows those of the standard library and of `hashbrown`,
 with any hasher, also behind `map`, `cloned` or `copied`. A list or a text that says nothing of what it is may still be a copy of one. It is excused if it has another order at another reading, and that now excuses only its own place in the task.
-The same goes for a map whose iterator is given. One that hand-written code writes entry by entry is nearly always a hash map, so its order does not count, as in JSON.
+The same goes for a map.
 
-**What no check can do.** Take a set with a fixed seed that its own code copies into a list or a text, and a list whose `Deserialize` puts it in the order of such a set. They make the same calls to serde, with the same bytes, at every reading.
-They differ only in whether the task's code cares, so a check must refuse both or neither. Nor does it help to read back twice, and accept an order that settles: a `Deserialize` that sorts settles too, and a set of two that collide in its last
-bucket turns round at each reading. We refuse both, since an error at the call is better than a wrong answer.
+**A tester of the fix** found that it refused sound tasks: a set with a fixed seed that its own code copies into a `Vec` or writes in a loop, and any copied set whose members differ only in their own order, such as permutations.
+And a map that was written in a loop could still be read in another order. Now, where the order has changed, the task is written again with one member twice. If no more members arrive, that place is a set or a map, and its order does not count.
+The same is assumed of a map that then cannot be read, and never of an `IndexMap` or `IndexSet` whose iterator is given.
 
-**Tests.** `a_task_is_refused_if_a_list_would_come_in_another_order` and `a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables`, in `allback/src/payload/tests.rs`.
+**What no check can do.** Take a set that its own code copies into a list, and a list whose `Deserialize` passes it through such a set. They make the same calls to serde, with the same bytes, at every reading.
+They differ only in whether the task's code cares, so a check must refuse both or neither. We accept both, since that `Deserialize` has asked for a set: see `known/programs/list_read_through_a_set.sh`.
+A text has no members to repeat, and a bag keeps its repeats, as does a `Deserialize` that sorts. Those are refused. It does not help to read back twice, and accept an order that settles: a `Deserialize` that sorts settles too, and a set of two that collide in its last
+bucket turns round at each reading. Nor can a type's own equality be had, since a task need not have one.
 
-**Cost.** A set with a fixed seed that hand-written code copies into a `Vec`, or writes in a loop, used to be accepted and can now be refused. The error says what to do. So can a `Deserialize` that sorts on purpose.
-A task with such a copy of a `HashSet` is read back five times or more, in place of once.
+**Tests.** `a_task_is_refused_if_a_list_would_come_in_another_order`, `a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables` and the three that follow it, in `allback/src/payload/tests.rs`.
+
+**Cost.** A bag or a multimap with a fixed seed that hand-written code writes out flat used to be accepted, and can now be refused. The error says what to do. So can a `Deserialize` that sorts on purpose.
+A task with a copy of a hash table is read back five times or more, in place of once.

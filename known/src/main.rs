@@ -2,7 +2,7 @@
 //!
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, SystemTime};
 
@@ -86,6 +86,29 @@ impl Task for Clause {
     }
 }
 
+/// Spawns the moves 2 and 1, which are read through a set, and so as 1 and 2.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "BTreeSet<u64>")]
+struct Moves(Vec<u64>);
+
+impl From<BTreeSet<u64>> for Moves {
+    fn from(moves: BTreeSet<u64>) -> Moves {
+        Moves(moves.into_iter().collect())
+    }
+}
+
+impl Task for Moves {
+    const NAME: &str = "moves";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self.0.first() {
+            Some(&first) => cx.max("first", first),
+            None => cx.spawn(&Moves(vec![2, 1]))?,
+        }
+        Ok(())
+    }
+}
+
 fn main() -> std::process::ExitCode {
-    Worker::new().task::<Late>().task::<Clause>().main()
+    Worker::new().task::<Late>().task::<Clause>().task::<Moves>().main()
 }

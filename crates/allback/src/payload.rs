@@ -5,7 +5,7 @@
 
 mod finite;
 mod probe;
-mod sorted;
+mod rewritten;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
@@ -18,8 +18,8 @@ use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
-use self::sorted::Sorted;
-use crate::survey::{Loose, Orders, Survey};
+use self::rewritten::Change;
+use crate::survey::{Form, Orders, Place, Places, Survey};
 use crate::table::{OpenPassage, with_tables};
 use crate::worker::large_stack;
 use crate::{Error, Task};
@@ -32,6 +32,8 @@ const BIG_NEGATIVE: u64 = 3;
 /// How often a task is read back to see whether the order in one of its lists or texts is left to chance. A hash set
 /// of two keeps its order about every other time.
 const REREADS: usize = 100;
+/// How many bytes of a first task are read at most, to see whether its hash tables may be sorted.
+const MAX_TRIED_BYTES: usize = 64 << 20;
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
 #[inline(always)]
@@ -54,12 +56,49 @@ pub(crate) fn encode_task<T: Task>(
 pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     encode_task(task, &mut payload, &mut tables)?;
-    if Survey::of(task).is_some_and(|it| it.has_hash_table && !it.is_cut) {
-        (payload, tables) = Default::default();
-        with_tables(&mut tables, || codec::try_append(&mut payload, &Sorted(task)))
-            .map_err(encoding)?;
+    if may_be_sorted(task, &payload, &mut tables) {
+        return rewrite(task, Change::Sort);
     }
     Ok((payload, tables))
+}
+
+fn rewrite(task: &impl Task, change: Change) -> Result<(Vec<u8>, Handles), Error> {
+    let (mut payload, mut tables) = (Vec::new(), Handles::new());
+    with_tables(&mut tables, || codec::try_append(&mut payload, &change.of(task)))
+        .map_err(encoding)?;
+    Ok((payload, tables))
+}
+
+/// Whether a task has hash tables, and each is read as one, so that a repeated member changes nothing.
+///
+/// One that is not may be a column of keys, which must stay in step with a column of values.
+fn may_be_sorted<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> bool {
+    let Some(given) = Survey::of(task).filter(|it| !it.is_cut) else { return false };
+    let seen = Orders::of(&Places::default(), task).into_iter().flat_map(|it| it.seen);
+    let sortable = seen.filter(|(_, it)| it.form == Form::HashTable && it.members > 1);
+    let places: Vec<_> = sortable.map(|(place, _)| place).collect();
+    if places.is_empty() || places.len().saturating_mul(payload.len()) > MAX_TRIED_BYTES {
+        return false;
+    }
+    let content = |it: &T| Survey::of(it).map(|it| it.content);
+    let Ok(read @ Some(_)) = reread(&given, payload, tables, content) else { return false };
+    let is_a_set =
+        |place| read_with_repeats(task, &given, &Places::from_iter([place]), content) == read;
+    places.into_iter().all(is_a_set)
+}
+
+/// What `survey` finds in the task that is read if the collections at these places have a member twice.
+fn read_with_repeats<T: Task, R: Send>(
+    task: &T,
+    given: &Survey,
+    places: &Places,
+    survey: impl Fn(&T) -> Option<R> + Sync,
+) -> Option<R> {
+    if given.is_cut {
+        return None;
+    }
+    let (payload, mut tables) = rewrite(task, Change::Repeat(places)).ok()?;
+    reread(given, &payload, &mut tables, survey).ok()?
 }
 
 /// Refuses a task if its run would get another value from `payload`.
@@ -72,8 +111,8 @@ fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<
     excuse_order(task, &given, payload, tables)
 }
 
-/// A list or a text may be made of a hash table, and so come back in another order. That is told from a
-/// mistake only if it is a map without an iterator, or if the order at that place is another at each reading.
+/// A list, a map or a text may be made of a hash table, and so come back in another order. That is told from
+/// a mistake only if it is read as a set, or if the order at that place is another at each reading.
 #[cold]
 fn excuse_order<T: Task>(
     task: &T,
@@ -81,29 +120,49 @@ fn excuse_order<T: Task>(
     payload: &[u8],
     tables: &mut Handles,
 ) -> Result<(), Error> {
-    let agrees = |loose: &Loose, tables: &mut Handles| {
-        let content = |it: &T| Survey::with(loose, it).map(|it| it.content);
-        reread(given, payload, tables, content).map(|read| read == content(task))
-    };
-    let orders = |task: &T| {
-        let orders = Orders::default();
-        Survey::with(&orders, task).map(|it| (it.content, orders))
-    };
-    let read =
-        |tables: &mut Handles| reread(given, payload, tables, orders)?.ok_or_else(misread::<T>);
-    let mut loose = Loose::default();
-    if agrees(&loose, tables)? {
-        return Ok(());
-    }
-    let (content, first) = read(tables)?;
-    if orders(task).is_some_and(|written| written.0 == content) {
-        for _ in 0..REREADS {
-            if loose.add_changes(&first, &read(tables)?.1) && agrees(&loose, tables)? {
+    let (mut moved, mut excused, mut last) = (Places::default(), Places::default(), None);
+    for _ in 0..REREADS {
+        let written = Orders::of(&moved, task).ok_or_else(misread::<T>)?;
+        let read = reread(given, payload, tables, |it: &T| Orders::of(&moved, it))?;
+        let read = read.ok_or_else(misread::<T>)?;
+        let changes: Places = written.changes(&read).collect();
+        if !changes.is_subset(&moved) {
+            // Some of these may only be around another that has moved. The next reading tells.
+            moved.extend(changes);
+            last = None;
+            continue;
+        }
+        if read.content != written.content {
+            break;
+        }
+        match &last {
+            None => excused.extend(sets_among(&changes, task, given, &written)),
+            Some(last) => excused.extend(read.changes(last)),
+        }
+        if changes.is_subset(&excused) {
+            let content = |it: &T| Survey::loosely(&excused, it);
+            if reread(given, payload, tables, content)? == content(task) {
                 return Ok(());
             }
         }
+        last = Some(read);
     }
     Err(misread::<T>())
+}
+
+/// Those of `places` that have no more members if one is written twice, or maps that then cannot be read.
+fn sets_among<T: Task>(places: &Places, task: &T, given: &Survey, written: &Orders) -> Vec<Place> {
+    let is_collection = |at: &Place| matches!(written.seen[at].form, Form::List | Form::Map);
+    let places: Places = places.iter().copied().filter(is_collection).collect();
+    if places.is_empty() {
+        return Vec::new();
+    }
+    let read = read_with_repeats(task, given, &places, |it| Orders::of(&Places::default(), it));
+    let is_a_set = |at: &Place| match &read {
+        Some(read) => read.seen.get(at).is_some_and(|it| it.members <= written.seen[at].members),
+        None => written.seen[at].form == Form::Map,
+    };
+    places.into_iter().filter(is_a_set).collect()
 }
 
 /// What `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be

@@ -15,6 +15,10 @@ use crate::table::{MENTION_FIELDS, by_id};
 
 /// It looks no deeper, so that it needs little stack whatever the value.
 const MAX_DEPTH: u32 = 2048;
+/// The names of what has none in serde.
+pub(crate) const LIST: &str = "[]";
+pub(crate) const MAP: &str = "{}";
+pub(crate) const TUPLE: &str = "(,)";
 
 /// What was found in one value.
 #[derive(Clone, Copy, Default)]
@@ -29,8 +33,6 @@ pub(crate) struct Survey {
     pub has_some_null: bool,
     /// Whether it has plain data that a reader would take for a table reference.
     pub has_bare_mention: bool,
-    /// Whether it has a hash set or a hash map.
-    pub has_hash_table: bool,
     is_null: bool,
 }
 
@@ -42,8 +44,13 @@ impl Survey {
     }
 
     #[inline(always)]
-    pub fn with(order: impl Order, value: &impl Serialize) -> Option<Survey> {
-        by_id(|| value.serialize(Surveyor { depth: 0, place: 0, order }).ok())
+    fn with(order: impl Order, value: &impl Serialize) -> Option<Survey> {
+        by_id(|| value.serialize(Surveyor { depth: 0, place: Place::default(), order }).ok())
+    }
+
+    /// The hash of a value, but for the order at the `loose` places too, and among the fields in a text of JSON.
+    pub fn loosely(loose: &Places, value: &impl Serialize) -> Option<u64> {
+        Survey::with(loose, value).map(|it| it.content)
     }
 
     #[inline(always)]
@@ -58,7 +65,6 @@ impl Survey {
         self.is_cut |= part.is_cut;
         self.has_some_null |= part.has_some_null;
         self.has_bare_mention |= part.has_bare_mention;
-        self.has_hash_table |= part.has_hash_table;
     }
 
     /// This, followed by `part`.
@@ -78,67 +84,120 @@ fn hash(value: impl std::hash::Hash) -> u64 {
 /// Whether an iterator of this type goes through a hash set or a hash map, whose order means nothing.
 #[inline(always)]
 pub(crate) fn is_hash_table<I: IntoIterator>() -> bool {
+    source::<I>().starts_with("std::collections::hash::")
+        || source::<I>().starts_with("hashbrown::")
+}
+
+/// The name of the iterator that gives one of this type its members and their order, if that can be told.
+#[inline(always)]
+fn source<I: IntoIterator>() -> &'static str {
     let mut name = type_name::<I::IntoIter>();
     while let Some(adapter) = name.strip_prefix("core::iter::adapters::") {
         let one_for_one = ["map::Map<", "cloned::Cloned<", "copied::Copied<"];
         name = one_for_one.iter().find_map(|it| adapter.strip_prefix(it)).unwrap_or("");
     }
-    name.starts_with("std::collections::hash::") || name.starts_with("hashbrown::")
+    name
 }
 
 /// A hash of the way to a part, through fields and variants. All members of a collection have the same.
-type Place = u64;
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Place(u64);
+
+pub(crate) type Places = FxHashSet<Place>;
+
+impl Place {
+    /// That of a field, counted from 1, or with 0 that of a list's members or a map's keys.
+    #[inline(always)]
+    pub fn step(self, step: u64) -> Place {
+        Place(mix(self.0, step))
+    }
+
+    /// That of a variant, a struct or a collection that is here.
+    #[inline(always)]
+    pub fn inside(self, name: &str) -> Place {
+        self.step(hash(name))
+    }
+}
+
+/// What it is that has an order.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Form {
+    List,
+    Map,
+    /// A text, bytes, or a collection that is made for keeping its order.
+    Sequence,
+    HashTable,
+}
 
 /// Says where order counts, outside hash tables.
-pub(crate) trait Order: Copy {
-    /// Whether it does among a map's entries that are written one by one, and among the fields of an object in a text of JSON.
-    const COUNTS_IN_MAPS: bool = false;
+trait Order: Copy {
+    /// Whether it does among the fields of an object in a text of JSON.
+    const COUNTS_IN_JSON: bool = false;
 
-    /// Of the two hashes of the list or text at `place`, gives the one that counts.
-    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64;
+    /// Of the two hashes of the collection or text at `place`, gives the one that counts.
+    fn choose(self, place: Place, seen: Seen, in_any_order: impl FnOnce() -> u64) -> u64;
+}
+
+/// One collection or text, or all that are at one place together.
+#[derive(Clone, Copy)]
+pub(crate) struct Seen {
+    pub form: Form,
+    pub members: u64,
+    in_order: u64,
 }
 
 #[derive(Clone, Copy)]
 struct Exact;
 
 impl Order for Exact {
-    const COUNTS_IN_MAPS: bool = true;
+    const COUNTS_IN_JSON: bool = true;
 
     #[inline(always)]
-    fn choose(self, _: Place, in_order: u64, _: impl FnOnce() -> u64) -> u64 {
-        in_order
+    fn choose(self, _: Place, seen: Seen, _: impl FnOnce() -> u64) -> u64 {
+        seen.in_order
     }
 }
 
 /// Order counts but at these places.
-#[derive(Default)]
-pub(crate) struct Loose(FxHashSet<Place>);
-
-impl Loose {
-    /// Adds those at which two readings differ, and says whether any is new.
-    pub fn add_changes(&mut self, one: &Orders, other: &Orders) -> bool {
-        let (before, one, other) = (self.0.len(), one.0.borrow(), other.0.borrow());
-        self.0.extend(one.iter().filter(|it| other.get(it.0) != Some(it.1)).map(|it| it.0));
-        self.0.len() > before
+impl Order for &Places {
+    fn choose(self, place: Place, seen: Seen, in_any_order: impl FnOnce() -> u64) -> u64 {
+        if self.contains(&place) { in_any_order() } else { seen.in_order }
     }
 }
 
-impl Order for &Loose {
-    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64 {
-        if self.0.contains(&place) { in_any_order() } else { in_order }
+/// The order that a value has at each place.
+pub(crate) struct Orders {
+    /// As [`Survey::loosely`] gives it.
+    pub content: u64,
+    pub seen: FxHashMap<Place, Seen>,
+}
+
+impl Orders {
+    /// Another order at a `loose` place shows there alone. At any other it shows at all around that too.
+    pub fn of(loose: &Places, value: &impl Serialize) -> Option<Orders> {
+        let seen = RefCell::default();
+        let content = Survey::with(Noting(loose, &seen), value)?.content;
+        Some(Orders { content, seen: seen.into_inner() })
+    }
+
+    /// The places at which `other` has another.
+    pub fn changes(&self, other: &Orders) -> impl Iterator<Item = Place> {
+        let is_same =
+            |place, it: &Seen| other.seen.get(place).map(|it| it.in_order) == Some(it.in_order);
+        self.seen.iter().filter(move |(place, it)| !is_same(*place, it)).map(|it| *it.0)
     }
 }
 
-/// Order counts nowhere, but is noted here for each place.
-#[derive(Default)]
-pub(crate) struct Orders(RefCell<FxHashMap<Place, u64>>);
+#[derive(Clone, Copy)]
+struct Noting<'a>(&'a Places, &'a RefCell<FxHashMap<Place, Seen>>);
 
-impl Order for &Orders {
-    fn choose(self, place: Place, in_order: u64, in_any_order: impl FnOnce() -> u64) -> u64 {
-        let mut orders = self.0.borrow_mut();
-        let sum = orders.entry(place).or_default();
-        *sum = sum.wrapping_add(mix(place, in_order));
-        in_any_order()
+impl Order for Noting<'_> {
+    fn choose(self, place: Place, seen: Seen, in_any_order: impl FnOnce() -> u64) -> u64 {
+        let mut by_place = self.1.borrow_mut();
+        let all = by_place.entry(place).or_insert(Seen { members: 0, in_order: 0, ..seen });
+        all.members += seen.members;
+        all.in_order = all.in_order.wrapping_add(mix(place.0, seen.in_order));
+        self.0.choose(place, seen, in_any_order)
     }
 }
 
@@ -183,21 +242,27 @@ impl<O: Order> Surveyor<O> {
     }
 
     #[inline(always)]
+    fn to(self, place: Place) -> Self {
+        Surveyor { place, ..self }
+    }
+
+    #[inline(always)]
     fn step(self, step: u64) -> Self {
-        Surveyor { place: mix(self.place, step), ..self }
+        self.to(self.place.step(step))
     }
 
     #[inline(always)]
     fn parts(self, name: &str, levels: u32) -> Result<Parts<O>, Error> {
         let (whole, key) = (Survey::leaf(name, 0), Survey::default());
-        let surveyor = self.step(whole.content);
-        Ok(Parts { surveyor, whole, sum: whole.content, fields: 0, levels, key, keys: 0 })
+        let surveyor = self.to(self.place.inside(name));
+        Ok(Parts { surveyor, whole, sum: whole.content, len: 0, levels, key, keys: 0 })
     }
 
     #[inline(always)]
     fn text(self, name: &str, bytes: &[u8]) -> Result<Survey, Error> {
-        let in_order = if O::COUNTS_IN_MAPS { hash(bytes) } else { hash_as_json(bytes) };
-        Ok(Survey::leaf(name, self.order.choose(self.place, in_order, || hash_in_any_order(bytes))))
+        let in_order = if O::COUNTS_IN_JSON { hash(bytes) } else { hash_as_json(bytes) };
+        let seen = Seen { form: Form::Sequence, members: bytes.len() as u64, in_order };
+        Ok(Survey::leaf(name, self.order.choose(self.place, seen, || hash_in_any_order(bytes))))
     }
 }
 
@@ -207,8 +272,8 @@ struct Parts<O> {
     whole: Survey,
     /// The hash of the whole, if the order of its parts does not count.
     sum: u64,
-    /// How many parts have had places of their own.
-    fields: u64,
+    /// How many parts it has had.
+    len: u64,
     /// How many it adds to those of its parts.
     levels: u32,
     /// In a map, the one whose value comes next.
@@ -221,13 +286,30 @@ impl<O: Order> Parts<O> {
     #[inline(always)]
     fn add(&mut self, part: Survey) -> Result<(), Error> {
         (self.whole, self.sum) = (self.whole.and(part), self.sum.wrapping_add(part.content));
+        self.len += 1;
         Ok(())
     }
 
     #[inline(always)]
     fn field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<Survey, Error> {
-        self.fields += 1;
-        self.surveyor.step(self.fields).part(value)
+        self.surveyor.step(self.len + 1).part(value)
+    }
+
+    #[inline(always)]
+    fn finish_collection(&self, form: Form) -> Result<Survey, Error> {
+        let Surveyor { order, place, .. } = self.surveyor;
+        let in_order = if form == Form::HashTable { self.sum } else { self.whole.content };
+        self.finish(order.choose(place, Seen { form, members: self.len, in_order }, || self.sum))
+    }
+
+    /// Ends a list or a map that has come from an iterator, whose type may say more.
+    #[inline(always)]
+    fn finish_from<I: IntoIterator>(&self, form: Form) -> Result<Survey, Error> {
+        self.finish_collection(match form {
+            _ if is_hash_table::<I>() => Form::HashTable,
+            _ if source::<I>().starts_with("indexmap::") => Form::Sequence,
+            form => form,
+        })
     }
 
     #[inline(always)]
@@ -342,18 +424,18 @@ impl<O: Order> Serializer for Surveyor<O> {
         variant: Name,
         value: &T,
     ) -> Result<Survey, Error> {
-        let whole = Survey::leaf(variant, 0).and(self.step(hash(variant)).part(value)?);
+        let whole = Survey::leaf(variant, 0).and(self.to(self.place.inside(variant)).part(value)?);
         Ok(Survey { levels: whole.levels + 1, ..whole })
     }
 
     #[inline(always)]
     fn serialize_seq(self, _: Option<usize>) -> Result<Parts<O>, Error> {
-        self.parts("[]", 1)
+        self.parts(LIST, 1)
     }
 
     #[inline(always)]
     fn serialize_tuple(self, _: usize) -> Result<Parts<O>, Error> {
-        self.parts("(,)", 1)
+        self.parts(TUPLE, 1)
     }
 
     #[inline(always)]
@@ -374,7 +456,7 @@ impl<O: Order> Serializer for Surveyor<O> {
 
     #[inline(always)]
     fn serialize_map(self, _: Option<usize>) -> Result<Parts<O>, Error> {
-        self.parts("{}", 1)
+        self.parts(MAP, 1)
     }
 
     #[inline(always)]
@@ -396,9 +478,8 @@ impl<O: Order> Serializer for Surveyor<O> {
     #[inline(always)]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, members: I) -> Result<Survey, Error> {
         let mut parts = self.serialize_seq(None)?;
-        parts.whole.has_hash_table = is_hash_table::<I>();
         members.into_iter().try_for_each(|it| parts.serialize_element(&it))?;
-        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeSeq::end(parts) }
+        parts.finish_from::<I>(Form::List)
     }
 
     #[inline(always)]
@@ -407,10 +488,8 @@ impl<O: Order> Serializer for Surveyor<O> {
         entries: I,
     ) -> Result<Survey, Error> {
         let mut parts = self.serialize_map(None)?;
-        parts.whole.has_hash_table = is_hash_table::<I>();
         entries.into_iter().try_for_each(|(key, value)| parts.serialize_entry(&key, &value))?;
-        // Any other source has an order, as an `IndexMap` has, and so ends as a list does.
-        if is_hash_table::<I>() { parts.finish(parts.sum) } else { SerializeSeq::end(parts) }
+        parts.finish_from::<I>(Form::Map)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -429,8 +508,7 @@ impl<O: Order> SerializeSeq for Parts<O> {
 
     #[inline(always)]
     fn end(self) -> Result<Survey, Error> {
-        let Surveyor { order, place, .. } = self.surveyor;
-        self.finish(order.choose(place, self.whole.content, || self.sum))
+        self.finish_collection(Form::List)
     }
 }
 
@@ -452,7 +530,7 @@ impl<O: Order> SerializeMap for Parts<O> {
 
     #[inline(always)]
     fn end(self) -> Result<Survey, Error> {
-        self.finish(if O::COUNTS_IN_MAPS { self.whole.content } else { self.sum })
+        self.finish_collection(Form::Map)
     }
 }
 

@@ -285,6 +285,13 @@ fn a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables() {
             map.end()
         }
     }
+    #[derive(Deserialize)]
+    struct Gathered(FxHashMap<u32, u32>);
+    impl Serialize for Gathered {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.iter().collect::<Vec<_>>())
+        }
+    }
     for n in 0..100 {
         // With more room than it will have when it is read, it has another order.
         let mut map = FxHashMap::with_capacity_and_hasher(1000, Default::default());
@@ -293,8 +300,118 @@ fn a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables() {
         let heap: std::collections::BinaryHeap<_> = set.iter().map(|n| n % 7).collect();
         let small = || Listed::from(vec![n, n + 1]);
         let listed = (small(), Some(small()), vec![small(); 9], HashMap::from([(n, small())]));
+        assert!(!is_refused(Gathered(map.clone())));
         assert!(!is_refused((set, heap, map.clone(), Pairs(map.clone()), Looped(map), listed)));
     }
+}
+
+/// What is written as a list, and read by collecting that.
+#[derive(Deserialize)]
+#[serde(from = "Vec<C::Item>")]
+#[serde(bound = "C: IntoIterator<Item: DeserializeOwned> + FromIterator<C::Item>")]
+struct Copied<C: IntoIterator>(C);
+
+impl<C: IntoIterator + FromIterator<C::Item>> From<Vec<C::Item>> for Copied<C> {
+    fn from(list: Vec<C::Item>) -> Copied<C> {
+        Copied(list.into_iter().collect())
+    }
+}
+
+impl<C: IntoIterator<Item: Serialize> + Clone> Serialize for Copied<C> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.clone().into_iter().collect::<Vec<_>>().serialize(serializer)
+    }
+}
+
+#[test]
+fn a_hash_table_with_a_fixed_seed_is_accepted_though_its_own_code_copies_it() {
+    use rustc_hash::{FxHashMap, FxHashSet};
+    #[derive(Serialize, Deserialize)]
+    enum Goal<T> {
+        Newtype(T),
+        Tuple(u8, T),
+        Struct { with: T },
+    }
+    for n in 0..200_u32 {
+        let set = || {
+            let mut set = FxHashSet::with_capacity_and_hasher(1000, Default::default());
+            set.extend((0..n % 20).map(|k| n + k * 7919));
+            Copied(set)
+        };
+        let map: FxHashMap<_, _> = set().0.into_iter().map(|it| (it, (table(), set().0))).collect();
+        let goals = vec![Goal::Newtype(set()), Goal::Tuple(0, set()), Goal::Struct { with: set() }];
+        let by_chance = (Listed((0..n % 3).collect()), HashMap::from([(1, set()), (2, set())]));
+        assert!(!is_refused((goals, Some(Copied(map)), by_chance)));
+        assert!(is_refused((set(), reversed(vec![1, 2]))));
+        assert!(is_refused(reversed(vec![set(), Copied(FxHashSet::from_iter([0, 1]))])));
+    }
+}
+
+#[test]
+fn a_copied_set_is_accepted_though_its_members_differ_only_in_their_order() {
+    for _ in 0..100 {
+        let words = HashSet::from(["abc", "acb", "bac", "bca", "cab", "cba"].map(String::from));
+        assert!(!is_refused((Copied(words), Copied(HashSet::from([vec![1, 2], vec![2, 1]])))));
+        assert!(is_refused(reversed(vec![Listed::from(vec![1, 2]), Listed::from(vec![3, 4])])));
+    }
+}
+
+#[test]
+fn a_task_is_refused_if_a_map_that_keeps_its_order_would_come_in_another() {
+    #[derive(Deserialize)]
+    struct Looped(Via<Vec<(u8, u8)>, Reversed>);
+    impl Serialize for Looped {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            use serde::ser::SerializeMap;
+            let mut map = serializer.serialize_map(Some(self.0.0.len()))?;
+            self.0.0.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
+            map.end()
+        }
+    }
+    struct Indexed(indexmap::IndexMap<u8, u8>);
+    impl Serialize for Indexed {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(&self.0)
+        }
+    }
+    impl<'de> Deserialize<'de> for Indexed {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Indexed, D::Error> {
+            BTreeMap::deserialize(deserializer).map(|it| Indexed(it.into_iter().collect()))
+        }
+    }
+    assert!(is_refused(Looped(reversed(vec![(1, 2), (3, 4)]))));
+    assert!(is_refused(Indexed([(3, 4), (1, 2)].into())));
+    assert!(!is_refused(Indexed([(1, 2), (3, 4)].into())));
+}
+
+#[test]
+fn a_first_task_keeps_a_maps_keys_in_step_with_its_values() {
+    #[derive(Serialize)]
+    struct Columns<'a>(
+        #[serde(serialize_with = "keys")] &'a HashMap<u32, u32>,
+        #[serde(serialize_with = "values")] &'a HashMap<u32, u32>,
+    );
+    fn keys<S: Serializer>(map: &HashMap<u32, u32>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(map.keys())
+    }
+    fn values<S: Serializer>(map: &HashMap<u32, u32>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(map.values())
+    }
+    struct Squares(HashMap<u32, u32>);
+    impl Serialize for Squares {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            Columns(&self.0, &self.0).serialize(serializer)
+        }
+    }
+    impl<'de> Deserialize<'de> for Squares {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Squares, D::Error> {
+            let (keys, values) = <(Vec<u32>, Vec<u32>)>::deserialize(deserializer)?;
+            Ok(Squares(keys.into_iter().zip(values).collect()))
+        }
+    }
+    let task = With(Squares((0..20).map(|n| (n, n * n)).collect()));
+    let read: Squares = postcard::from_bytes(&encode_first_task(&task).unwrap().0).unwrap();
+    assert_eq!(read.0, task.0.0);
 }
 
 #[test]
