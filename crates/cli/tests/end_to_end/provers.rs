@@ -521,8 +521,8 @@ done
 
 #[test]
 fn a_line_from_an_orphan_counts_for_no_other_task() {
-    let turn = Turn::take();
     for (n, rest) in ["env :", "setsid 'echo begin'", "env : | cat"].iter().enumerate() {
+        let turn = Turn::take();
         let (command, began) =
             (format!(r#"sh -c "$0" - "$1" {rest}"#), turn.path(&format!("began{n}")));
         let words = ["sh", "-c", &command, DESERTER, began.to_str().unwrap()];
@@ -547,8 +547,8 @@ done"#;
 
 #[test]
 fn a_prover_that_dies_behind_a_filter_is_noticed() {
-    let turn = Turn::take();
     for (n, pipeline) in ["tee /dev/null | PROVER", "cat | cat | PROVER | cat"].iter().enumerate() {
+        let turn = Turn::take();
         let notes = turn.path(&format!("notes{n}"));
         fs::create_dir(&notes).unwrap();
         let command = pipeline.replace("PROVER", r#"sh "$0" "$1""#);
