@@ -12,3 +12,5 @@ Nor did `up` restart anything once its `logs` folder had been deleted.
 **Test.** `starts::up_restarts_and_guards_its_processes_after_their_group_is_killed_and_their_logs_are_deleted`.
 
 **Cost.** None. Such a task still kills all of its supervisor's nodes, which is like a power loss.
+
+**The first fix had a race,** and its test failed once on a busy machine. By reading, the nodes were restarted while the killed guard had yet to end. Now every restart begins with a new guard.

@@ -190,11 +190,12 @@ impl State {
                 self.ended(number, status);
             }
         }
-        // A task that kills its own process group kills the guard too.
-        let is_guarded = self.guard.is_some() || self.start_guard().is_ok();
-        if is_guarded && self.restarting == Restarting::Always {
-            let now = Instant::now();
-            for (_, number) in self.due.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
+        // A task that kills its own process group kills the guard too, which may be the last to end.
+        let now = Instant::now();
+        let is_due = |at: &Instant| *at <= now;
+        let is_guarded = self.guard.is_some() && !self.due.iter().any(|(at, _)| is_due(at));
+        if self.restarting == Restarting::Always && !is_guarded && self.start_guard().is_ok() {
+            for (_, number) in self.due.extract_if(.., |(at, _)| is_due(at)).collect::<Vec<_>>() {
                 if let Err(error) = self.start(number) {
                     tracing::warn!("{error:#}");
                     self.due.push((now + Duration::from_secs(1), number));
@@ -204,7 +205,7 @@ impl State {
         self.restarting != Restarting::Stopped
     }
 
-    /// Starts a guard in the group, or in a new one if none of the processes is left to keep that open.
+    /// Replaces the guard. A group that has no member left cannot be joined, so then it founds another.
     fn start_guard(&mut self) -> std::io::Result<()> {
         let start_in = |group: Pid| {
             let mut guard = Command::new("sh");
@@ -212,11 +213,12 @@ impl State {
             guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
             guard.process_group(group as i32).spawn()
         };
-        if self.running.is_empty() {
-            let guard = start_in(0)?;
-            (self.group, self.guard) = (guard.id(), Some(guard));
-        } else {
-            self.guard = Some(start_in(self.group)?);
+        let guard = start_in(self.group)
+            .or_else(|error| if self.running.is_empty() { start_in(0) } else { Err(error) })?;
+        self.group = os::group_of(guard.id()).unwrap_or(guard.id());
+        if let Some(old) = self.guard.replace(guard) {
+            // Before its pipe closes, which would have it kill the group.
+            os::signal(old.id(), libc::SIGKILL);
         }
         Ok(())
     }
