@@ -11,7 +11,7 @@ queue, numbered as it filled, which knew neither whose work it held nor how much
 | A third lane, for results. | It cures that one case. A small job's result would still wait behind large results, and its tasks behind a flood of tasks or goals. Not built. |
 | A lane for each job. | Lanes are numbered, acknowledged, checksummed and marked by a census. All of that would come and go with jobs. Not built. |
 | A lane for the jobs that have much waiting. | A job that changes lanes overtakes itself, and a wait must come before its continuation. Not built. |
-| **Decide the order late.** | Only a window of 4 MiB is sealed into batches. The rest waits in [a queue for each job](../crates/bank/src/bank/job_queues.rs), and each trim lets in 64 KiB of every job in turn. |
+| **Decide the order late.** | Only a window of up to 4 MiB is sealed into batches. The rest waits in [a queue for each job](../crates/bank/src/bank/job_queues.rs), and each trim lets in 64 KiB of every job in turn. |
 
 The last changes nothing on the wire or at the receiver, and costs nothing while the window has room. A small job waits for one window, which is 70 ms at 500 Mbit/s, and for one
 turn of each other job. A scope's parcel does not name its job, so the bank notes that from the tasks that finish in the same commit. Otherwise a job with 10,000 scopes would have 10,000 turns.
@@ -73,7 +73,7 @@ The cost is a round trip to the bank for each of those. At first a run left its 
 
 ## What is left
 
-- **Some bytes can always be on their way.** For a job's results that is now [about two seconds' worth](bugs/results-on-a-slow-link.md). But it is 8 MiB [after an outage](../known/banks/slow_link_after_an_outage.sh),
+- **Some bytes can always be on their way.** For a job's results that is now [about two seconds' worth](bugs/results-on-a-slow-link.md). But it is 1 MiB [after an outage](bugs/results-on-a-slow-link.md#after-an-outage),
   and up to 4 MiB for each run whose results are for a scope.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.
 - **News of jobs** for a bank that is down still piles up, at some tens of bytes a job. [That of scopes](bugs/cancellations-piled-up.md) does not.

@@ -14,7 +14,7 @@
 
 That job's verdict now comes after 0.5 to 1.1 s. It came within 0.5 s with 3,000 results of 2 KB, with 12 of 900 KB, with 64 slots that each emit 60 KB at once, and on a link of 1 Mbit/s.
 
-**Not chosen:** a window that shrinks. Where slow disks make the round trip long, it would take a link for slow that is not, and drain the queues later than before.
+**Not chosen at first:** a window that shrinks. Where slow disks make the round trip long, it would take a link for slow that is not, and drain the queues later than before.
 
 **Tests.** `a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link` in `sim/tests/channels.rs`, and `a_run_whose_results_get_its_job_throttled_…` in `crates/worker/tests/waits.rs`.
 
@@ -24,6 +24,22 @@ On a fast link, 4,000 tasks of 50 KB took 2.7 and 3.0 s, against 2.3 and 4.0 s w
 
 **What is left.**
 
-- While the first bank is out of reach, the limit is 8 MiB as before, so that jobs which emit little go on. On a slow link [that takes long](../../known/banks/slow_link_after_an_outage.sh) after the heal. Nobody knows beforehand what the link will carry then, and the same holds for one that suddenly slows.
 - Results for a scope or a shared goal count only together, and do not go ahead. A run may have 4 MiB of them.
 - One result may have 1 MiB, and each slot may keep 4 KiB.
+
+## After an outage
+
+**How it showed.** With 0.5 MB/s between two banks, a cut of 3 s healed. Small jobs then stood still for up to 9.7 s, and a verdict took 8.6 s.
+
+**Found by** the black-box check's `links-between-banks`.
+
+**Cause.** For a bank that was out of reach the limit was 8 MiB, and 4 MiB of that were sealed into the window, where no other job could overtake them.
+
+**Fix.** The window too is what the channel has [lately carried](../../crates/bank/src/bank/pace.rs), from 256 KiB to 4 MiB, so another job waits for about a second of it. Where a batch of credit takes over 0.5 s
+there and back, "lately" is as much longer, so slow disks do not pass for a slow link. The limit in an outage is 1 MiB. As before, work other than results counts for the throttle only beyond 4 MiB.
+
+**Tests.** `results_pile_up_in_an_outage_only_…` and `a_small_job_does_not_wait_for_a_window_…` in `sim/tests/channels.rs`, and the one in `pace.rs`.
+
+**Cost.** While the first bank is away, jobs that emit stop after 1 MiB at each bank, where it was 8. An idle channel needs four round trips to reach its full window. Snapshots have another encoding.
+
+**What is left.** A link that suddenly slows has a second's worth at its old pace to carry. One of under 0.3 MB/s needs too long for that 1 MiB.

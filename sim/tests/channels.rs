@@ -164,6 +164,46 @@ fn a_verdict_does_not_wait_for_the_results_of_other_jobs() {
     assert!(took < ms(2500), "{took:?}");
 }
 
+/// Links between banks carry 0.5 MB in a second, and a window may grow to its usual size.
+fn slow_world() -> World {
+    let shape = Shape { window_bytes: 4 << 20, ..narrow_shape() };
+    World::new(Shape { bandwidth: None, bank_bandwidth: Some(500_000), ..shape })
+}
+
+#[test]
+fn results_pile_up_in_an_outage_only_as_far_as_a_slow_link_can_make_up_for() {
+    let mut world = slow_world();
+    let emits = vec![Step::Emit { tables: 0, padding: 100_000 }; 30];
+    for _ in 0..3 {
+        let root = world.task([Step::Work(ms(2000))].into_iter().chain(emits.clone()));
+        world.submit(Mission::new(root));
+    }
+    world.run_until(|world| world.report().runs == 3);
+    world.inject(Fault::CutSets(0b11, 0b11));
+    world.run(ms(5000));
+    world.inject(Fault::Reconnect);
+    let healed_at = world.now();
+    expect_prompt_verdicts(&mut world, healed_at, 3);
+}
+
+/// No throttle holds up the first megabytes of tasks.
+#[test]
+fn a_small_job_does_not_wait_for_a_window_of_another_on_a_slow_link() {
+    let mut world = slow_world();
+    let goal = |n: u64| {
+        let place = Place::Once(GoalKey::of(&n.to_le_bytes()));
+        Step::Spawn { child: world.task([]), place, priority: 0, tables: 0, padding: 100_000 }
+    };
+    let goals = Vec::from_iter((0..40).map(goal));
+    let large = world.task(goals);
+    let small = world.task([Step::Work(ms(1000)), Step::Emit { tables: 0, padding: 0 }]);
+    [large, small].into_iter().for_each(|root| world.submit(Mission::new(root)));
+    world.run_until(|world| world.report().runs == 2);
+    let began = world.now();
+    world.run_until(|world| world.is_done(small));
+    assert!(world.now() - began < ms(2500), "{:?}", world.now() - began);
+}
+
 #[test]
 fn a_verdict_does_not_wait_for_the_goals_of_other_jobs() {
     let took = verdict_after_heal(|world| {

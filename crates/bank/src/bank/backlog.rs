@@ -1,7 +1,7 @@
 //! Whose work is in a channel's window.
 //!
-//! A window is megabytes whatever its link carries. So the [throttle](super::throttle) must know not only
-//! what waits for room there, but also what a verdict would wait for inside it.
+//! The [throttle](super::throttle) must know not only what waits for room
+//! there, but also what a verdict would wait for inside it.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -5,6 +5,8 @@
 //!
 //! Only a window of work is on its way at a time, and the rest waits in [a queue for each
 //! job](JobQueues). So the items of one job arrive in order, but may overtake those of another.
+//!
+//! Nothing overtakes what is in the window, so that is only what the channel has [lately carried](Pace).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,6 +26,7 @@ use super::deferred::Budget;
 use super::directory::Directory;
 use super::epochs::EpochNews;
 use super::job_queues::JobQueues;
+use super::pace::Pace;
 use super::remote_call::RemoteCall;
 use super::removal::RemovalMessage;
 use super::shared::GraphMessage;
@@ -34,6 +37,8 @@ use super::task_report::TaskReport;
 pub(super) const BATCH_BYTES: usize = 512 << 10;
 /// So much is acknowledged and trimmed without waiting for a tick, or the wait would pass for a slow link.
 pub(crate) const BUSY_BYTES: usize = 64 << 10;
+/// A window is sealed in about so many batches, so that the link is not idle while one is acknowledged.
+const BATCHES_PER_WINDOW: usize = 4;
 /// A job's turn is about this part of the window.
 const TURNS_PER_WINDOW: usize = 64;
 
@@ -129,6 +134,7 @@ pub(crate) struct Channels {
     parked: BTreeMap<BankId, Channel>,
     /// Of all that has been sent and received. What is parked has not left yet.
     pub(super) balance: Balance,
+    /// The largest that a window gets.
     window_bytes: usize,
 }
 
@@ -150,6 +156,7 @@ pub(crate) struct Channel {
     owed: u32,
     /// The size of the results that were sent to each of its accounts since it last took any work.
     results: BTreeMap<AccountId, usize>,
+    pace: Pace,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -163,7 +170,7 @@ pub(crate) struct Outbox {
     unsealed: ByteBuf,
     /// What has no room in the window yet. Credit never waits here.
     queued: JobQueues,
-    /// The results in the window, and whatever else there had to wait for it. Other work does not count:
+    /// The results in the window, and whatever else there came after more than the largest window. Other work does not count:
     /// to hand a few megabytes of tasks to an idle bank must not stop their job here.
     backlog: Backlog,
 }
@@ -262,7 +269,7 @@ impl Channels {
     pub(super) fn push_in_both_lanes(&mut self, bank: BankId, mark: &Item) {
         for outbox in &mut self.by_bank.entry(bank).or_default().outboxes {
             outbox.fill(usize::MAX);
-            outbox.push(mark, usize::MAX);
+            outbox.push(mark, usize::MAX, usize::MAX);
         }
     }
 
@@ -325,9 +332,26 @@ impl Channels {
         self.by_bank.iter().all(|(&bank, channel)| !banks(bank) || channel.is_empty())
     }
 
-    /// Forgets the batches that `bank` has replicated, and gives their size.
-    pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) -> usize {
-        self.by_bank.get_mut(&bank).map_or(0, |channel| channel.trim(batches, self.window_bytes))
+    /// Forgets the batches that `bank` has replicated.
+    pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>, now_ms: u64) {
+        if let Some(channel) = self.by_bank.get_mut(&bank) {
+            channel.trim(batches, self.window_bytes, now_ms);
+        }
+    }
+
+    /// A new entry has begun, after one at `last_ms`.
+    pub(super) fn note_time(&mut self, last_ms: u64, now_ms: u64) {
+        for Channel { outboxes, pace, .. } in self.by_bank.values_mut() {
+            if let Some((newest, _)) = outboxes[Lane::Credit as usize].batches.back() {
+                pace.note_credit(newest.batches, last_ms);
+            }
+            pace.age(now_ms);
+        }
+    }
+
+    /// About how many bytes `bank` takes in a second.
+    pub(super) fn carried(&self, bank: BankId) -> usize {
+        self.by_bank.get(&bank).map_or(&Pace::default(), |channel| &channel.pace).bytes()
     }
 
     /// The size of the tasks and results that `bank` is not known to have replicated.
@@ -403,8 +427,9 @@ impl Sender<'_> {
         if let Some(balance) = &mut self.balance {
             item.visit_credit(*balance, Balance::raise, Balance::lower);
         }
-        let window_bytes = if lane == Lane::Work { self.window_bytes } else { usize::MAX };
-        self.channel.outboxes[lane as usize].push(item, window_bytes);
+        let most = if lane == Lane::Work { self.window_bytes } else { usize::MAX };
+        let window_bytes = if lane == Lane::Work { self.channel.window(most) } else { most };
+        self.channel.outboxes[lane as usize].push(item, window_bytes, most);
     }
 
     /// Sends what was parked.
@@ -461,7 +486,11 @@ impl Channel {
         self.outboxes.iter().all(|outbox| outbox.batches.is_empty() && outbox.unsealed.is_empty())
     }
 
-    fn trim(&mut self, batches: PerLane<u64>, window_bytes: usize) -> usize {
+    fn window(&self, most: usize) -> usize {
+        self.pace.bytes().min(most)
+    }
+
+    fn trim(&mut self, batches: PerLane<u64>, largest_window: usize, now_ms: u64) {
         let mut trimmed_bytes = 0;
         if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
             self.results.clear();
@@ -474,9 +503,10 @@ impl Channel {
                 trimmed_bytes += batch.len();
             }
             outbox.backlog.trim(outbox.trimmed.batches);
-            outbox.fill(window_bytes);
         }
-        trimmed_bytes
+        self.pace.note_trim(trimmed_bytes, batches[Lane::Credit as usize], now_ms);
+        let window_bytes = self.window(largest_window);
+        self.outboxes[Lane::Work as usize].fill(window_bytes);
     }
 }
 
@@ -498,13 +528,13 @@ impl Outbox {
 
     /// The size of what the throttle answers for.
     pub(super) fn backlog_bytes(&self) -> usize {
-        self.backlog.bytes() + self.queued.bytes()
+        self.backlog.bytes() + self.queued.backlog_bytes()
     }
 
     /// The same for each job that has any.
     pub(super) fn backlog_by_job(&self) -> BTreeMap<JobId, usize> {
         let mut by_job = self.backlog.by_job().clone();
-        for (job, bytes) in self.queued.bytes_by_job() {
+        for (job, bytes) in self.queued.backlog_by_job() {
             *by_job.entry(job).or_default() += bytes;
         }
         by_job
@@ -519,29 +549,32 @@ impl Outbox {
             .flat_map(|batch| codec::decode_each(batch).flatten())
     }
 
-    fn push(&mut self, item: &Item, window_bytes: usize) {
+    fn push(&mut self, item: &Item, window_bytes: usize, largest_window: usize) {
         if self.queued.is_empty() && self.has_room(window_bytes) {
             let before = self.unsealed.len();
             codec::append(&mut self.unsealed, item);
             if let (Item::TaskReport(_), Some(job)) = (item, item.job()) {
                 self.backlog.add(self.sealed() + 1, job, self.unsealed.len() - before);
             }
-            self.seal_if_full();
+            self.seal_if_full(window_bytes);
         } else {
-            self.queued.push(item.job(), item.scope(), item, window_bytes / TURNS_PER_WINDOW);
+            let ahead = self.sealed_bytes + self.unsealed.len() + self.queued.bytes();
+            let is_backlog = matches!(item, Item::TaskReport(_)) || ahead >= largest_window;
+            let turn_bytes = largest_window / TURNS_PER_WINDOW;
+            self.queued.push(item.job(), item.scope(), item, is_backlog, turn_bytes);
         }
     }
 
     /// Lets queued items into the window. Afterwards none is queued, or else the window is full.
     fn fill(&mut self, window_bytes: usize) {
         while self.has_room(window_bytes)
-            && let Some((job, items)) = self.queued.pop()
+            && let Some((job, turn)) = self.queued.pop()
         {
-            if let Some(job) = job {
-                self.backlog.add(self.sealed() + 1, job, items.len());
+            if let Some(job) = job.filter(|_| turn.backlog_bytes > 0) {
+                self.backlog.add(self.sealed() + 1, job, turn.backlog_bytes);
             }
-            self.unsealed.extend_from_slice(&items);
-            self.seal_if_full();
+            self.unsealed.extend_from_slice(&turn.items);
+            self.seal_if_full(window_bytes);
         }
     }
 
@@ -549,8 +582,9 @@ impl Outbox {
         self.sealed_bytes + self.unsealed.len() < window_bytes
     }
 
-    fn seal_if_full(&mut self) {
-        if self.unsealed.len() >= BATCH_BYTES {
+    fn seal_if_full(&mut self, window_bytes: usize) {
+        if self.unsealed.len() >= (window_bytes / BATCHES_PER_WINDOW).clamp(BUSY_BYTES, BATCH_BYTES)
+        {
             self.seal();
         }
     }
@@ -634,7 +668,7 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
                 _ => "task ",
             };
         }
-        channels.trim(to, [u64::MAX; 2]);
+        channels.trim(to, [u64::MAX; 2], 0);
     }
     assert_eq!(order, "task task other task wait continuation ");
 }

@@ -60,7 +60,7 @@ impl Bank {
     pub(super) fn trim(&mut self, to: BankId, batches: PerLane<u64>) {
         let has_taken_work =
             batches[Lane::Work as usize] > self.channels.trimmed(to)[Lane::Work as usize];
-        self.throttle.record_trim(to, self.channels.trim(to, batches));
+        self.channels.trim(to, batches, self.events.unix_ms);
         if has_taken_work && to == BankId::FIRST {
             for offer in self.waiting_offers.take_all() {
                 self.channels.with(to).push(Lane::Work, &Item::TaskReport(Box::new(offer)));

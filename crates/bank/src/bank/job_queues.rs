@@ -22,18 +22,21 @@ pub(super) struct JobQueues {
     /// Whose turn it was last.
     served: Option<JobId>,
     bytes: usize,
+    backlog_bytes: usize,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct JobQueue {
     turns: VecDeque<Turn>,
-    bytes: usize,
+    backlog_bytes: usize,
 }
 
 /// Whole items that leave together.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Turn {
-    items: ByteBuf,
+pub(super) struct Turn {
+    pub items: ByteBuf,
+    /// How much of them the [throttle](super::throttle) answers for.
+    pub backlog_bytes: usize,
     /// That of its last item. A scope that has most of a queue's bytes is named in most of its turns.
     scope: Option<ScopeId>,
     /// Whether it has been sifted since its job was cancelled.
@@ -47,6 +50,7 @@ impl JobQueues {
         job: Option<JobId>,
         scope: Option<ScopeId>,
         item: &impl Serialize,
+        is_backlog: bool,
         turn_bytes: usize,
     ) {
         let queue = self.queues.entry(job).or_default();
@@ -55,21 +59,26 @@ impl JobQueues {
         }
         let turn = queue.turns.back_mut().expect("one was just made");
         turn.scope = scope;
-        let turn = &mut turn.items;
-        let before = turn.len();
-        allback_protocol::codec::append(turn, item);
-        queue.bytes += turn.len() - before;
-        self.bytes += turn.len() - before;
+        let before = turn.items.len();
+        allback_protocol::codec::append(&mut turn.items, item);
+        let bytes = turn.items.len() - before;
+        self.bytes += bytes;
+        if is_backlog {
+            turn.backlog_bytes += bytes;
+            queue.backlog_bytes += bytes;
+            self.backlog_bytes += bytes;
+        }
     }
 
     /// Takes the oldest items of the job whose turn it is.
-    pub fn pop(&mut self) -> Option<(Option<JobId>, ByteBuf)> {
+    pub fn pop(&mut self) -> Option<(Option<JobId>, Turn)> {
         let later = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *later.chain(&self.queues).next()?.0;
         let queue = self.queues.get_mut(&self.served).expect("it was just found");
-        let turn = queue.turns.pop_front().expect("no queue is empty").items;
-        queue.bytes -= turn.len();
-        self.bytes -= turn.len();
+        let turn = queue.turns.pop_front().expect("no queue is empty");
+        self.bytes -= turn.items.len();
+        queue.backlog_bytes -= turn.backlog_bytes;
+        self.backlog_bytes -= turn.backlog_bytes;
         if queue.turns.is_empty() {
             self.queues.remove(&self.served);
         }
@@ -89,9 +98,12 @@ impl JobQueues {
                 let is_due = is_over && !turn.is_sifted || turn.scope.is_some_and(&is_cancelled);
                 if is_due && !budget.is_spent() {
                     let left = sift(&turn.items, budget);
-                    queue.bytes = queue.bytes - turn.items.len() + left.len();
+                    let backlog_bytes = turn.backlog_bytes.min(left.len());
+                    queue.backlog_bytes -= turn.backlog_bytes - backlog_bytes;
+                    self.backlog_bytes -= turn.backlog_bytes - backlog_bytes;
                     self.bytes = self.bytes - turn.items.len() + left.len();
-                    *turn = Turn { items: left.into(), scope: None, is_sifted: is_over };
+                    *turn =
+                        Turn { items: left.into(), backlog_bytes, scope: None, is_sifted: is_over };
                 }
                 !turn.items.is_empty()
             });
@@ -107,8 +119,17 @@ impl JobQueues {
         self.bytes
     }
 
-    pub fn bytes_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
-        self.queues.iter().filter_map(|(job, queue)| Some(((*job)?, queue.bytes)))
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    pub fn backlog_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
+        let queues = self.queues.iter().filter(|(_, queue)| queue.backlog_bytes > 0);
+        queues.filter_map(|(job, queue)| Some(((*job)?, queue.backlog_bytes)))
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.queues.keys().flatten().copied()
     }
 
     /// All that waits, as runs of encoded items.
@@ -121,10 +142,11 @@ impl JobQueues {
 fn jobs_take_turns_and_each_keeps_its_order() {
     let [long, short] = [0, 1].map(|n| Some(JobId::new(allback_protocol::BankId::FIRST, n)));
     let mut queues = JobQueues::default();
-    (1..=5_u8).for_each(|item| queues.push(long, None, &item, 2));
-    queues.push(short, None, &6_u8, 2);
-    queues.push(None, None, &7_u8, 2);
-    let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(|it| it.1.into_vec()).collect();
+    (1..=5_u8).for_each(|item| queues.push(long, None, &item, true, 2));
+    queues.push(short, None, &6_u8, true, 2);
+    queues.push(None, None, &7_u8, false, 2);
+    let turns: Vec<_> =
+        std::iter::from_fn(|| queues.pop()).map(|it| it.1.items.into_vec()).collect();
     assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
-    assert_eq!(queues.bytes(), 0);
+    assert_eq!((queues.bytes(), queues.backlog_bytes()), (0, 0));
 }

@@ -377,7 +377,7 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
                 home.apply(Command::Batch { from: other.id, lane, seq, items });
             }
         }
-        other.channels.trim(BankId::FIRST, [u64::MAX; 2]);
+        other.channels.trim(BankId::FIRST, [u64::MAX; 2], 0);
     }
     assert!(piled <= MAX_JOB_RESULTS_BYTES);
     // What did arrive is just within the limit, so only the news of the rest can have stopped it.

@@ -80,8 +80,7 @@ impl Bank {
     /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
     pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Kind, JobId)], bytes: u32) {
         let queued = self.channels.queued().filter(|&(bank, _)| bank == to);
-        let backed_up: BTreeSet<_> =
-            queued.flat_map(|(_, it)| it.bytes_by_job()).map(|it| it.0).collect();
+        let backed_up: BTreeSet<_> = queued.flat_map(|(_, it)| it.jobs()).collect();
         // The throttle must not take this for a flood.
         let part = self.channels.window_bytes() / 2 / wanted.len().max(1);
         for &(kind, job) in wanted {

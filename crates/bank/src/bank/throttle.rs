@@ -4,12 +4,12 @@
 //! stop every job on a worker. Instead a **throttled** job's tasks wait in the ready queue, where they
 //! make nothing new. Runs that have begun go on and are committed as usual, but wait if they emit much.
 //!
-//! The limit of a channel is what it has carried in the last second. A fixed one would let a slow link
+//! The limit of a channel is what it has [lately carried](super::pace). A fixed one would let a slow link
 //! fall many seconds behind, and a job's verdict waits for all that the job has on its way.
 //!
 //! This cannot deadlock: a channel empties without any task running.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
@@ -18,23 +18,18 @@ use super::Bank;
 use super::channel::Channels;
 use super::directory::Directory;
 
-/// The limit of a channel that has carried less. Its link may be slow, or merely idle.
-const MIN_BYTES: usize = 256 << 10;
-/// That of one to a bank which is out of reach, in windows. Jobs that send little go on through an outage.
-const OUTAGE_WINDOWS: usize = 2;
+/// The limit of a channel to a bank which is out of reach. Jobs that send little go on through an outage, but nobody
+/// knows what the link will carry afterwards. This takes 2 s at 0.5 MB/s.
+const OUTAGE_BYTES: usize = 1 << 20;
 /// No limit is more than so many windows.
 const MAX_WINDOWS: usize = 8;
 /// The workers together may have this part of the limit on their way to this bank, unseen by the throttle.
 const WORKERS_PART: usize = 4;
-const PERIOD_MS: u64 = 500;
 
 /// The jobs that start no tasks at this bank for now.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Throttle {
     jobs: BTreeSet<JobId>,
-    /// How many bytes each other bank has taken in this period, and in the one before.
-    carried: BTreeMap<BankId, [usize; 2]>,
-    period: u64,
 }
 
 impl Throttle {
@@ -47,11 +42,6 @@ impl Throttle {
         self.jobs.iter().copied()
     }
 
-    /// `bank` has taken so many more bytes.
-    pub(super) fn record_trim(&mut self, bank: BankId, bytes: usize) {
-        self.carried.entry(bank).or_default()[0] += bytes;
-    }
-
     /// In a channel that is over its limit, throttles each job that has more than an equal part of that.
     /// A job goes on at half of its part, since each stop has the workers hand back its tasks.
     /// Those that fill their [graphs of waits](super::shared) are throttled too.
@@ -60,12 +50,10 @@ impl Throttle {
         channels: &Channels,
         directory: &Directory,
         by_graphs: &[JobId],
-        unix_ms: u64,
     ) {
-        self.age(unix_ms / PERIOD_MS);
         let mut jobs = BTreeSet::from_iter(by_graphs.iter().copied());
         for (bank, outbox) in channels.work().filter(|(_, it)| it.backlog_bytes() > 0) {
-            let (total, limit) = (outbox.backlog_bytes(), self.limit(bank, channels, directory));
+            let (total, limit) = (outbox.backlog_bytes(), limit(bank, channels, directory));
             if total <= limit / 2 {
                 continue;
             }
@@ -79,27 +67,12 @@ impl Throttle {
         }
         self.jobs = jobs;
     }
+}
 
-    fn limit(&self, bank: BankId, channels: &Channels, directory: &Directory) -> usize {
-        let window = channels.window_bytes();
-        let least = match directory.get(bank).is_some_and(|route| route.reachable) {
-            true => window.min(MIN_BYTES),
-            false => window.saturating_mul(OUTAGE_WINDOWS),
-        };
-        let carried = self.carried.get(&bank).map_or(0, |&[now, before]| now + before);
-        carried.clamp(least, window.saturating_mul(MAX_WINDOWS))
-    }
-
-    /// A clock that jumps only makes a link look slow for a moment.
-    fn age(&mut self, period: u64) {
-        let last = std::mem::replace(&mut self.period, period);
-        if last != period {
-            self.carried.retain(|_, carried| {
-                *carried = [0, carried[0]];
-                period == last + 1 && carried[1] > 0
-            });
-        }
-    }
+fn limit(bank: BankId, channels: &Channels, directory: &Directory) -> usize {
+    let is_away = !directory.get(bank).is_some_and(|route| route.reachable);
+    let least = if is_away { OUTAGE_BYTES } else { 0 };
+    channels.carried(bank).max(least).min(channels.window_bytes().saturating_mul(MAX_WINDOWS))
 }
 
 impl Bank {
@@ -109,7 +82,7 @@ impl Bank {
         if self.id == BankId::FIRST {
             return u32::MAX;
         }
-        let limit = self.throttle.limit(BankId::FIRST, &self.channels, &self.directory);
+        let limit = limit(BankId::FIRST, &self.channels, &self.directory);
         (limit / WORKERS_PART / self.identities.live.len().max(1)).try_into().unwrap_or(u32::MAX)
     }
 }

@@ -271,8 +271,8 @@ fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
     // At another bank, for puts that have returned already.
     let mut call = |request: Request| {
         assert_eq!(ask(&mut second, request.clone()), Reply::Later);
-        first.apply(&batch(&mut second, &first));
-        second.apply(&batch(&mut first, &second));
+        hop(&mut second, &mut first);
+        hop(&mut first, &mut second);
         ask(&mut second, request)
     };
     let Reply::Tables(ids) = call(Request::ReserveIds { home: BankId::FIRST, count: 3 }) else {

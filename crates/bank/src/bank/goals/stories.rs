@@ -57,7 +57,7 @@ fn catch_up(bank: &mut Bank) {
 /// Has `taker` acknowledge all that waits for it, a window at a time.
 fn take_all(bank: &mut Bank, taker: BankId) {
     while bank.channels.untaken_bytes(taker) > 0 {
-        bank.channels.trim(taker, [u64::MAX; 2]);
+        bank.channels.trim(taker, [u64::MAX; 2], 0);
         bank.apply(&[]);
     }
 }
