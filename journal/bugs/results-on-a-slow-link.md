@@ -43,3 +43,12 @@ there and back, "lately" is as much longer, so slow disks do not pass for a slow
 **Cost.** While the first bank is away, jobs that emit stop after 1 MiB at each bank, where it was 8. An idle channel needs four round trips to reach its full window. Snapshots have another encoding.
 
 **What is left.** A link that suddenly slows has a second's worth at its old pace to carry. One of under 0.3 MB/s needs too long for that 1 MiB.
+
+## A link that could not be dialed
+
+**How it showed.** With that fix the scenario passed, but the way from the first bank to the second came back only 4.6 s after the heal. Its author found that in the record.
+
+**Cause,** as far as the record shows. The other way was back first, and filled the network's queue, so a round trip took half a second. With TLS a bank's first frame takes four of those,
+and a dialer gives up after 1.5 s of silence. So no dial got through until the backlog had gone.
+
+**Fix.** Once a dial has taken 0.75 s, each step of its handshake counts as a sign of life. The test is `a_slow_handshake_is_not_taken_for_silence` in `crates/net/tests/connections.rs`. It costs nothing.

@@ -32,6 +32,16 @@ pub async fn connect(
     service: Service,
     security: &Security,
 ) -> Result<Connection, NetError> {
+    connect_in_steps(address, service, security, || {}).await
+}
+
+/// The same, and calls `on_answer` each time that the peer has done a step of the handshake.
+pub(crate) async fn connect_in_steps(
+    address: &str,
+    service: Service,
+    security: &Security,
+    on_answer: impl Fn(),
+) -> Result<Connection, NetError> {
     let late = |_| NetError::Io(io::ErrorKind::TimedOut.into());
     let attempt = async {
         let found = security.resolve(address).await?;
@@ -41,7 +51,7 @@ pub async fn connect(
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(NetError::Io(io::ErrorKind::ConnectionRefused.into()));
         }
-        let handshake = handshake::dial(stream, address, service, security);
+        let handshake = handshake::dial(stream, address, service, security, on_answer);
         timeout(handshake::TIMEOUT, handshake).await.map_err(late)?
     };
     attempt.await.map_err(|error| match error {

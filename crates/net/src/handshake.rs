@@ -113,14 +113,15 @@ pub(crate) async fn dial(
     peer: &str,
     service: Service,
     security: &Security,
+    on_answer: impl Fn(),
 ) -> Result<Connection, NetError> {
     tune(&stream)?;
     if service == Service::Tables {
         make_way(&stream);
     }
     match service {
-        Service::Bank => greet(Sparing::new(stream), peer, service, security).await,
-        _ => greet(stream, peer, service, security).await,
+        Service::Bank => greet(Sparing::new(stream), peer, service, security, on_answer).await,
+        _ => greet(stream, peer, service, security, on_answer).await,
     }
 }
 
@@ -129,16 +130,19 @@ async fn greet(
     peer: &str,
     service: Service,
     security: &Security,
+    on_answer: impl Fn(),
 ) -> Result<Connection, NetError> {
     let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
+    on_answer();
     let Some(tls) = &security.tls else { return Ok(Connection::plain(stream, peer)) };
 
     let name = ServerName::try_from(NODE_NAME).expect("the name is valid");
     let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
     let mut stream = tls.connector.connect(name, stream).await.map_err(|e| explain(e, peer))?;
     let credential = shown_by(stream.get_ref().1, peer, |role| role == service.server())?;
+    on_answer();
     stream.write_all(&ours.encode()).await?;
     stream.flush().await?;
     Ok(Connection::new(Revocable::new(stream, credential, &tls.revoked), peer, credential))

@@ -14,7 +14,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use crate::{Connection, NetError, Security, Service, connect, handshake};
+use crate::connection::connect_in_steps;
+use crate::{Connection, NetError, Security, Service, handshake};
 
 /// Runs one core's links on real sockets.
 ///
@@ -46,12 +47,20 @@ impl Hub {
         match command {
             LinkCommand::Dial(id, address) => {
                 let (service, security) = (self.service, self.security.clone());
+                let (reports, began) = (self.inbox.reports.clone(), Instant::now());
+                let on_answer = move || {
+                    if service == Service::Bank && began.elapsed() >= SLOW_DIAL {
+                        let _ = reports.send(LinkReport::Progress(id, 0));
+                    }
+                };
                 // Boxed, so that the handshake's memory goes once it is over.
                 self.start(
                     id,
                     // Which of the servers it is does not matter.
                     Credential { role: service.server(), fingerprint: 0 },
-                    Box::pin(async move { connect(&address, service, &security).await }),
+                    Box::pin(async move {
+                        connect_in_steps(&address, service, &security, on_answer).await
+                    }),
                 );
             }
             LinkCommand::Send(id, frame) => self.send(id, Queued::Plain(frame)),
@@ -224,6 +233,9 @@ const MAX_FRAMES_AT_ONCE: usize = 256;
 const BULK_AT_ONCE_BYTES: usize = 32 << 10;
 /// How often the core hears of a frame that is still arriving.
 const PROGRESS: Duration = Duration::from_millis(200);
+/// After this long, it hears of each step of a dial too. A bank's first frame takes four round trips, and the
+/// core would give up sooner than that where the network's queues are full.
+const SLOW_DIAL: Duration = Duration::from_millis(750);
 /// How long a link that the core closed may take to send the rest.
 const LINGER: Duration = Duration::from_millis(500);
 

@@ -69,6 +69,25 @@ async fn frames_of_every_size_arrive_in_order_and_before_the_close() {
 }
 
 #[tokio::test]
+async fn a_slow_handshake_is_not_taken_for_silence() {
+    let security = new_cluster();
+    let (node, relay) =
+        (echo(security.clone()).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let mut hub = Hub::new(Service::Bank, security);
+    hub.execute(LinkCommand::Dial(LINK, relay.local_addr().unwrap().to_string()));
+    hub.execute(LinkCommand::Send(LINK, "hello".into()));
+    tokio::spawn(async move {
+        let (mut near, _) = relay.accept().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(800)).await;
+        let mut far = TcpStream::connect(node).await.unwrap();
+        let _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+    });
+    assert!(matches!(hub.next().await, LinkEvent::Progress(LINK)));
+    assert!(matches!(hub.next().await, LinkEvent::Progress(LINK)));
+    assert!(matches!(hub.next().await, LinkEvent::Frame(LINK, _)));
+}
+
+#[tokio::test]
 async fn strangers_are_turned_away_with_the_reason() {
     let (ours, theirs, plain) = (new_cluster(), new_cluster(), Security::default());
     let (secure_node, plain_node) = (echo(ours.clone()).await, echo(plain.clone()).await);

@@ -26,8 +26,8 @@ pub enum LinkId {
 pub enum LinkEvent {
     /// A frame arrived.
     Frame(LinkId, Bytes),
-    /// More has come of a frame that is long on its way, so the link is slow and not silent. Only links
-    /// to a bank's server say this.
+    /// More has come of a frame or a handshake that is long on its way, so the link is slow and not silent.
+    /// Only links to a bank's server say this.
     Progress(LinkId),
     /// The link broke, or could not be made. A silent link may never say so: time it out.
     Closed(LinkId),

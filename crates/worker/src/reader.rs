@@ -97,7 +97,10 @@ impl<T> Reader<T> {
             self.wrong_bank = Some(reason);
             return None;
         }
-        if let LinkEvent::Frame(..) | LinkEvent::Progress(_) = event {
+        // A replica that hangs may still shake hands.
+        let is_answering =
+            matches!(event, LinkEvent::Progress(_)) && self.dialer.leader().is_some();
+        if is_answering || matches!(event, LinkEvent::Frame(..)) {
             self.heard_at = now;
         }
         match message? {
