@@ -135,6 +135,7 @@ Each says what happened, what found it, and what fixed it.
 - [The search for rings stalled a leader by reading ahead](bugs/ring-search-read-too-far-ahead.md).
 - [An offer waited behind its job's other work](bugs/offer-waited-behind-work.md).
 - [A verdict waited for megabytes of results on a slow link between banks](bugs/results-on-a-slow-link.md).
+- [A put asked for more workers when its table was saved already](bugs/no-copies-of-none.md).
 - [A replica read all of its blobs before it served](bugs/start-read-every-blob.md).
 - [A dead worker's tasks waited for late frames, a slow election and a whole lease](bugs/late-fences.md).
 - [A bank without workers handed out its tasks at a trickle](bugs/trickle.md).

@@ -148,6 +148,10 @@ impl Put {
             self.look_for_lag();
             self.give_up_the_outrun();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
+                // Another node has saved it meanwhile.
+                if self.copies == 0 {
+                    break;
+                }
                 if self.hopeful_domains() < self.copies {
                     self.node.homes.obstacles.note(self.table);
                 }

@@ -49,6 +49,18 @@ async fn a_table_is_saved_three_times_read_anywhere_and_freed_everywhere() {
     within(2, "nothing is left", || usages().all(|u| u.saved_bytes + u.memory_bytes == 0)).await;
 }
 
+/// Such a put used to pause for 100 ms at least, and to ask for more workers if its home had been away.
+#[tokio::test]
+async fn a_put_of_what_another_node_has_saved_does_not_wait_for_disks() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    let (table, began) = (cluster.put(&nodes[0], 1000).await, std::time::Instant::now());
+    for _ in 0..100 {
+        nodes[1].store.save(table.id, table.bytes.clone()).await.unwrap();
+    }
+    assert!(began.elapsed().as_secs() < 10);
+}
+
 #[tokio::test]
 async fn a_put_waits_for_enough_failure_domains() {
     let cluster = Cluster::new();
