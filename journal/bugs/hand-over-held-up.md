@@ -12,7 +12,11 @@ sends what was parked. Hand-overs are numbered, so a last word counts only for t
 **Test.** `a_job_ends_though_a_third_bank_falls_silent_at_any_moment_of_a_hand_over`, in `sim/tests/removals.rs`.
 
 **It missed a bank whose disk hangs,** as a tester of the fix found. A leader with no successor, in a bank of one replica or with another one down, went on talking though it saved nothing.
-So the bank never counted as away, and gave no last word. A leader whose disk has stood still for 10 s now steps down in any case, as a follower then stops answering. Until then the hand-over [still waits](../../known/banks/hung_disk_holds_up_a_hand_over.sh). To call it off sooner would keep a cluster with one steadily slow bank from ever retiring another.
+So the bank never counted as away, and gave no last word. A leader whose disk has stood still for 10 s now steps down in any case, as a follower then stops answering.
 The test is `a_leader_whose_disk_hangs_gives_up_even_if_nobody_can_follow_it`, in `crates/consensus/tests/stories.rs`. It costs such a bank an election once its disk is back.
+
+**Those 10 s still held up the scopes,** as its author knew. Now a hand-over that has waited 4 s for a third bank is called off too, whatever that bank says, and rests for 10 s. Each further try waits twice as long,
+or one steadily slow bank would keep the others from ever retiring. So a bank whose syncs take seconds can still hold up a scope that has outlasted the rest. The test is `a_third_bank_whose_disk_hangs_or_is_slow_…`
+in `sim/tests/removals.rs`. Beside a slow bank, a retirement takes 14 s longer or more.
 
 **Cost.** A hand-over may take one more round trip. Its stage can go back. What was parked is sent in one entry. The membership and the messages about removals have changed.

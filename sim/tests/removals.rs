@@ -281,6 +281,29 @@ fn a_job_ends_though_a_third_bank_falls_silent_at_any_moment_of_a_hand_over() {
     assert!((2..60).contains(&called_off), "{called_off} hand-overs were called off");
 }
 
+#[test]
+fn a_third_bank_whose_disk_hangs_or_is_slow_holds_up_neither_a_job_nor_a_retirement_for_long() {
+    for delay in [ms(1_000_000), ms(3000)] {
+        let shape = Shape { banks: vec![1; 3], workers: vec![Some(1)], ..Shape::default() };
+        let mut world = World::new(shape);
+        world.run(ms(2000));
+        let root = long_scopes(&mut world, 1);
+        let root = world.task(root);
+        world.submit(Mission::new(root));
+        world.run(ms(5000));
+
+        world.inject(Fault::SlowDisk(world.replicas(2).start, delay));
+        world.inject(Fault::Retire(1));
+        world.run_until(|world| world.removal(1) == Some(Removal::HandingOver));
+        assert_eq!(world.report().done, 0);
+        world.run(ms(4700));
+        assert_eq!(world.report().done, 1, "{delay:?}");
+        if delay == ms(3000) {
+            world.run_until(|world| world.removal(1) == Some(Removal::Retired));
+        }
+    }
+}
+
 /// Opens scopes that count for 100 kB each, and that short tasks keep open for at least 6 s.
 fn long_scopes(world: &mut World, count: usize) -> Vec<Step> {
     let scope = |_| {

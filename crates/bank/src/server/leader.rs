@@ -22,6 +22,7 @@ use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
+use super::removals::HandOverWatch;
 use super::stalls::Stalls;
 use crate::Bank;
 use crate::command::Command;
@@ -45,6 +46,7 @@ pub(super) struct Leader {
     pub relocate_at: Option<Time>,
     pub frontier: FrontierWatch,
     pub stalls: Stalls,
+    pub hand_over: HandOverWatch,
     pub lookups: Lookups,
     pub duplicate_disks: DuplicateDisks,
     pub duplicate_banks: DuplicateBanks,

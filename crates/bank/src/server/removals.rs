@@ -1,5 +1,7 @@
 //! The leader's part in the removal of a bank: who is told of it, and whom it stops talking to.
 
+use std::time::Duration;
+
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::membership::{Membership, Removal};
@@ -9,6 +11,33 @@ use super::leader::Leader;
 use super::peer::UNREACHABLE;
 use super::{ServerState, Settings};
 use crate::command::Command;
+
+/// For how long this bank's hand-over may hold up its accounts while it waits for a third bank.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// The pause before the next try. By its end, a leader whose disk hangs has stepped down.
+const REST: Duration = Duration::from_secs(10);
+
+/// Notices a third bank that talks, but does not get its part of a hand-over done.
+#[derive(Default)]
+pub(super) struct HandOverWatch {
+    waits_since: Option<Time>,
+    /// Each doubles the patience, or a bank that is always slow would keep this one from ever retiring.
+    call_offs: u32,
+    rests_until: Time,
+}
+
+impl HandOverWatch {
+    fn gives_up(&mut self, waits: bool, now: Time) -> bool {
+        let waits = waits && now >= self.rests_until;
+        self.waits_since = waits.then(|| self.waits_since.unwrap_or(now));
+        let patience = PATIENCE * 2_u32.saturating_pow(self.call_offs);
+        let is_over = self.waits_since.is_some_and(|since| now >= since + patience);
+        if is_over {
+            (self.call_offs, self.rests_until) = (self.call_offs + 1, now + REST);
+        }
+        is_over
+    }
+}
 
 impl Leader {
     pub fn handle_membership(&mut self, state: &ServerState, membership: Membership) {
@@ -33,12 +62,13 @@ impl Leader {
     /// Once a tick: a retiring bank says what it has, and the first bank lets one hand over if it can.
     ///
     /// A hand-over holds up the bank's accounts until every other bank has answered, so it is called off
-    /// if one goes away. And what does not fit at the first bank would fail a job there.
+    /// if one goes away or takes long. And what does not fit at the first bank would fail a job there.
     pub fn tend_retirements(&mut self, state: &ServerState, now: Time) {
         let bank = &state.bank;
         let is_cut_off = bank.epochs.circle().is_some()
             || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
-        if is_cut_off && bank.may_call_off() {
+        let is_late = self.hand_over.gives_up(bank.may_call_off() && bank.awaits_third_bank(), now);
+        if (is_cut_off || is_late) && bank.may_call_off() {
             self.proposals.push(&Command::CallOff);
         }
         if bank.directory.membership().at(Removal::Draining).next().is_none() {
@@ -47,6 +77,7 @@ impl Leader {
         let own = Estate {
             reaches_all: !self.doubts()
                 && !is_cut_off
+                && now >= self.hand_over.rests_until
                 && self.peers.values().all(|peer| peer.trades(now)),
             ..holdings(state)
         };

@@ -38,6 +38,7 @@ impl Leader {
             relocate_at: None,
             frontier: Default::default(),
             stalls: Default::default(),
+            hand_over: Default::default(),
             lookups: Default::default(),
             duplicate_banks: Default::default(),
             duplicate_disks: Default::default(),

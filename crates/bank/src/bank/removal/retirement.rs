@@ -98,6 +98,13 @@ impl Bank {
             && self.removals.departure.may_call_off(self.directory.membership().hand_overs)
     }
 
+    /// Whether its hand-over lacks a word from some bank other than the first.
+    pub(crate) fn awaits_third_bank(&self) -> bool {
+        let lanes = self.incoming_lanes().filter(|&(bank, _)| bank != BankId::FIRST);
+        !self.removals.departure.may_transfer(self.directory.membership().hand_overs, lanes)
+            || !self.is_done_with_third_banks()
+    }
+
     pub(in crate::bank) fn call_off(&mut self) {
         if self.may_call_off() {
             self.removals.departure.call_off(self.directory.membership().hand_overs);
