@@ -32,7 +32,10 @@ and 259 files seemed to outlive their tables by up to 50 s, while the census too
 **Fix, in part.** Each store times its saves (`store/src/save_pace.rs`). After one that took over 0.25 s, a worker leaves unsaved only its part of what the disks would take in 1.2 s at that pace, and any other put waits.
 Unlike the old measure, this can only lower the fixed amount. The tests are `a_slow_save_lowers_the_pace…` in the store and `a_worker_leaves_no_more_unsaved…` in the worker.
 
-**What is left.** The puts before the first slow save has ended. To begin with no allowance would end that for disks that are always slow, but then no worker's first put returns while its bank or the other disks stand still,
-as `unsaved_tables.rs` demands end to end. A trial write at the start would judge only the worker's own disk. Neither helps if a disk turns slow just after a put has returned: only a put that always waits would.
+**A worker's first puts** still returned, since no save had been slow yet. To begin with no allowance would stop every first put while its bank or the other disks stand still, and a trial write would judge only the worker's own disk.
+So the disks are trusted with 320 KiB, or with the most that a save has shown. A put beyond that makes its unsaved table as usual, and waits for its copies unless something keeps it from being saved at all.
+The test is `unsaved_tables::a_put_of_more_than_the_disks_…`. It costs each worker the wait for about one save.
+
+**What is left** is [a disk that turns slow](../../known/tables/disk_turns_slow.sh) after it was quick: only a put that always waits would help.
 
 **Cost.** After a save that was slow for any reason, a worker's next puts may wait for theirs.

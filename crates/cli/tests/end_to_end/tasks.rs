@@ -25,7 +25,7 @@ use crate::shared::Share;
 use crate::spill::Breadth;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
-use crate::unsaved_tables::{Handover, Small};
+use crate::unsaved_tables::{FirstPut, Handover, Small};
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
@@ -37,6 +37,7 @@ fn worker_program() {
             .task::<Share>()
             .task::<Small>()
             .task::<Handover>()
+            .task::<FirstPut>()
             .task::<Search>()
             .task::<Greed>()
             .task::<crate::odd_uses::Odd>()

@@ -56,6 +56,32 @@ impl Task for Handover {
     }
 }
 
+/// Puts a table that could be left unsaved on quick disks, and goes to the gate.
+#[derive(Serialize, Deserialize)]
+pub struct FirstPut(Gate);
+
+impl Task for FirstPut {
+    const NAME: &'static str = "first-put";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let _table = cx.put(pattern(2_000_000))?;
+        self.0.pass();
+        Ok(())
+    }
+}
+
+#[test]
+fn a_put_of_more_than_the_disks_have_been_seen_to_take_waits_for_its_save() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let job = client.submit("job", &FirstPut(gate.clone())).unwrap();
+    gate.first_arrival();
+    assert_eq!(up.table_files(), 3);
+    gate.open();
+    done(&job);
+}
+
 fn expect_saved(up: &Up, job: &allback::Job) {
     done(job);
     assert_eq!(up.table_files(), 6);
