@@ -52,7 +52,7 @@ A check refused some of those, and sound notebooks with them.
 **Cause.** A module travelled as its file alone.
 
 **Fix.** One rule takes that check's place: what differs from the end of a module's import travels. At a prompt, `_changes.py` notes a digest of each variable then, and of each attribute of the module's classes, functions and plain objects.
-At `submit` those that differ go into the notebook's pickle, and the worker sets them. Nothing tells a setter from a cache, so caches travel too. What has not changed is the worker's own, such as a path or a process's id.
+At `submit` those that differ go into the notebook's pickle, and the worker sets them. Little tells a setter from a cache, so caches travel too, but for [memos](#the-fix-harmed-plain-notebooks). What has not changed is the worker's own, such as a path or a process's id.
 
 **A notebook also got copies of a module's objects,** as a tester of the Python client found: after `from logic import TRUE`, `simplify(f) == TRUE` was false in a task, and so was `var("p") in AXIOMS` if `functools.cache` had interned the terms.
 A module's plain object now stands for the worker's own. If any other object travels that could be told from its copy, so does each attribute of a module that has it, and each entry of an unbounded cache that gives it.
@@ -60,15 +60,33 @@ A module's plain object now stands for the worker's own. If any other object tra
 
 **Tests.** `test_what_a_notebook_has_changed_in_a_module_travels`, and the three after it. The two tests of registries, which expected a refusal, now expect the notebook's answer.
 
-**Cost.** At a prompt, each import of a module of the user's pickles that module's values once or twice, and each `submit` again: caches of 200,000 objects added over 20 s to one on a busy machine. A task in a file is shipped once a notebook has filled a cache of its modules.
+**Cost.** At a prompt, each import of a module of the user's pickles that module's values once or twice, and each `submit` again: caches of 200,000 objects added over 20 s to one on a busy machine. A task in a file is shipped once a notebook has filled such a cache of its modules.
 A `submit` that is repeated after such a change is refused as another job, as it is after a change to the notebook's own variables. The end of an import is seen by way of a private function of `importlib`.
 
 **What is left.**
 
 - Of a module that was imported before `allback`, Python keeps nothing that says how it began. Its literals are compared with the text. To send all its values would give workers the notebook's paths and counts of cores.
-- A value that cannot be pickled, has over 256 MiB, or whose job cannot be shipped, stays behind with a warning if some module's code writes to it: a refusal would meet every lazily opened connection.
-- A random generator stays behind, or all workers would draw alike once the notebook had used it.
-- A module that is imported after a setter has changed another does not see that in the worker, unless it names the variable.
+- A value that cannot be pickled, has over 256 MiB, or whose job cannot be shipped, stays behind with a warning if some module's code writes to it: a refusal would meet every lazily opened connection. See `known/programs/notebook_change_that_cannot_travel.sh`.
+- A random generator stays behind, or all workers would draw alike once the notebook had used it. Its state does not say whether it was seeded or drawn from. See `known/programs/notebook_seeds_a_generator.sh`.
+- Of a module that is imported after another was changed, only plain data travels. Objects that it has made of the change are made anew without that.
+
+## The fix harmed plain notebooks
+
+**Found by** a tester of the fix. All but the last two had worked before it.
+
+- An import crashed Python 3.11 if the module had a long chain and the recursion limit was high, and raised if it had a metaclass with `__eq__`. The limit is now lowered while values are pickled, and an error there is a warning.
+- A task got wrong answers from copies: of an array that had views, of the decimal context, and of `os.environ` or `sys.path` if a module had imported those by name. The worker's own array is now overwritten. The others are their packages', and stay.
+- A job was refused once a module's logging handler had been used, and failed if a flag travelled without the library that it stood for. Handlers stay, and so does a flag that one function sets together with what cannot travel.
+- A memo had a file's task shipped and a repeated `submit` refused, and a lazily noted process id travelled. `_memos.py` now knows a memo by its text. It stays if its values cannot be changed, the notebook does not name it,
+  and the modules' code has changed nothing else, such as a counter of names. What cannot travel ships no job.
+- Each import pickled all earlier modules again, and now only those that it imports. A `submit` beside an unchanged table of a million lists went from 18 s to 7, against 2.4 without the fix.
+- A module that was imported after a setter did not see that. Its plain data now travels if its import has called any of the user's code.
+- An object that the notebook had put into one module, and that a later import took from there, overwrote the worker's original. It now travels as a copy.
+
+**Tests.** More cases of `test_what_a_notebook_has_changed_in_a_module_travels`, and `test_no_value_harms_the_import_of_its_module` with the two after it.
+
+**Cost.** A memo that is stale, or that came of a file or the clock, is worked out anew by the worker, as under `functools.cache`. Python's own prompt keeps no text, so there a module's memos travel.
+Caches of lists or objects still travel, since the notebook may have changed those: `known/programs/notebook_fills_a_cache.sh`.
 
 ## One task of a notebook ran another's code
 

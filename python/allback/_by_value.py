@@ -250,13 +250,13 @@ def _parts_of_function(
     """Each step, with the value that it sets."""
     variables, texts = dict(slots["__globals__"]), None
     # cloudpickle passes over what the body of an inner class names. That may be the class's own.
-    steps = (step for it in _codes_in(function.__code__) for step in dis.get_instructions(it))
+    steps = (step for it in codes_in(function.__code__) for step in dis.get_instructions(it))
     for name in dict.fromkeys(it.argval for it in steps if it.opname == "LOAD_NAME"):
         is_missing = name in function.__globals__ and name not in variables and name != "__name__"
         if is_missing and _can_travel(function.__globals__[name]):
             variables[name] = function.__globals__[name]
-    if "globals" in {name for it in _codes_in(function.__code__) for name in it.co_names}:
-        constants = (constant for it in _codes_in(function.__code__) for constant in it.co_consts)
+    if "globals" in {name for it in codes_in(function.__code__) for name in it.co_names}:
+        constants = (constant for it in codes_in(function.__code__) for constant in it.co_consts)
         # A text may be a variable's name by chance, so that is no reason to refuse the task.
         named = {it for it in constants if isinstance(it, str)}
         texts = sorted(it for it in named if _can_travel(function.__globals__.get(it)))
@@ -301,11 +301,11 @@ def _can_travel(value: object) -> bool:
     return True
 
 
-def _codes_in(code: CodeType) -> Iterator[CodeType]:
+def codes_in(code: CodeType) -> Iterator[CodeType]:
     yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _codes_in(constant)
+            yield from codes_in(constant)
 
 
 def _given_to(cache: object) -> dict[str, Any]:

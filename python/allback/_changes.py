@@ -2,7 +2,7 @@
 
 A module travels as its file, from which a worker makes what the notebook had just after the import.
 So the module's variables are noted then, with the attributes of its classes, functions and plain
-objects. Those that differ at `submit` are set in the worker, whoever changed them.
+objects. Those that differ at `submit` are set in the worker, whoever changed them, but for memos.
 """
 
 from __future__ import annotations
@@ -18,13 +18,17 @@ import io
 import pickle
 import random
 import sys
+import traceback
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from itertools import chain
+from logging import Handler
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
-from . import _modules, _sources
+from . import _memos, _modules, _sources
 from ._by_value import CACHE, MARKERS, METHODS, OWN_WAYS, SCALARS
 from ._pickling import PROTOCOL
 from .errors import AllbackError
@@ -33,7 +37,11 @@ from .errors import AllbackError
 MAX_CACHE_BYTES = 1 << 28
 # What lies further from its module is compared, and travels, as a whole.
 MAX_DEPTH = 8
+# A pickler may recurse at least so deep. A thread's stack has room for twice that.
+MAX_RECURSION = 5000
 DEFAULTS = "__defaults__", "__kwdefaults__"
+# Where `abc` and `functools.singledispatch` remember what they have looked up.
+PYTHONS_CACHES = "_abc_impl", "_clear_cache"
 # Calling any other method of a value may change it.
 READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
 
@@ -53,6 +61,8 @@ class _Holder:
         self.settled: dict[Any, bytes | None] = {}
         # All whose identity is in those, so that nothing else gets that.
         self._kept: dict[int, object] = {}
+        # The identities of the attributes that the import has made.
+        self.made = {name: id(value) for name, value in _attributes(it).items()}
 
     def digests(self, *, to_keep: bool, parts: Parts | None = None) -> dict[Any, bytes | None]:
         """They change with all that would travel, and mean nothing in another process."""
@@ -63,15 +73,22 @@ class _Holder:
             return id(self._kept.setdefault(id(value), value) if to_keep else value)
 
         digests: dict[Any, bytes | None] = {}
-        for name, value in _attributes(self.it).items():
-            digests[name], met = _digest(value, identity)
-            if parts is not None and (own := {id(it): it for it in met if _has_identity(it)}):
-                parts[name] = own
+        with _careful_pickling():
+            for name, value in _attributes(self.it).items():
+                digests[name], met = _digest(value, identity)
+                if parts is not None and (own := _with_identity(met)):
+                    parts[name] = own
         return digests
 
     def changes(self, before: dict[Any, bytes | None], parts: Parts | None = None) -> list[Change]:
         values, now = _attributes(self.it), self.digests(to_keep=False, parts=parts)
         changed = [name for name in values if now.get(name) != before.get(name)]
+        # A change to `os.environ` or the like is one to its package, whatever else names it.
+        changed = [
+            name
+            for name in changed
+            if self.made.get(name) != id(values[name]) or not _is_a_packages(values[name])
+        ]
         gone = [Change(self.place, name, ()) for name in before if name not in values]
         return [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
 
@@ -99,6 +116,38 @@ class Change(NamedTuple):
         is_written = any(words & _written_by(it.text) for it in sources)
         return not (is_in_function or is_written)
 
+    def is_a_setting(self) -> bool:
+        return self.is_the_notebooks() and all(type(it) in SCALARS for it in self.values)
+
+    def is_a_memo(self) -> bool:
+        """Whether it has just results of one function, which nobody can have changed since."""
+        holder = next((it.it for it in _noted[self.place[0]] if it.place == self.place), None)
+        if not self.values:
+            return False
+        if type(holder) is ModuleType:
+            home, named = self.place[0], {self.name: self.values[0]}
+        elif type(holder) is FunctionType:
+            home, named = holder.__globals__.get("__name__"), _variables_of(holder, self)
+        else:
+            return False
+        memos = _read(home).memos
+        named = {name: it for name, it in named.items() if not _is_fixed([it]) or name in memos}
+        for name, value in named.items():
+            if name not in memos or not _is_fixed(
+                value.values() if type(value) is dict else [value]
+            ):
+                return False
+        if type(holder) is FunctionType:
+            return bool(named)
+        is_named = any(self.name in _read(it).foreign for it in list(_noted))
+        return bool(named) and not is_named and not _memos.is_named_in_notebook(self.name)
+
+    def is_the_flag_of(self, other: Change) -> bool:
+        """Whether it may say that `other` has been set up, since one function sets both."""
+        is_flag = self.place == other.place and [*map(type, self.values)] == [bool]
+        functions = (names for it in list(_noted) for names in _read(it).set_together)
+        return is_flag and any({self.name, other.name} <= it for it in functions)
+
 
 class Entry(NamedTuple):
     """What a function under `functools.cache` has returned. This class stands for `KEYWORDS` in its key."""
@@ -111,6 +160,8 @@ class Entry(NamedTuple):
 _noted: dict[str, list[_Holder]] = {}
 # The same, by their identities.
 _holders: dict[int, _Holder] = {}
+# The arrays that imports have made, by their identities, with their places.
+_arrays: dict[int, tuple[weakref.ref[Any], Place]] = {}
 # The modules that have been imported by one which is still running.
 _unsettled: list[str] = []
 
@@ -124,8 +175,9 @@ def note_imports() -> None:
     def after_import(message: str, *arguments: Any, **options: Any) -> None:
         tell(message, *arguments, **options)
         if message == "import {!r} # {!r}" and _is_watched(arguments[0]):
-            _note(arguments[0])
-            _settle()
+            with _harmless(arguments[0]):
+                _note(arguments[0])
+                _settle()
 
     def around_reload(spec: Any, module: ModuleType) -> Any:
         changes = [it for it in _changes([spec.name]) if it.place == (spec.name,)]
@@ -133,14 +185,16 @@ def note_imports() -> None:
         if _is_watched(spec.name):
             # A reload leaves what the file does not set.
             left = [name for _, name, it in changes if it and vars(module).get(name) is it[0]]
-            _note(spec.name, lambda place, _: place[1] not in left)
-            _settle()
-            _holders[id(module)].doubt(left)
+            with _harmless(spec.name):
+                _note(spec.name, lambda place, _: place[1] not in left)
+                _settle()
+                _holders[id(module)].doubt(left)
         return reloaded
 
     for name in list(sys.modules):
         if _is_watched(name) and not _is_running(sys.modules[name]):
-            _note_early(name)
+            with _harmless(name):
+                _note_early(name)
     _unsettled.clear()
     bootstrap["_verbose_message"], bootstrap["_exec"] = after_import, around_reload
 
@@ -149,7 +203,10 @@ def since_settled(modules: Iterable[str]) -> list[Change]:
     """What a worker that has imported these modules by itself would lack."""
     if not _noted or _sources.of("__main__"):
         return []
-    return _changes((it.module for it in _sources.closure(modules)), is_settled=True)
+    changes = _changes((it.module for it in _sources.closure(modules)), is_settled=True)
+    memos = [it for it in changes if it.is_a_memo()]
+    others = _fit_to_travel((it for it in changes if not _is_among(it, memos)), _try_unpickling)
+    return others if all(it.is_a_setting() for it in others) else others + memos
 
 
 class Travelling:
@@ -168,6 +225,10 @@ class Travelling:
         self._others: list[tuple[Change, dict[int, object]]] = []
         self._caches: dict[int, Any] = {}
         self._remembered: set[tuple[int, int]] = set()
+        # The memos among `_others` that have changed.
+        self._memos: list[Change] = []
+        # Whether the modules' code may have changed anything else, as it filled those.
+        self._has_state = False
 
     def add(self, modules: Iterable[str], pickled: dict[int, object]) -> bool:
         """Says whether more travels now. `pickled` has all that does so far, by its identity."""
@@ -178,38 +239,43 @@ class Travelling:
             self._modules.add(module)
             for holder in _noted.get(module, ()):
                 parts: Parts = {}
-                for change in holder.changes(holder.imported, parts):
+                changes = holder.changes(holder.imported, parts)
+                self._memos += (it for it in changes if it.is_a_memo())
+                changes = [it for it in changes if not _is_among(it, self._memos)]
+                for change in changes:
                     parts.pop(change.name, None)
-                    self._take(change, leave_behind)
+                fit = _fit_to_travel(changes, self._try)
+                self._has_state = self._has_state or not all(it.is_a_setting() for it in fit)
+                self.changes += fit
                 values = _attributes(holder.it)
                 self._caches |= {id(it): it for it in values.values() if type(it) is CACHE}
                 for name in parts.keys() & values.keys():
                     self._others.append((Change(holder.place, name, (values[name],)), parts[name]))
         shared = [it for it, parts in self._others if not parts.keys().isdisjoint(pickled.keys())]
-        self._others = [it for it in self._others if it[1].keys().isdisjoint(pickled.keys())]
-        for change in sorted(shared, key=lambda it: repr(it[:2])):
-            self._take(change, _warn)
+        if self._has_state:
+            shared += [it for it in self._memos if not _is_among(it, shared)]
+        self._others = [it for it in self._others if not _is_among(it[0], shared)]
+        self._memos = [it for it in self._memos if not _is_among(it, shared)]
+        self.changes += _fit_to_travel(
+            sorted(shared, key=lambda it: repr(it[:2])), self._try, _warn
+        )
         self._caches |= {id(it): it for it in pickled.values() if type(it) is CACHE}
         for cache in self._caches.values():
             self._take_entries(cache, pickled)
         return len(self.changes) + len(self.entries) > before
 
-    def _take(self, change: Change, leave: Callable[[Change, str], None]) -> None:
-        try:
-            size = len(self._dumps(change.values))
-            _try_unpickling(change.values)
-        except Exception as error:  # noqa: BLE001
-            return leave(change, f"it cannot be pickled ({error})")
+    def _try(self, change: Change) -> None:
+        size = len(self._dumps(change.values))
+        _try_unpickling(change)
         if size > MAX_CACHE_BYTES and not change.is_the_notebooks():
-            return leave(change, "it is too large")
-        self.changes.append(change)
+            raise AllbackError("it is too large")
 
     def _take_entries(self, cache: Any, pickled: dict[int, object]) -> None:
         """A function under `functools.cache` must go on giving the very objects that travel."""
         found = []
         for key, result in list(_entries_of(cache).items()):
             is_new = (id(cache), id(key)) not in self._remembered
-            if is_new and id(result) in pickled and _has_identity(result):
+            if is_new and id(result) in pickled and _with_identity([result]):
                 self._remembered.add((id(cache), id(key)))
                 found.append(Entry(cache, _swapped(key, KEYWORDS, Entry), result))
         with suppress(Exception):
@@ -228,6 +294,29 @@ def leave_behind(change: Change, why: str) -> None:
     warnings.warn(f"{text}. It is taken for a cache", stacklevel=1)
 
 
+def _fit_to_travel(
+    changes: Iterable[Change],
+    check: Callable[[Change], None],
+    leave: Callable[[Change, str], None] = leave_behind,
+) -> list[Change]:
+    fit, left = [], []
+    for change in changes:
+        try:
+            with _careful_pickling():
+                check(change)
+        except Exception as error:  # noqa: BLE001
+            left.append((change, f"it cannot be pickled ({error})"))
+        else:
+            fit.append(change)
+    for change, why in left:
+        leave(change, why)
+    return [it for it in fit if not any(it.is_the_flag_of(other) for other, _ in left)]
+
+
+def _is_among(change: Change, changes: list[Change]) -> bool:
+    return any(change[:2] == it[:2] for it in changes)
+
+
 def reduce(value: Any) -> Any:
     """An object that an import has made stands for the worker's own, since `is` may compare them."""
     if type(value) in (MethodType, BuiltinMethodType) and _is_generator(value.__self__):
@@ -235,6 +324,9 @@ def reduce(value: Any) -> Any:
         home, name = sys.modules.get(type(value.__self__).__module__), value.__name__
         if getattr(home, name, None) is value:
             return getattr, (home, name)
+    array, (module, *names) = _arrays.get(id(value), (None, [""]))
+    if array and id(array()) == id(value) and module in sys.modules:
+        return _overwrite, (sys.modules[module], names, value.view())
     holder = _holders.get(id(value))
     if not holder or _is_code(value) or holder.place[0] not in sys.modules:
         return NotImplemented
@@ -263,7 +355,8 @@ class Settings:
     """Has the changes to numbers and texts made first, since unpickling the rest may run code."""
 
     def __init__(self, changes: list[Change]) -> None:
-        leading = {it.place[:n] for it in _holders.values() for n in range(len(it.place) + 1)}
+        places = [*(it.place for it in _holders.values()), *(it for _, it in _arrays.values())]
+        leading = {it[:n] for it in places for n in range(len(it) + 1)}
         plain = (it for it in changes if it.values and type(it.values[0]) in SCALARS)
         self._changes = [it for it in plain if (*it.place, it.name) not in leading]
 
@@ -282,6 +375,35 @@ def _is_watched(name: str) -> bool:
     return hasattr(sys, "ps1") or bool(sys.flags.interactive) or not _modules.of("__main__")
 
 
+@contextmanager
+def _harmless(module: str) -> Iterator[None]:
+    """An import must not fail for what its objects do as they are looked at."""
+    try:
+        yield
+    except Exception as error:  # noqa: BLE001
+        _forget(module)
+        warnings.warn(f"changes to `{module}` will not travel with jobs: {error!r}", stacklevel=1)
+
+
+@contextmanager
+def _careful_pickling() -> Iterator[None]:
+    """A pickler leaves much garbage to count, and Python 3.11 lets it recurse until the process dies."""
+    limit, collects = sys.getrecursionlimit(), gc.isenabled()
+    # The limit holds for all threads, and one of those may have lowered it in this way.
+    depths = (len([*traceback.walk_stack(it)]) for it in sys._current_frames().values())
+    is_high = sys.version_info < (3, 12) and limit > 2 * MAX_RECURSION
+    if is_high := is_high and limit > 2 * (lower := 2 * max(depths) + MAX_RECURSION):
+        sys.setrecursionlimit(lower)
+    gc.disable()
+    try:
+        yield
+    finally:
+        if collects:
+            gc.enable()
+        if is_high:
+            sys.setrecursionlimit(limit)
+
+
 def _is_running(module: object) -> bool:
     spec = vars(module).get("__spec__") if type(module) is ModuleType else None
     return bool(getattr(spec, "_initializing", False))
@@ -289,21 +411,38 @@ def _is_running(module: object) -> bool:
 
 def _note(module: str, is_imported: Callable[[Place, object], bool] = lambda *_: True) -> None:
     """`is_imported` says whether a worker's import will have made the like of something in its place."""
-    for holder in _noted.pop(module, ()):
-        del _holders[id(holder.it)]
+    _forget(module)
+    # What it has taken from another module may be the notebook's, where a worker has another.
+    others = (vars(it[0].it).values() for it in list(_noted.values()) if it)
+    taken = {*chain.from_iterable(map(id, [*it]) for it in others)}
     holders = _noted[module] = []
     unread: list[tuple[object, Place]] = [(sys.modules[module], (module,))]
     for it, place in unread:
         if id(it) not in _holders:
             holders.append(_holders.setdefault(id(it), _Holder(it, place)))
-            parts = _attributes(it).items() if len(place) < MAX_DEPTH else ()
+            attributes = _attributes(it).items() if len(place) < MAX_DEPTH else ()
+            parts = [
+                (name, part) for name, part in attributes if id(part) not in taken or _is_code(part)
+            ]
             inner = ((part, (*place, name)) for name, part in parts if _is_holder(part))
             unread += ((part, at) for part, at in inner if is_imported(at, part))
+            for name, part in parts:
+                if _is_array(part) and is_imported(at := (*place, name), part):
+                    known = _arrays.get(id(part))
+                    if not known or known[0]() is not part:
+                        _arrays[id(part)] = weakref.ref(part), at
     # Only now, since a holder is digested by its identity.
     for holder in holders:
         holder.imported = holder.digests(to_keep=True)
         holder.settled = {**holder.imported}
     _unsettled.append(module)
+
+
+def _forget(module: str) -> None:
+    for holder in _noted.pop(module, ()):
+        del _holders[id(holder.it)]
+    for key in [key for key, (_, place) in _arrays.items() if place[0] == module]:
+        del _arrays[key]
 
 
 def _settle() -> None:
@@ -313,21 +452,44 @@ def _settle() -> None:
         return
     new = [*dict.fromkeys(_unsettled)]
     _unsettled.clear()
-    for holder in (it for module in new[:-1] for it in _noted[module]):
+    for holder in (it for module in new[:-1] for it in _noted.get(module, ())):
         holder.settled = holder.digests(to_keep=True)
     # A module may have made anything out of what the notebook had changed in another.
     with suppress(AllbackError):
-        earlier = _changes(_noted.keys() - new, is_settled=True)
-        for module in new if earlier else ():
+        used = {it.module for it in _sources.closure(new)} if _noted.keys() - new else set()
+        earlier = [it for it in _changes(used - {*new}, is_settled=True) if not it.is_a_memo()]
+        for module in _noted.keys() & new if earlier else ():
             sources = {it.module: it.text for it in _sources.closure([module])}
-            if any(
-                it.is_the_notebooks() or str(it.name).encode() in sources.get(module, b"")
-                for it in earlier
-                if it.place[0] in sources
-            ):
+            changes, text = (
+                [it for it in earlier if it.place[0] in sources],
+                sources.get(module, b""),
+            )
+            is_sure = any(it.is_the_notebooks() or str(it.name).encode() in text for it in changes)
+            if is_sure or (changes and _calls_users_code(module, text)):
                 for holder in _noted[module]:
                     values = _attributes(holder.it).items()
-                    holder.doubt(name for name, it in values if _is_plain_data(it))
+                    names = [name for name, it in values if _is_plain_data(it)]
+                    holder.imported |= dict.fromkeys(names)
+                    # Otherwise a job that cannot be shipped gets just the warning for those changes.
+                    holder.doubt(names if is_sure else ())
+
+
+def _calls_users_code(module: str, text: bytes) -> bool:
+    """Whether its import has, for a value."""
+    variables, unread = vars(sys.modules[module]), list[ast.AST]()
+    with suppress(SyntaxError, ValueError, RecursionError):
+        unread += ast.parse(text).body
+    for node in unread:
+        if isinstance(node, ast.Call):
+            used = (variables.get(it.id) for it in ast.walk(node.func) if isinstance(it, ast.Name))
+            if any(
+                _sources.is_users(vars(it)) if type(it) is ModuleType else _is_users(it)
+                for it in used
+            ):
+                return True
+        if not isinstance(node, ast.FunctionDef | ast.Lambda):
+            unread += ast.iter_child_nodes(node)
+    return False
 
 
 def _note_early(name: str) -> None:
@@ -364,13 +526,71 @@ def _changes(modules: Iterable[str], *, is_settled: bool = False) -> list[Change
     return [one for it in holders for one in it.changes(it.settled if is_settled else it.imported)]
 
 
-def _has_identity(value: object) -> bool:
-    """Whether a copy of it could be told from it, and it is pickled as one."""
-    kind = type(value)
-    if _is_code(value) or id(value) in _holders or issubclass(kind, enum.Enum):
-        return False
-    is_users = kind is object or kind.__module__ == "__main__" or _is_users(kind)
-    return kind.__hash__ is None or (is_users and kind.__eq__ is object.__eq__)
+def _with_identity(values: Iterable[object]) -> dict[int, object]:
+    """Those whose copies could be told from them, and that are pickled as copies."""
+    found, kinds = {}, dict[int, bool]()
+    for value in values:
+        if (has_one := kinds.get(id(kind := type(value)))) is None:
+            is_users = kind is object or kind.__module__ == "__main__" or _is_users(kind)
+            has_one = kind.__hash__ is None or (is_users and kind.__eq__ is object.__eq__)
+            has_one = kinds[id(kind)] = has_one and not (
+                _is_code(value) or issubclass(kind, enum.Enum)
+            )
+        if has_one and id(value) not in _holders:
+            found[id(value)] = value
+    return found
+
+
+def _is_fixed(values: Iterable[object]) -> bool:
+    """Whether they are numbers, texts or others that are known by their values, or else modules."""
+    with suppress(Exception):
+        hash(whole := tuple(values))
+        kinds = {*map(type, whole)} - {type(None), ModuleType}
+        return all(cast(object, it.__hash__) is not object.__hash__ for it in kinds)
+    return False
+
+
+def _variables_of(function: FunctionType, change: Change) -> dict[str, Any]:
+    """Those that are in this attribute of it."""
+    code, value = function.__code__, cast(Any, change.values[0])
+    if type(change.name) is int:
+        return {code.co_freevars[change.name]: value}
+    if change.name == "__defaults__" and value:
+        return dict(zip(code.co_varnames[: code.co_argcount][::-1], value[::-1], strict=False))
+    return value if change.name == "__kwdefaults__" and value else {}
+
+
+def _read(module: Any) -> _memos.Reading:
+    source = _sources.of(module) if module in _noted else None
+    return _memos.read(source.text if source and not source.is_compiled else b"")
+
+
+def _is_a_packages(value: object) -> bool:
+    """Whether it belongs to Python or to an installed package, of which the worker has its own."""
+    if (decimal := sys.modules.get("decimal")) and value is decimal.getcontext():
+        return True
+    modules = (vars(it) for it in list(sys.modules.values()) if type(it) is ModuleType)
+    files = (it for it in modules if it.get("__file__") or it is vars(sys))
+    installed = (
+        it for it in files if it.get("__name__") != "__main__" and not _sources.is_users(it)
+    )
+    return not _is_fixed([value]) and any(id(value) in map(id, [*it.values()]) for it in installed)
+
+
+def _is_array(value: Any) -> bool:
+    is_array = type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+    return is_array and not value.dtype.hasobject
+
+
+def _overwrite(module: ModuleType, names: list[object], array: Any) -> Any:
+    """The worker's own array gets these numbers, since others may be views of it."""
+    with suppress(KeyError, ValueError):
+        own = _find(module, names)
+        if _is_array(own) and (own.shape, own.dtype) == (array.shape, array.dtype):
+            if own.tobytes() != array.tobytes():
+                own[...] = array
+            return own
+    return array
 
 
 def _entries_of(cache: object) -> dict[Any, object]:
@@ -398,7 +618,7 @@ def _is_holder(value: object) -> bool:
     kind = type(value)
     if kind is FunctionType or issubclass(kind, type):
         return _is_users(value)
-    bases = [it for it in kind.__mro__[:-1] if it not in MARKERS]
+    bases = [it for it in kind.__mro__[:-1] if not any(it is marker for marker in MARKERS)]
     if not all(_is_users(it) and not vars(it).get("__slots__") for it in bases):
         return False
     return all(getattr(kind, it, None) is getattr(object, it, None) for it in OWN_WAYS)
@@ -423,7 +643,7 @@ def _attributes(holder: Any) -> dict[Any, Any]:
     own = vars(holder) if type(holder).__dictoffset__ else {}
     for name, value in list(own.items()):
         is_special = (
-            not isinstance(name, str) or name == "_abc_impl" or name[:1] == name[-1:] == "_"
+            not isinstance(name, str) or name in PYTHONS_CACHES or name[:1] == name[-1:] == "_"
         )
         is_part = type(value) is ModuleType and value.__name__.endswith(f".{name}")
         if type(value) is FunctionType or not (is_special or is_part):
@@ -492,9 +712,9 @@ class _Digester(pickle.Pickler):
         if value is int:
             return NotImplemented
         # If a generator's state travelled once it had been used, all workers would draw alike.
-        if not self.identity(
-            value, _is_code(value) or _is_generator(value) or kind.__name__ == "memmap"
-        ):
+        # The worker's logging is its own too.
+        is_own = _is_generator(value) or kind.__name__ == "memmap" or issubclass(kind, Handler)
+        if not self.identity(value, is_own or _is_code(value)):
             with suppress(Exception):
                 own = copyreg.dispatch_table.get(kind)
                 reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)
@@ -503,7 +723,7 @@ class _Digester(pickle.Pickler):
         return int, (self.identity(value, True),)
 
 
-def _try_unpickling(value: object) -> None:
+def _try_unpickling(change: Change) -> None:
     """Much that can be pickled cannot be made again, such as an object whose `__new__` has parameters."""
     kept: list[object] = []
 
@@ -524,7 +744,7 @@ def _try_unpickling(value: object) -> None:
             found = super().find_class(module, name)
             return kept.__getitem__ if found is id else found
 
-    Pickler(file := io.BytesIO(), PROTOCOL).dump(value)
+    Pickler(file := io.BytesIO(), PROTOCOL).dump(change.values)
     file.seek(0)
     Unpickler(file).load()
 
@@ -544,6 +764,8 @@ def _written_by(text: bytes) -> set[str]:
                     names.add(_name_of(changed))
                 case ast.Call(func=ast.Attribute(attr=name, value=changed)):
                     names.add("" if name in READING_METHODS else _name_of(changed))
+                case ast.Call(func=ast.Name(id="next"), args=[changed, *_]):
+                    names.add(_name_of(changed))
                 case ast.FunctionDef(name=name, decorator_list=[_, *_]):
                     # It may be a `cached_property`.
                     names.add(name)

@@ -364,6 +364,20 @@ RULES = """
             return (n := n + 1)
         return count
     count = counter()
+    USUAL, ZEROS = CONFIG, WEIGHTS
+    import ctypes, decimal
+    from os import environ
+    ROW, CONTEXT, READY = (GRID := np.zeros((2, 2)))[0], decimal.getcontext(), False
+    LOG.addHandler(HANDLER := logging.FileHandler(os.devnull, delay=True))
+    def third(digits):
+        CONTEXT.prec = digits
+        return str(decimal.Decimal(1) / 3)
+    def start():
+        global READY, _libc
+        READY, _libc = True, ctypes.CDLL(None)
+    def size(n):
+        if not READY: start()
+        return _libc.abs(n)
 """
 CHANGES = {
     "a variable": ("rules.N = 1000", "rules.N, rules.STEPS['up'](1)"),
@@ -396,6 +410,24 @@ CHANGES = {
         "[it('p') in rules.AXIOMS for it in (rules.atom, rules.var)]",
     ),
     "a cached term": ("Q = rules.var(name='q')", "rules.var(name='q') is Q"),
+    "an array with a view": ("rules.GRID[0] = 1", "rules.GRID.fill(2), float(rules.ROW.sum())"),
+    "an import after a setter": ("rules.set_n(1000); import calling", "calling.TWICE"),
+    "an import of what has been replaced": (
+        "rules.CONFIG, rules.WEIGHTS = rules.Config(5), rules.np.ones(3); import taking",
+        "taking.CONFIG.n, rules.USUAL.n, float(taking.WEIGHTS.sum()), float(rules.ZEROS.sum())",
+    ),
+    "an import of what has been set": (
+        "rules.N = rules.Config(5); import taking",
+        "taking.N.n, taking.N is rules.N",
+    ),
+    "the environment": ("os.environ['A'] = 'b'", "rules.environ is os.environ"),
+    "an imported list that has changed": (
+        "import multiprocessing; from rules import ALL; ALL.append(1)",
+        "rules.ALL",
+    ),
+    "a decimal context": ("rules.third(3)", "rules.third(5)"),
+    "a log": ("rules.LOG.warning('')", "rules.N"),
+    "a library with a flag": ("rules.size(-1)", "rules.size(-3)"),
     "a seed": (
         "import random, numpy; from random import randint; from numpy.random import rand",
         "random.seed(1), numpy.random.seed(1), randint(0, 10**9), rand()",
@@ -413,6 +445,8 @@ CHANGES = {
 @pytest.mark.parametrize("case", CHANGES)
 def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):  # noqa: F811
     put({"rules.py": RULES, "later.py": "import rules\nTWICE = 2 * rules.N"})
+    put({"taking.py": "from rules import CONFIG, N, WEIGHTS"})
+    put({"calling.py": "import rules\nTWICE = 2 * rules.STEPS['up'](0)"})
     put({"plugin.py": "import rules\ndef rule(): return 3\nrules.ALL.append(rule)"})
     code = "import importlib, os, rules\n{}\ndef answer(): return {}".format(*CHANGES[case])
     assert client(bare, code + END) == "True"
@@ -492,3 +526,104 @@ def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
 def test_a_notebook_can_read_results_of_its_own_classes(bare, proof):  # noqa: F811
     code = f"{START}{proof}\nONE = Proof(1)\n{task('return Proof(6 + ONE.steps)')}"
     assert client(bare, code + "print(client.run(solve).results[0].steps)") == "7"
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        "sys.setrecursionlimit(10**6)\nT = None\nfor n in range(200_000): T = [T]",
+        "class Kind(type):\n def __eq__(a, b): return a.key == b.key\nT = Kind('T', (), {})()",
+    ],
+    ids=["deep", "metaclass"],
+)
+def test_no_value_harms_the_import_of_its_module(bare, rules):  # noqa: F811
+    put({"rules.py": f"import sys\nN = 2\n{rules}\nLIMIT = sys.getrecursionlimit()"})
+    code = "import rules, sys\nrules.N = 3\nassert sys.getrecursionlimit() == rules.LIMIT\n"
+    assert client(bare, code + "def answer(): return rules.N" + END) == "True"
+
+
+MEMOS = """
+    import functools, os, random
+    A, B, IDS, NAMED, SET, TALLY, LISTS, KEYS, _pid, _last, N = *map(dict, [()] * 8), None, 0, 2
+    def a(n):
+        if n not in A: A[n] = n and a(n - 1) + N
+        return A[n]
+    def b(n, step=1):
+        key = n, step
+        found = B.get(key)
+        if found is not None: return found
+        B[key] = found = n + step
+        return found
+    def c(n, memo={}):
+        try: return memo[n]
+        except KeyError: memo[n] = n and c(n - 1, memo) + 1
+        return memo[n]
+    def remembered(function):
+        cache = {}
+        @functools.wraps(function)
+        def wrapper(*arguments):
+            if arguments in cache: return cache[arguments]
+            cache[arguments] = function(*arguments)
+            return cache[arguments]
+        return wrapper
+    @remembered
+    def d(n): return n, "d"
+    @functools.singledispatch
+    def e(n): return n
+    def pid():
+        global _pid
+        if _pid is None: _pid = os.getpid()
+        return _pid
+    def memos(n): return [a(n), b(n), c(n), d(n), e(n), pid() == os.getpid()]
+
+    def number(name): return IDS.setdefault(name, len(IDS))
+    def fresh():
+        global _last
+        return (_last := _last + 1)
+    def named(name):
+        if name not in NAMED: NAMED[name] = fresh()
+        return NAMED[name]
+    def setting(name, value): return SET.setdefault(name, value)
+    def tally(name):
+        if name in TALLY: TALLY[name] = TALLY[name] + 1
+        else: TALLY[name] = 1
+        return TALLY[name]
+    def listed(name): return LISTS.setdefault(name, [])
+    def key(name): return KEYS.setdefault(name, random.getrandbits(64))
+"""
+
+
+@pytest.mark.parametrize("setting", ["", "rules.N = 3"])
+@pytest.mark.parametrize("is_in_file", [True, False])
+def test_a_memo_neither_ships_a_job_nor_makes_it_another(is_in_file, setting):
+    solve = task("return all(rules.memos(3)), 'allback-program-' in __file__")
+    put({"rules.py": MEMOS, "work.py": "import rules\n" + solve})
+    code = f"""
+import rules
+{"from work import solve" if is_in_file else task("return all(rules.memos(3)), None")}
+{setting}
+for n in 5, 50:
+    rules.memos(n)
+    print(*client.submit("job", solve).results())
+"""
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        expected = f"(True, {bool(setting) if is_in_file else None})"
+        assert client(cluster, code).split("\n") == [expected] * 2
+
+
+@pytest.mark.parametrize(
+    ("change", "answer"),
+    [
+        ("number('p'), rules.number('q')", "number('q')"),
+        ("named('p'), rules.named('q')", "named('q')"),
+        ("setting('n', 1)", "setting('n', 2)"),
+        ("tally('p')", "tally('p')"),
+        ("listed('p').append(1)", "listed('p')"),
+        ("key('p')", "key('p')"),
+        ("A[1] = 100", "a(2)"),
+    ],
+)
+def test_what_only_looks_like_a_memo_travels(bare, change, answer):  # noqa: F811
+    put({"rules.py": MEMOS})
+    code = f"import rules\nrules.{change}\ndef answer(): return rules.{answer}"
+    assert client(bare, code + END) == "True"
