@@ -750,7 +750,7 @@ def _last_word(node: ast.AST) -> str:
 def _is_sys_modules(node: ast.AST) -> bool:
     match node:
         case ast.Attribute(value=owner, attr="modules"):
-            return "sys" in _last_word(owner)
+            return _last_word(owner).strip("_") == "sys"
         case ast.ImportFrom(module="sys", names=aliases):
             return any(it.name == "modules" for it in aliases)
     return False

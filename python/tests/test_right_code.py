@@ -1084,3 +1084,11 @@ def test_a_cell_that_runs_again_gets_its_job(bare):
         print(*client.submit('cell', solve).results())
     """
     assert client(bare, code) == "[1.5, 2.5]"
+
+
+def test_modules_that_are_not_pythons_fail_no_job_at_an_edit():
+    system = "import types\nsystem = types.SimpleNamespace(modules=[2])\n"
+    put({"work.py": system + task("return sum(system.modules)"), "other.py": task("pass", "other")})
+    with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
+        put({"other.py": task("return 1", "other")})
+        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
