@@ -79,11 +79,12 @@ A `submit` that is repeated after such a change is refused as another job, as it
 - A job was refused once a module's logging handler had been used, and failed if a flag travelled without the library that it stood for. Handlers stay, and so does a flag that one function sets together with what cannot travel.
 - A memo had a file's task shipped and a repeated `submit` refused, and a lazily noted process id travelled. `_memos.py` now knows a memo by its text. It stays if its values cannot be changed, the notebook does not name it,
   and the modules' code has changed nothing else, such as a counter of names. What cannot travel ships no job.
+- An `allback.Task` that only stands for one of the workers' was shipped for a change, and failed. It never is.
 - Each import pickled all earlier modules again, and now only those that it imports. A `submit` beside an unchanged table of a million lists went from 18 s to 7, against 2.4 without the fix.
 - A module that was imported after a setter did not see that. Its plain data now travels if its import has called any of the user's code.
 - An object that the notebook had put into one module, and that a later import took from there, overwrote the worker's original. It now travels as a copy.
 
-**Tests.** More cases of `test_what_a_notebook_has_changed_in_a_module_travels`, and `test_no_value_harms_the_import_of_its_module` with the two after it.
+**Tests.** More cases of `test_what_a_notebook_has_changed_in_a_module_travels`, and `test_no_value_harms_the_import_of_its_module` with the three after it.
 
 **Cost.** A memo that is stale, or that came of a file or the clock, is worked out anew by the worker, as under `functools.cache`. Python's own prompt keeps no text, so there a module's memos travel.
 Caches of lists or objects still travel, since the notebook may have changed those: `known/programs/notebook_fills_a_cache.sh`.

@@ -237,8 +237,10 @@ class Client(Tables):
         first = task._type, arguments, tables, priority, key
         used = [task._module, *(name for kind, name in needs if kind == "module")]
         used += (TASKS[name]._module for kind, name in needs if kind == "task" and name in TASKS)
-        changes = [] if _shipping.is_in_notebook(task._module) else _changes.since_settled(used)
-        others = self._neighbours(task) if self._ship is None else []
+        # One that only stands for a task of the workers has no code to ship.
+        is_in_file = task._is_defined and not _shipping.is_in_notebook(task._module)
+        changes = _changes.since_settled(used) if is_in_file else []
+        others = self._neighbours(task) if self._ship is None and task._is_defined else []
         differs = bool(changes) or not all(self._can_run(it._type_now()) for it in others)
         folder = None if isinstance(self._ship, bool) else self._ship
 

@@ -627,3 +627,12 @@ def test_what_only_looks_like_a_memo_travels(bare, change, answer):  # noqa: F81
     put({"rules.py": MEMOS})
     code = f"import rules\nrules.{change}\ndef answer(): return rules.{answer}"
     assert client(bare, code + END) == "True"
+
+
+def test_a_task_that_stands_for_the_workers_is_not_shipped_for_a_change():
+    stand_in = "import allback\nN = 2\nsolve = allback.Task(lambda cx: None, 'solve', version=1)"
+    work = task("return 7").replace("task", "task(version=1)")
+    put({"work.py": work, "calls.py": stand_in})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import calls\ncalls.N = 3\nprint(*client.run(calls.solve).results)"
+        assert client(cluster, code) == "7"
