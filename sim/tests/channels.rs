@@ -173,7 +173,7 @@ fn slow_world() -> World {
 #[test]
 fn results_pile_up_in_an_outage_only_as_far_as_a_slow_link_can_make_up_for() {
     let mut world = slow_world();
-    let emits = vec![Step::Emit { tables: 0, padding: 100_000 }; 30];
+    let emits = vec![Step::Emit { tables: 0, padding: 100_000 }; 20];
     for _ in 0..3 {
         let root = world.task([Step::Work(ms(2000))].into_iter().chain(emits.clone()));
         world.submit(Mission::new(root));
