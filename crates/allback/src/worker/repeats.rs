@@ -13,6 +13,8 @@ use crate::Error;
 
 /// They take some tens of megabytes.
 const MOST_GOALS: usize = 1 << 20;
+/// What is held cannot be sent ahead, and may have to travel after the run. So beyond this no more waits are.
+const MOST_HELD_BYTES: usize = 8 << 20;
 /// A loop that waits without end is stopped, though no sooner than one that spawns.
 const MOST_TIMES: u32 = (MAX_CHILDREN_BYTES / 32) as u32;
 
@@ -23,6 +25,8 @@ pub(super) struct Repeats {
     /// Each with the place of its second in `held`.
     waits: FxHashMap<(GoalKey, Role), Option<u32>>,
     held: Vec<Call>,
+    /// The size of their tasks.
+    held_bytes: usize,
 }
 
 /// How often a scope had made a wait before.
@@ -40,6 +44,10 @@ impl Repeats {
 
     pub fn is_full(&self) -> bool {
         self.waits.len() >= MOST_GOALS
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.held_bytes < MOST_HELD_BYTES
     }
 
     /// Counts a wait whose task has this `priority`, if one is held that can stand for it.
@@ -62,6 +70,7 @@ impl Repeats {
     /// Takes the second wait for a goal.
     pub fn hold(&mut self, key: GoalKey, role: Role, wait: Call) {
         self.waits.insert((key, role), Some(self.held.len() as u32));
+        self.held_bytes += wait.payload.len();
         self.held.push(wait);
     }
 

@@ -94,14 +94,15 @@ impl Context {
         }
         let key = GoalKey::of(statement.as_ref());
         match self.repeats.count(key, role, rank(task.float_priority()))? {
-            Made::Never => {
-                self.spawn_at(Place::Wait(key, role, 1), task)?;
-                self.repeats.note_first(key, role);
-            }
-            Made::Once => {
-                self.spawn_at(Place::Wait(key, role, 1), task)?;
+            Made::Once if self.repeats.has_room() => {
+                // `spawn_at` might send it ahead.
+                self.add_child(Place::Wait(key, role, 1), task)?;
                 let wait = self.children().pop().expect("it was just spawned");
                 self.repeats.hold(key, role, wait);
+            }
+            Made::Never | Made::Once => {
+                self.spawn_at(Place::Wait(key, role, 1), task)?;
+                self.repeats.note_first(key, role);
             }
             Made::Oftener => {}
         }
