@@ -25,10 +25,13 @@ With real processes in the tests' build, at a load of 40 to 55 on 32 cores:
 | 115,000 goals with 150 waits each | 8.0 s | 1.6 s |
 | a million goals with 5 waits each, at random | 9.1 and 10.1 s | 2.5 to 4.0 s, at a load of up to 80 |
 
-**Tests.** `a_plain_ring_takes_a_fifth_of_that_however_many_waits_its_goals_have` counts entries, and `a_goal_is_not_expanded_again_however_soon_after_its_ring_it_is_asked_for` checks the third part. Both are in
+**Tests.** `a_plain_ring_takes_a_fifth_of_that_however_many_waits_its_goals_have` counts work and entries, and `a_goal_is_not_expanded_again_however_soon_after_its_ring_it_is_asked_for` checks the third part. Both are in
 `crates/bank/src/bank/shared/stories.rs`. `needs_and_rings_are_those_of_a_plain_search` holds both ways of telling against a plain search.
 
-**Cost.** A graph's state in a snapshot has changed. An entry tells up to a million waits, which takes about 50 ms on a busy machine.
+**What it broke.** One entry then told up to a million waits, which took 50 ms on a busy machine. `a_huge_ring_is_found_told_and_forgotten_a_part_at_a_time` failed for that, and was given smaller entries.
+A tester of the fix has put that test back as it was, and an entry now frees under 16 MiB of the graphs. So a ring at the limit needs 128 entries at least, and the new test, which allowed 100, now allows the work of 100.
+
+**Cost.** A graph's state in a snapshot has changed.
 
 **What is left.** The search of a random ring still waits for memory two or three times for each goal. Waits that are answered, and not told, are removed one by one: that is a known issue.
 To answer the waiters of several goals in turn, and read ahead for all of them, gained nothing: 14 s either way for 15 million.
