@@ -34,4 +34,5 @@ A tester of the fix has put that test back as it was, and an entry now frees und
 **Cost.** A graph's state in a snapshot has changed.
 
 **What is left.** The search of a random ring still waits for memory two or three times for each goal. Waits that are answered, and not told, are removed one by one: that is a known issue.
+Reading ahead for 32 answers at a time gained nothing there (20 s before, 20 and 22 s after, at a load of 70 to 200), since the walk along a goal's list of waiters still waits for each in turn. Those would have to lie side by side.
 To answer the waiters of several goals in turn, and read ahead for all of them, gained nothing: 14 s either way for 15 million.
