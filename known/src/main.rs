@@ -109,6 +109,37 @@ impl Task for Moves {
     }
 }
 
+/// A search whose frontier is small scopes.
+#[derive(Serialize, Deserialize)]
+enum Frontier {
+    /// Opens so many scopes of one task each, and then sets the counter `grown`.
+    Grow(u32),
+    Leaf,
+}
+
+impl Task for Frontier {
+    const NAME: &str = "frontier";
+
+    fn priority(&self) -> i32 {
+        matches!(self, Frontier::Grow(_)).into()
+    }
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Frontier::Leaf => std::thread::sleep(Duration::from_millis(5)),
+            Frontier::Grow(0) => cx.add("grown", 1),
+            Frontier::Grow(scopes) => {
+                let later = scopes.saturating_sub(5000);
+                cx.spawn(&Frontier::Grow(later))?;
+                for _ in later..scopes {
+                    cx.scope(&Frontier::Leaf, |cx| cx.spawn(&Frontier::Leaf))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 fn main() -> std::process::ExitCode {
-    Worker::new().task::<Late>().task::<Clause>().task::<Moves>().main()
+    Worker::new().task::<Late>().task::<Clause>().task::<Moves>().task::<Frontier>().main()
 }
