@@ -26,7 +26,7 @@ The test is `test_a_module_that_is_in_another_tasks_version_never_runs_its_old_t
 
 **One that is taken from `sys.modules`** still got past that, as a tester of the fix found. A written-out name there now counts as an import. Code that computes the name, or goes through them all, is taken to use every module
 that the worker's tasks have. The test is `test_a_module_that_is_taken_from_sys_modules_never_runs_its_old_text`. So an edit of any of those fails its tasks until the workers restart.
-A tester of the fix found that `system.modules` counted too: `test_modules_that_are_not_pythons_fail_no_job_at_an_edit`.
+A tester of the fix found that `system.modules` counted too: `test_modules_that_are_not_pythons_fail_no_job_at_an_edit`. Another found that this let `import sys as system` past, so any such name now counts.
 
 **So did another task's module that acts on the task's** as it is imported, for instance by filling a registry. That rule goes by what the client has loaded, and reads nothing: if the workers have one of its other task modules in another version,
 the job is shipped, and those modules with it. The test is `test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_client`. It costs two questions to the banks for each such module at `submit`, and a shipped job after any edit of one, which then lacks the data files beside its modules.

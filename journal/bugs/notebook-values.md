@@ -89,6 +89,22 @@ A `submit` that is repeated after such a change is refused as another job, as it
 **Cost.** A memo that is stale, or that came of a file or the clock, is worked out anew by the worker, as under `functools.cache`. Python's own prompt keeps no text, so there a module's memos travel.
 Caches of lists or objects still travel, since the notebook may have changed those: `known/programs/notebook_fills_a_cache.sh`.
 
+## State was taken for a memo
+
+**Found by** a tester of the fix. Each of these had travelled before `_memos.py`, and then stayed behind, so that a task gave another answer than the notebook. They travel again.
+
+- A dictionary of what has been seen, whose values are never read.
+- One whose key is just a part of a parameter, such as `term[0]` or `name.lower()`, so that the first call decides.
+- One of the user's objects that have a `__hash__`, or of tuples with objects in them, whose attributes the notebook had set.
+- One of what is drawn by another function of the module, by a decorated function, or by a name from `random` or `secrets`.
+- A setter's `bool` parameter, which was taken for the flag of a value that cannot travel. A flag is now set to a literal.
+
+**Tests.** More cases of `test_what_only_looks_like_a_memo_travels`.
+
+**Cost.** A true memo of those shapes, such as one under `frozenset(clause)`, travels like any other cache.
+
+**What is left.** No reading shows that a function is pure. A memo still stays if it was drawn by another module's function, or came of the clock, a file, or a variable that the notebook has set since. See `known/programs/notebook_state_like_a_memo.sh`.
+
 ## One task of a notebook ran another's code
 
 **Found by** a tester of the Python client. Of two tasks that were made of lambdas, bound methods or wrappers, the second was taken for a new definition of the first, and its answer for that one's.

@@ -133,9 +133,8 @@ class Change(NamedTuple):
         memos = _read(home).memos
         named = {name: it for name, it in named.items() if not _is_fixed([it]) or name in memos}
         for name, value in named.items():
-            if name not in memos or not _is_fixed(
-                value.values() if type(value) is dict else [value]
-            ):
+            results = value.values() if type(value) is dict else [value]
+            if name not in memos or not _is_fixed(results) or _has_users_objects(results):
                 return False
         if type(holder) is FunctionType:
             return bool(named)
@@ -143,10 +142,10 @@ class Change(NamedTuple):
         return bool(named) and not is_named and not _memos.is_named_in_notebook(self.name)
 
     def is_the_flag_of(self, other: Change) -> bool:
-        """Whether it may say that `other` has been set up, since one function sets both."""
+        """Whether it may say that `other` has been set up, since one function sets both, and it to a literal."""
         is_flag = self.place == other.place and [*map(type, self.values)] == [bool]
         functions = (names for it in list(_noted) for names in _read(it).set_together)
-        return is_flag and any({self.name, other.name} <= it for it in functions)
+        return is_flag and any(self.name in flags and other.name in it for flags, it in functions)
 
 
 class Entry(NamedTuple):
@@ -547,6 +546,24 @@ def _is_fixed(values: Iterable[object]) -> bool:
         hash(whole := tuple(values))
         kinds = {*map(type, whole)} - {type(None), ModuleType}
         return all(cast(object, it.__hash__) is not object.__hash__ for it in kinds)
+    return False
+
+
+def _has_users_objects(values: Iterable[Any]) -> bool:
+    """Or their tuples have, or their frozen dataclasses. A hash does not keep an attribute from being set."""
+    unread, seen = [*values], set[int]()
+    for value in unread:
+        if (kind := type(value)) in SCALARS or id(value) in seen:
+            continue
+        seen.add(id(value))
+        if issubclass(kind, tuple | frozenset):
+            unread += value
+        elif getattr(getattr(kind, "__dataclass_params__", None), "frozen", False):
+            unread += (getattr(value, it, None) for it in kind.__dataclass_fields__)
+        elif (kind.__module__ == "__main__" or _is_users(kind)) and not isinstance(
+            value, enum.Enum
+        ):
+            return True
     return False
 
 

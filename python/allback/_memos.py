@@ -15,13 +15,16 @@ from typing import NamedTuple
 
 from ._by_value import codes_in
 
+# What has one of these in its name may draw.
+CHANCE = "rand|rng|uuid|secrets"
+
 
 class Reading(NamedTuple):
     memos: set[str]
     # The names by which it may take something from another module.
     foreign: set[str]
-    # For each function, the variables and attributes that it sets.
-    set_together: list[set[str]]
+    # For each function, the variables and attributes that it sets to a literal, and all that it sets.
+    set_together: list[tuple[set[str], set[str]]]
 
 
 @functools.lru_cache(1024)
@@ -34,8 +37,13 @@ def read(text: bytes) -> Reading:
     foreign |= {it.name for it in nodes if isinstance(it, ast.alias)}
     foreign |= {it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str}
     functions = [it for it in nodes if isinstance(it, ast.FunctionDef)]
-    set_together = [{_word(it) for it in ast.walk(one) if _is_store(it)} for one in functions]
-    explained = {it for one in functions for it in (*_as_table(one), *_as_lazy(one))}
+    set_together = [
+        (_set_to_literals(one), {_word(it) for it in ast.walk(one) if _is_store(it)})
+        for one in functions
+    ]
+    drawing = _drawing(nodes)
+    certain = (it for it in functions if it not in drawing)
+    explained = {it for one in certain for it in (*_as_table(one), *_as_lazy(one))}
     shared = {name for it in nodes if isinstance(it, ast.Global) for name in it.names}
     inner = {it for one in functions for it in ast.walk(one)}
     others = {
@@ -65,19 +73,22 @@ def _as_table(function: ast.FunctionDef) -> list[ast.AST]:
     """Its uses of each dictionary that it fills under all of its parameters, if that lacks them."""
     nodes, parameters = [*ast.walk(function)], _parameters(function)
     uses: dict[str, list[ast.AST]] = defaultdict(list)
-    filled, spoilt = set[str](), set[str]()
+    # One whose values are never read only says what has been seen.
+    filled, spoilt, used = set[str](), set[str](), set[str]()
     for node in nodes:
         match node:
             case ast.Subscript(ast.Name() as table, key, ast.Store()):
                 is_sound = node in _if_missing(function, table.id)
             case ast.Call(ast.Attribute(ast.Name() as table, "setdefault"), [key, *_]):
                 is_sound = True
+                used.add(table.id)
             case (
                 ast.Subscript(ast.Name() as table, _, ast.Load())
                 | ast.Compare(_, [ast.In() | ast.NotIn()], [ast.Name() as table])
                 | ast.Call(ast.Attribute(ast.Name() as table, "get"))
             ):
                 uses[table.id].append(table)
+                used.update([] if isinstance(node, ast.Compare) else [table.id])
                 continue
             case ast.Call(ast.Name(function.name), arguments):
                 for it in arguments:
@@ -87,14 +98,14 @@ def _as_table(function: ast.FunctionDef) -> list[ast.AST]:
                 continue
         uses[table.id].append(table)
         # Any other parameter may be a value to set.
-        is_sound &= parameters - {table.id} <= _made_of(key, function)
+        is_sound &= parameters - {table.id} <= _whole_in(key, function)
         (filled if is_sound else spoilt).add(table.id)
-    return [it for name in filled - spoilt for it in uses[name] if not _draws(function)]
+    return [it for name in (filled & used) - spoilt for it in uses[name]]
 
 
 def _as_lazy(function: ast.FunctionDef) -> list[ast.AST]:
     """If it has no parameters, its uses of each global that it sets only if that has no value yet."""
-    if _parameters(function) or _draws(function):
+    if _parameters(function):
         return []
     nodes, found = [*ast.walk(function)], []
     for name in {name for it in nodes if isinstance(it, ast.Global) for name in it.names}:
@@ -147,9 +158,55 @@ def _made_of(value: ast.AST, function: ast.FunctionDef) -> set[str]:
     return names | {it.id for one in values for it in ast.walk(one) if isinstance(it, ast.Name)}
 
 
-def _draws(function: ast.FunctionDef) -> bool:
-    """What it has drawn, the worker would not draw again."""
-    return any(re.search("rand|rng|uuid", _word(it).lower()) for it in ast.walk(function))
+def _whole_in(key: ast.AST, function: ast.FunctionDef) -> set[str]:
+    """The names of which this key has all. Under just a part of one, the first call would decide."""
+    assigned = (it for it in ast.walk(function) if isinstance(it, ast.Assign))
+    unread = [key, *(it.value for it in assigned if _word(it.targets[0]) == _word(key) != "")]
+    names = set()
+    for node in unread:
+        match node:
+            case ast.Name(name):
+                names.add(name)
+            case ast.Tuple(parts) | ast.Call(ast.Name("tuple"), parts):
+                unread += parts
+            case ast.Starred(part):
+                unread.append(part)
+            case _ if keywords := function.args.kwarg:
+                # These have to be made over before they can be a key.
+                names |= {keywords.arg} & _made_of(node, function)
+    return names
+
+
+def _drawing(nodes: list[ast.AST]) -> set[ast.AST]:
+    """The functions that may draw, themselves or through others. The worker would not draw the same."""
+    words = {it for it in map(_word, nodes) if re.search(CHANCE, it.lower())}
+    for node in nodes:
+        if isinstance(node, ast.ImportFrom) and re.search(CHANCE, node.module or ""):
+            words.update(map(_word, node.names))
+    functions: dict[ast.FunctionDef, set[str]] = {}
+    for node in nodes:
+        if isinstance(node, ast.FunctionDef):
+            # A variable of its own is not the function of that name.
+            own = _parameters(node) | {_word(it) for it in ast.walk(node) if _is_store(it)}
+            functions[node] = {*map(_word, ast.walk(node))} - (own - words)
+    found: set[ast.AST] = set()
+    while new := [it for it, used in functions.items() if it not in found and used & words]:
+        words.update(it.name for it in new)
+        # A decorator may keep what the function has drawn.
+        around = {_word(it) for one in new for each in one.decorator_list for it in ast.walk(each)}
+        found.update(new, *(ast.walk(it) for it in functions if it.name in around))
+    return found
+
+
+def _set_to_literals(function: ast.FunctionDef) -> set[str]:
+    pairs: list[tuple[ast.expr, ast.expr]] = []
+    for node in ast.walk(function):
+        match node:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                pairs += zip(targets, values, strict=False)
+            case ast.Assign(targets, value):
+                pairs += ((it, value) for it in targets)
+    return {_word(target) for target, value in pairs if isinstance(value, ast.Constant)}
 
 
 def _parameters(function: ast.FunctionDef) -> set[str]:

@@ -135,7 +135,7 @@ class Source:
     def _names(self) -> set[str]:
         names = [self._package]
         with suppress(SyntaxError, ValueError, RecursionError):
-            nodes = [*ast.walk(ast.parse(b"" if self.is_compiled else self.text))]
+            nodes = _nodes(b"" if self.is_compiled else self.text)
             called = {node.func for node in nodes if isinstance(node, ast.Call)}
             for node in nodes:
                 if node not in called and _last_word(node) in IMPORTERS:
@@ -149,7 +149,7 @@ class Source:
     def may_take_any_module(self) -> bool:
         """Whether it takes from `sys.modules` by a name that it computes."""
         with suppress(SyntaxError, ValueError, RecursionError):
-            nodes = [*ast.walk(ast.parse(b"" if self.is_compiled else self.text))]
+            nodes = _nodes(b"" if self.is_compiled else self.text)
             uses = {it for it in nodes if _is_sys_modules(it)}
             for node in nodes:
                 table, key = _lookup(node)
@@ -745,6 +745,17 @@ def _last_word(node: ast.AST) -> str:
         case ast.Name(id=word) | ast.Attribute(attr=word) | ast.alias(name=word, asname=str()):
             return word
     return ""
+
+
+def _nodes(text: bytes) -> list[ast.AST]:
+    """In these, `sys.modules` is called that even after an `import sys as`."""
+    nodes = [*ast.walk(ast.parse(text))]
+    aliases = {it.asname for it in nodes if isinstance(it, ast.alias) and it.name == "sys"}
+    for node in nodes:
+        match node:
+            case ast.Attribute(ast.Name() as owner, "modules") if owner.id in aliases:
+                owner.id = "sys"
+    return nodes
 
 
 def _is_sys_modules(node: ast.AST) -> bool:

@@ -590,6 +590,36 @@ MEMOS = """
         return TALLY[name]
     def listed(name): return LISTS.setdefault(name, [])
     def key(name): return KEYS.setdefault(name, random.getrandbits(64))
+
+    from secrets import token_hex
+    SEEN, ARITY, SPELT, VARS, PAIRS, BITS, TOKENS = map(dict, [()] * 7)
+    def is_new(name):
+        if name in SEEN: return False
+        SEEN[name] = True
+        return True
+    def arity(term): return ARITY.setdefault(term[0], len(term) - 1)
+    def spelt(name):
+        lower = name.lower()
+        return SPELT.setdefault(lower, name)
+    class Var:
+        weight = 1
+        def __hash__(self): return 0
+    class Box: weight = 1
+    def var(name): return VARS.setdefault(name, Var())
+    def pair(name): return PAIRS.setdefault(name, (name, Box()))
+    def draw(): return random.getrandbits(64)
+    def bits(name): return BITS.setdefault(name, draw())
+    def token(name): return TOKENS.setdefault(name, token_hex())
+    def kept(function):
+        results = {}
+        def wrapper(name): return results.setdefault(name, function(name))
+        return wrapper
+    @kept
+    def salt(name): return random.random()
+    LIB, STRICT = None, False
+    def configure(strict):
+        global LIB, STRICT
+        LIB, STRICT = (it for it in ()), strict
 """
 
 
@@ -621,6 +651,15 @@ for n in 5, 50:
         ("listed('p').append(1)", "listed('p')"),
         ("key('p')", "key('p')"),
         ("A[1] = 100", "a(2)"),
+        ("is_new('p')", "is_new('p')"),
+        ("arity(('f', 1, 2))", "arity(('f',))"),
+        ("spelt('Nat')", "spelt('nat')"),
+        ("var('p').weight = 5", "var('p').weight"),
+        ("pair('p')[1].weight = 5", "pair('p')[1].weight"),
+        ("bits('p')", "bits('p')"),
+        ("token('p')", "token('p')"),
+        ("salt('p')", "salt('p')"),
+        ("configure(True)", "STRICT"),
     ],
 )
 def test_what_only_looks_like_a_memo_travels(bare, change, answer):  # noqa: F811

@@ -946,11 +946,13 @@ def test_a_library_whose_link_is_pointed_elsewhere_never_runs_its_old_build(work
             assert client(cluster, SOLVES) == expected
 
 
-@pytest.mark.parametrize("take", ["sys.modules['rules']", "sys.modules.get('RULES'.lower())"])
+@pytest.mark.parametrize(
+    "take", ["sys.modules['rules']", "sys.modules.get('RULES'.lower())", "system.modules['rules']"]
+)
 @pytest.mark.parametrize("is_at_top", [True, False])
 def test_a_module_that_is_taken_from_sys_modules_never_runs_its_old_text(take, is_at_top):
     work = f"N = {take}.N\n" + task("return N") if is_at_top else task(f"return {take}.N")
-    put({"rules.py": "N = 2", "work.py": "import sys\n" + work})
+    put({"rules.py": "N = 2", "work.py": "import sys, sys as system\n" + work})
     put({"other.py": "import rules\n" + task("pass", "other")})
     code = """
         import rules, work
