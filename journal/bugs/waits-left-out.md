@@ -21,3 +21,7 @@ A flush, or what a run sends ahead, is postponed until its tables are saved, and
 and emitted 40 KB kept every other job off their worker until the disk was back.
 
 Such a run is now unseated after 3 s too, and so loses its work even if the save is only slow. The test is `a_seated_run_is_unseated_if_what_it_sends_ahead_waits_for_a_save`.
+
+**Still open.** A tester of the fix found that it may lose its work every time, if another job's runs wait for a missing copy, and one of those is the favoured run. With slow disks it mostly ends, since
+a worker that has seen a slow save has its puts wait. That does not help an empty table, or where the bank is slow. The fix stays, since the old bug took one fault and this takes two.
+`known/tables/slow_flush_beside_stuck_readers.sh` shows it.
