@@ -14,6 +14,9 @@ That bound began at 200,000 steps, so a repeat with 1,000 members that shared 50
 So its tables have the same order too. The test is `a_first_task_has_the_same_bytes_whatever_the_order_of_its_hash_tables`.
 A tester of the fix got a wrong answer from that: a map that was written as a column of keys and a column of values had each sorted by itself. Now a task is sorted only if a repeated member changes nothing in any of its hash tables.
 The test is `a_first_task_keeps_a_maps_keys_in_step_with_its_values`.
+A tester of that fix found two more. A map's values had the map's own place, so a `HashMap<String, String>` was taken for a text and not sorted, and a copied one with a fixed seed was refused. They now have their own.
+And a position in a hash table, written beside it, arrived as another member if it was 0, which a repeat does not move. The sorted task is now read back too, and used only if it is the same.
+The tests are `a_map_of_texts_is_known_for_a_map` and `a_first_task_keeps_what_a_place_in_its_hash_table_stands_for`.
 
 **In Python,** testers of the fix found four more. A subclass of `set` is now ordered too, and so is a set among a notebook's definitions. Tables are ordered by a hash of what they hold, which costs a question to the home of each that is in a set.
 And a `submit` that is refused for its name tries the other forms of the same job, shipped or not, which may put its program in vain.

@@ -56,10 +56,7 @@ pub(crate) fn encode_task<T: Task>(
 pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     encode_task(task, &mut payload, &mut tables)?;
-    if may_be_sorted(task, &payload, &mut tables) {
-        return rewrite(task, Change::Sort);
-    }
-    Ok((payload, tables))
+    Ok(sorted(task, &payload, &mut tables).unwrap_or((payload, tables)))
 }
 
 fn rewrite(task: &impl Task, change: Change) -> Result<(Vec<u8>, Handles), Error> {
@@ -69,22 +66,26 @@ fn rewrite(task: &impl Task, change: Change) -> Result<(Vec<u8>, Handles), Error
     Ok((payload, tables))
 }
 
-/// Whether a task has hash tables, and each is read as one, so that a repeated member changes nothing.
+/// A task with its hash tables sorted, if each is read as one: neither a repeated member nor that order changes anything.
 ///
 /// One that is not may be a column of keys, which must stay in step with a column of values.
-fn may_be_sorted<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> bool {
-    let Some(given) = Survey::of(task).filter(|it| !it.is_cut) else { return false };
+fn sorted<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Option<(Vec<u8>, Handles)> {
+    let given = Survey::of(task).filter(|it| !it.is_cut)?;
     let seen = Orders::of(&Places::default(), task).into_iter().flat_map(|it| it.seen);
     let sortable = seen.filter(|(_, it)| it.form == Form::HashTable && it.members > 1);
     let places: Vec<_> = sortable.map(|(place, _)| place).collect();
     if places.is_empty() || places.len().saturating_mul(payload.len()) > MAX_TRIED_BYTES {
-        return false;
+        return None;
     }
     let content = |it: &T| Survey::of(it).map(|it| it.content);
-    let Ok(read @ Some(_)) = reread(&given, payload, tables, content) else { return false };
+    let Ok(read @ Some(_)) = reread(&given, payload, tables, content) else { return None };
     let is_a_set =
         |place| read_with_repeats(task, &given, &Places::from_iter([place]), content) == read;
-    places.into_iter().all(is_a_set)
+    if !places.into_iter().all(is_a_set) {
+        return None;
+    }
+    let (payload, mut tables) = rewrite(task, Change::Sort).ok()?;
+    (reread(&given, &payload, &mut tables, content).ok()? == read).then_some((payload, tables))
 }
 
 /// What `survey` finds in the task that is read if the collections at these places have a member twice.

@@ -106,7 +106,7 @@ pub(crate) struct Place(u64);
 pub(crate) type Places = FxHashSet<Place>;
 
 impl Place {
-    /// That of a field, counted from 1, or with 0 that of a list's members or a map's keys.
+    /// That of a field, counted from 1, or with 0 that of a list's members or a map's keys, whose values have 1.
     #[inline(always)]
     pub fn step(self, step: u64) -> Place {
         Place(mix(self.0, step))
@@ -525,7 +525,7 @@ impl<O: Order> SerializeMap for Parts<O> {
 
     #[inline(always)]
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
-        self.add(self.key.and(self.surveyor.part(value)?))
+        self.add(self.key.and(self.surveyor.step(1).part(value)?))
     }
 
     #[inline(always)]

@@ -204,7 +204,7 @@ impl<S: SerializeMap> SerializeMap for Parts<'_, S> {
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), S::Error> {
-        self.whole.serialize_value(&self.at.of(value))?;
+        self.whole.serialize_value(&self.at.to(self.at.place.step(1)).of(value))?;
         if std::mem::take(&mut self.repeats) {
             self.whole.serialize_entry(&Encoded(&self.key), value)?;
         }

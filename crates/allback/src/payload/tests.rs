@@ -429,6 +429,45 @@ fn a_first_task_has_the_same_bytes_whatever_the_order_of_its_hash_tables() {
 }
 
 #[test]
+fn a_first_task_keeps_what_a_place_in_its_hash_table_stands_for() {
+    use rustc_hash::FxHashSet;
+    /// A set and one of its members, which is written as its position.
+    struct Rooted(FxHashSet<u32>, u32);
+    impl Serialize for Rooted {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            (&self.0, self.0.iter().position(|it| *it == self.1).unwrap()).serialize(serializer)
+        }
+    }
+    impl<'de> Deserialize<'de> for Rooted {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Rooted, D::Error> {
+            let (members, root) = <(Vec<u32>, usize)>::deserialize(deserializer)?;
+            Ok(Rooted(members.iter().copied().collect(), members[root]))
+        }
+    }
+    for root in 0..5 {
+        let (payload, _) = encode_first_task(&With(Rooted((0..5).collect(), root))).unwrap();
+        assert_eq!(postcard::from_bytes::<Rooted>(&payload).unwrap().1, root);
+    }
+}
+
+#[test]
+fn a_map_of_texts_is_known_for_a_map() {
+    #[derive(Deserialize)]
+    struct Gathered(rustc_hash::FxHashMap<u32, String>);
+    impl Serialize for Gathered {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_map(self.0.iter().collect::<Vec<_>>())
+        }
+    }
+    let entries = || (0..20).map(|n| (n, format!("lemma {n}")));
+    let bytes = || encode_first_task(&With(entries().collect::<HashMap<_, _>>())).unwrap().0;
+    assert_eq!(bytes(), bytes());
+    let mut map = rustc_hash::FxHashMap::with_capacity_and_hasher(1000, Default::default());
+    map.extend(entries());
+    assert!(!is_refused(Gathered(map)));
+}
+
+#[test]
 fn a_result_is_accepted_only_as_deep_as_it_can_be_read() {
     let deepest = term(MAX_RESULT_LEVELS);
     assert_eq!(read::<Term>(&deepest).unwrap(), deepest);
