@@ -35,6 +35,7 @@ Unlike the old measure, this can only lower the fixed amount. The tests are `a_s
 **A worker's first puts** still returned, since no save had been slow yet. To begin with no allowance would stop every first put while its bank or the other disks stand still, and a trial write would judge only the worker's own disk.
 So the disks are trusted with 320 KiB, or with the most that a save has shown. A put beyond that makes its unsaved table as usual, and waits for its copies unless something keeps it from being saved at all.
 The test is `unsaved_tables::a_put_of_more_than_the_disks_…`. It costs each worker the wait for about one save.
+A tester of the fix found that this is 1.5 s while its bank or a needed worker is paused, and as long as a needed disk hangs, since that looks like a slow one.
 
 **What is left** is [a disk that turns slow](../../known/tables/disk_turns_slow.sh) after it was quick: only a put that always waits would help.
 

@@ -43,6 +43,8 @@ there and back, "lately" is as much longer, so slow disks do not pass for a slow
 **Cost.** While the first bank is away, jobs that emit stop after 1 MiB at each bank, where it was 8. An idle channel needs four round trips to reach its full window. Snapshots have another encoding.
 
 **What is left.** A link that suddenly slows has a second's worth at its old pace to carry. One of under 0.3 MB/s needs too long for that 1 MiB.
+And a tester of the fix found that runs which have begun [add their results to it](../../known/banks/slow_link_after_an_outage.sh): with four slots and results of 900 KB, nothing ran for 9.5 s at 0.5 MB/s.
+That script used to time all from the heal to the verdict, which P5 does not bound while tasks run. It now takes the longest pause. With its former results of 50 KB, that fell from 10.5 s to 2.5 s.
 
 ## A link that could not be dialed
 
