@@ -19,17 +19,11 @@ pub fn judge(history: &History, report: &mut Report) {
         if history.lines.iter().any(|line| is_fence(&line.entry)) {
             broken(format!("{worker} was drained, and was fenced"));
         }
-        let left = history.lines.iter().find_map(|line| match &line.entry {
-            Entry::LiveUntil { worker: gone, until } if gone == worker => Some(*until),
-            _ => None,
-        });
         for run in history.runs.values().filter(|run| run.worker == worker && run.end.is_none()) {
             // Nobody waits for a task that a cancel, a failure or its time limit has abandoned.
             let job = &history.jobs[&run.job];
-            let Some((done, Verdict::Done)) = job.first_verdict() else { continue };
-            // Nor for an orphan. Had the job needed this run, it could not be done before the worker left.
-            let is_orphan = left.is_some_and(|left| history.surely_before(done, left));
-            if !is_orphan && !job.may_drop(run.index) && !run.replaced {
+            let done = matches!(job.first_verdict(), Some((_, Verdict::Done)));
+            if done && !job.may_drop(run.index) && !run.replaced {
                 broken(format!("{worker} was drained, and cut a task of job {} short", run.job));
             }
         }

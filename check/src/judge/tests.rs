@@ -363,12 +363,6 @@ fn a_drained_worker_is_fenced_or_cuts_a_task_short() {
     assert_eq!(drained().broken(), []);
     assert_eq!(drained().and(400, fenced).broken(), [Service]);
     assert_eq!(drained().and(150, began.clone()).broken(), [Service]);
-    // It was an orphan if its job was done before its worker left.
-    let left = |until| {
-        drained().and(150, began.clone()).and(990, Entry::LiveUntil { worker: worker(), until })
-    };
-    assert_eq!(left(310_000).broken(), [Service]);
-    assert_eq!(left(980_000).broken(), []);
     // A time limit excuses that only if it had run out, and the task that it named has run.
     let &Entry::Began { run, .. } = &began else { unreachable!() };
     let limited =
