@@ -59,4 +59,4 @@ A run that spawns 1 GiB of children in a scope now [sends them ahead](bugs/huge-
 
 ## Formats
 
-The protocol is version 9, and a replica's folder version 6. An older folder is refused. Each bug's page has its other costs.
+The protocol is version 10, and a replica's folder version 7. An older folder is refused. Each bug's page has its other costs.
