@@ -57,6 +57,28 @@ They took 13% more processor time. The search with large tables used 46% of its 
 A prover that is not seen to be at rest, and does not say `begin`, is now [started anew for each task](bugs/prover-late-line.md): 72 ms against about 1, for one with a pool of processes.
 A run that spawns 1 GiB of children in a scope now [sends them ahead](bugs/huge-scope.md). Two at once took 35 s on three cores, even though the scope was then undone.
 
+## At 819768e9
+
+On 32 cores, with `prove` on one slot a worker.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search` | 7.49 s | 8.47 s | **1.13** |
+| `search` with large tables | 8.88 s | 9.20 s | 1.04 |
+| `chain` | 0.124 ms a hop | 0.119 | 0.96 |
+| `relay` | 0.360 ms a hop | 0.459 | **1.27** |
+| `prove --shared` | 6.06 s | 6.14 s | **1.01** |
+| `uts` | 0.83 s | 1.26 s | **1.52** |
+| `library` | 4.66 s | 4.40 s | 0.94 |
+
+They took 12% more processor time. These costs are from single runs on a busy machine, or from reading:
+
+- While the first bank is down, a job that emits stops after 1 MiB of results.
+- A worker's first put of over 320 KiB waits for its save, so also for disks that hang. A run that maps 100 MB from the cache on disk takes about 6 ms more.
+- A retirement beside a bank with syncs of 2 to 5 s takes 40 to 111 s, where it took 12 to 71.
+- An edit of a Python module that a worker has yet to import fails the running job, clearly.
+- A Python client under Slurm that has not read the cluster's `env` waits for a worker, and warns, where it used to ship.
+
 ## Formats
 
 The protocol is version 10, and a replica's folder version 7. An older folder is refused. Each bug's page has its other costs.
