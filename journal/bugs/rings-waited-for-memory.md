@@ -31,6 +31,17 @@ With real processes in the tests' build, at a load of 40 to 55 on 32 cores:
 **What it broke.** One entry then told up to a million waits, which took 50 ms on a busy machine. `a_huge_ring_is_found_told_and_forgotten_a_part_at_a_time` failed for that, and was given smaller entries.
 A tester of the fix has put that test back as it was, and an entry now frees under 16 MiB of the graphs. So a ring at the limit needs 128 entries at least, and the new test, which allowed 100, now allows the work of 100.
 
+It also allows 228 entries, which is looser than it was. No code can pass both the old test and 100 entries while a ring is freed before its verdict: 1.9 GB are 117 times 16 MiB.
+The further entries do little more work. At full size (`SCALE=1`), once each on a busy machine, without a task:
+
+| ring | freeing without a bound | with it |
+|---|---|---|
+| 2.5 million goals | 74 entries, 0.9 s of a core | 152, 1.1 s |
+| a million with 5 waits each | 38, 2.5 s | 92, 2.4 s |
+| 115,000 with 150 waits each | 85, 1.2 s | 189, 1.8 s |
+
+Each entry is also a round of Raft, which these figures leave out.
+
 **Cost.** A graph's state in a snapshot has changed.
 
 **What is left.** The search of a random ring still waits for memory two or three times for each goal. Waits that are answered, and not told, are removed one by one: that is a known issue.
