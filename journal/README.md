@@ -206,6 +206,7 @@ Each says what happened, what found it, and what fixed it.
 - [A prover that said `done` within its limit was replaced all the same](bugs/limit-ran-on-after-done.md).
 - [Calls from async code hung for ever](bugs/calls-from-async-code.md).
 - [A prover that died behind a filter hung its job](bugs/prover-died-behind-a-filter.md).
+- [A prover that asked on without reading hung its job](bugs/prover-asked-without-reading.md).
 - [A prover that was well within its memory was killed for it](bugs/prover-memory-counted-twice.md).
 - [Three small ones in provers](bugs/small-ones-in-provers.md).
 - [`submit --program` gave up at a fence](bugs/submit-gave-up-at-a-fence.md).

@@ -51,6 +51,8 @@ const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
 const PIECE_BYTES: u64 = 256 << 10;
 /// A prover that has yet to take more answers than this is not heard until it does.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// If it has more to say then, and takes none for so long, each side is taken to wait for the other.
+const DEADLOCK: Duration = Duration::from_secs(10);
 /// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
 const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 
@@ -272,11 +274,15 @@ impl Process {
 
     /// Waits for it to take its answers, unless it has more to say: it may read none until it has said that.
     fn send_unsent(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
+        let mut taken_at = Instant::now();
         while !self.unsent.is_empty() {
             self.look(is_cancelled)?;
             let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
             match send(self.socket.get_ref(), self.unsent.as_slices().0, flags) {
-                Ok(sent) => _ = self.unsent.drain(..sent),
+                Ok(sent) => {
+                    self.unsent.drain(..sent);
+                    taken_at = Instant::now();
+                }
                 Err(Errno::INTR) => {}
                 Err(Errno::AGAIN)
                     if self.unsent.len() <= MAX_UNSENT_BYTES && self.ensure_silence().is_err() =>
@@ -285,7 +291,17 @@ impl Process {
                 }
                 // Its own children may hold the socket open.
                 Err(Errno::AGAIN) if self.has_exited() => return Err(self.ended(false)),
-                Err(Errno::AGAIN) => self.await_stirring(POLL),
+                Err(Errno::AGAIN) => match self.ensure_silence() {
+                    Err(Error::LateLine(line))
+                        if self.unsent.len() > MAX_UNSENT_BYTES
+                            && taken_at.elapsed() > DEADLOCK =>
+                    {
+                        let mib = MAX_UNSENT_BYTES >> 20;
+                        let problem = format!("it has left over {mib} MiB of answers unread");
+                        return Err(Error::Protocol { line, problem });
+                    }
+                    _ => self.await_stirring(POLL),
+                },
                 Err(_) => return Err(self.ended(!self.has_spoken)),
             }
         }

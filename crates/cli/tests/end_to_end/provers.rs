@@ -629,6 +629,19 @@ while sys.stdin.readline():
 }
 
 #[test]
+fn a_prover_that_asks_on_with_too_many_answers_unread_is_told_so() {
+    const ASKER: &str = r#"
+import sys
+print("allback 1 ask", flush=True)
+while sys.stdin.readline():
+    print("put 1000000", "x" * 1000000 + "read 0 0 1000000\n" * 100 + "about 0\n" * 1000000, sep="\n", end="", flush=True)
+"#;
+    let turn = Turn::take();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", ASKER]);
+    assert!(failure(&submit(&up.client(), "ask", "0")).contains("64 MiB of answers"));
+}
+
+#[test]
 fn what_a_prover_starts_in_another_group_ends_with_it() {
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
