@@ -22,6 +22,14 @@ and emitted 40 KB kept every other job off their worker until the disk was back.
 
 Such a run is now unseated after 3 s too, and so loses its work even if the save is only slow. The test is `a_seated_run_is_unseated_if_what_it_sends_ahead_waits_for_a_save`.
 
-**Still open.** A tester of the fix found that it may lose its work every time, if another job's runs wait for a missing copy, and one of those is the favoured run. With slow disks it mostly ends, since
-a worker that has seen a slow save has its puts wait. That does not help an empty table, or where the bank is slow. The fix stays, since the old bug took one fault and this takes two.
-`known/tables/slow_flush_beside_stuck_readers.sh` shows it.
+## One job kept the favour from all others
+
+A tester of that fix found that such a run could lose its work every time. Another job's runs waited for a missing copy, and one of those was the favoured run, for as long as the copy was away.
+With a save of 5 s, or a bank whose syncs took 1 or 1.7 s, a job with one flush had no verdict.
+
+To count a flush as stuck only while its tables are obstructed would not have been enough: a bank that slow looks as if it were down, and any other wait for it would still have been handed back for ever.
+So the favour is now given in each job. Four jobs can have it at once on a worker. A fifth takes it from a run that has got nowhere for 30 s in one wait, which is then unseated.
+
+**Tests.** `a_slow_wait_is_outlasted_though_another_job_waits_for_ever` and `few_runs_are_favoured…`, in `waits.rs`.
+
+**Cost.** Up to four more threads or provers than `--waiting-tasks`, where it was one. A slow flush beside stuck runs still loses its first run. Beside many stuck jobs, it is chance which of them gets a place that has come free.

@@ -15,6 +15,8 @@ struct Story {
     link: LinkId,
     now: Time,
     delivered: u64,
+    /// That of the tasks that come next.
+    job: JobId,
 }
 
 fn job() -> JobId {
@@ -32,7 +34,7 @@ impl Story {
         let Some(LinkCommand::Dial(link, _)) = worker.poll_link() else {
             panic!("it did not dial")
         };
-        let mut story = Story { worker, link, now: Time::ZERO, delivered: 0 };
+        let mut story = Story { worker, link, now: Time::ZERO, delivered: 0, job: job() };
         let worker = Some(WorkerId { bank, serial: 0 });
         story.tell(&FromBank::Welcome { cluster: ClusterId(1), position: 1, worker });
         story
@@ -44,7 +46,7 @@ impl Story {
 
     fn deliver(&mut self, is_suspect: bool, hindered: u8) {
         let (scope, depth, priority, family) = Default::default();
-        let label = Label { job: job(), scope, kind: Kind(0), depth, priority, family };
+        let label = Label { job: self.job, scope, kind: Kind(0), depth, priority, family };
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             label,
@@ -64,6 +66,15 @@ impl Story {
     fn start(&mut self, is_suspect: bool, hindered: u8) -> Run {
         self.deliver(is_suspect, hindered);
         self.worker.start(self.now).expect("the slot is free")
+    }
+
+    /// Starts a task of job `serial` that was handed back before, and has it wait for a home.
+    fn wait_again_in(&mut self, serial: u64) -> Run {
+        self.job = JobId::new(BankId::FIRST, serial);
+        let run = self.start(false, 1);
+        let _wait = self.worker.leave_slot_for(&run, WaitsFor::Home, 0, self.now);
+        self.worker.step_aside();
+        run
     }
 
     /// Says whether `run` is given up in the next seconds.
@@ -130,6 +141,26 @@ fn one_task_that_was_handed_back_outlasts_all_its_waits_for_a_slow_home() {
     let second = story.start(false, 1);
     let _seat = story.worker.leave_slot_for(&second, WaitsFor::Home, 0, story.now);
     assert!(story.is_unseated_within(4, &second));
+}
+
+#[test]
+fn a_slow_wait_is_outlasted_though_another_job_waits_for_ever() {
+    let mut story = Story::new();
+    let (stuck, slow) = (story.wait_again_in(0), story.wait_again_in(1));
+    assert!(!story.is_unseated_within(100, &slow) && !story.worker.is_abandoned(&stuck));
+}
+
+#[test]
+fn few_runs_are_favoured_and_one_that_has_long_got_nowhere_makes_way() {
+    for (seconds, makes_way) in [(10, false), (31, true)] {
+        let mut story = Story::new();
+        let stuck = [0, 1, 2, 3].map(|serial| story.wait_again_in(serial));
+        assert!(!story.is_unseated_within(seconds, &stuck[0]));
+        let slow = story.wait_again_in(4);
+        assert_eq!(story.is_unseated_within(10, &slow), !makes_way);
+        let unseated = stuck.iter().filter(|it| story.worker.is_abandoned(it));
+        assert_eq!(unseated.count(), usize::from(makes_way));
+    }
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back. While a
 //! suspect needs the worker to itself, every run that waits counts as seated.
 //!
-//! What seems to be down may only be very slow. So one run at a time whose task was handed back before is **favoured**: it leaves its
-//! slot in all its waits, however many are out. That way some task always gets to its end.
+//! What seems to be down may only be very slow. So in each job, one run at a time whose task was handed back before is **favoured**: it
+//! leaves its slot in all its waits, however many are out. That way some task of a job gets to its end, whatever other jobs wait for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,10 @@ use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
 /// For how long a seated run may get nowhere, unless others of its job rest already. An election takes less.
 const SEATED_PATIENCE: Duration = Duration::from_secs(3);
+/// Each favoured run keeps a thread or a prover, so only so many jobs have one.
+const MAX_FAVOURED: usize = 4;
+/// For how long a favoured run may get nowhere in one wait, if another job needs its place.
+const FAVOURED_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What a run waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,8 +42,8 @@ pub enum WaitsFor {
 #[derive(Default)]
 pub(super) struct Waits {
     by_run: BTreeMap<usize, Wait>,
-    /// Where the favoured run's task is held, unless that run has ended.
-    favoured: Option<(usize, TaskId)>,
+    /// Where the favoured runs' tasks are held, unless those runs have ended.
+    favoured: Vec<(usize, TaskId)>,
     senders: Vec<Sender>,
 }
 
@@ -54,9 +58,12 @@ struct Sender {
 
 struct Wait {
     what: WaitsFor,
-    keeps_slot: bool,
+    /// Whether it waits in its slot, or has lost the favour that let it leave.
+    is_seated: bool,
     /// Since when it has been seated and got nowhere.
     since: Time,
+    /// Since when it has been seated or favoured, and got nowhere.
+    stuck_since: Time,
 }
 
 impl Waits {
@@ -95,14 +102,15 @@ impl Worker {
 
     /// The same for a `run` that says `what` it waits for, and so can be [unseated](Worker::unseat_runs).
     pub fn leave_slot_for(&mut self, run: &Run, what: WaitsFor, limit: u32, now: Time) -> Leave {
-        let limit = if self.slots.out() >= limit && self.favour(run) { u32::MAX } else { limit };
-        let leave = self.leave_slot(limit, now);
-        self.waits.by_run.insert(run.0, Wait { what, keeps_slot: leave.keeps_slot(), since: now });
+        let is_favoured = self.slots.out() >= limit && self.favour(run, now);
+        let leave = self.leave_slot(if is_favoured { u32::MAX } else { limit }, now);
+        let wait = Wait { what, is_seated: leave.keeps_slot(), since: now, stuck_since: now };
+        self.waits.by_run.insert(run.0, wait);
         leave
     }
 
-    /// Says whether `run` is the favoured one, or can be from now on.
-    fn favour(&mut self, run: &Run) -> bool {
+    /// Says whether `run` is the favoured one of its job, or can be from now on.
+    fn favour(&mut self, run: &Run, now: Time) -> bool {
         let (tasks, task) = (&self.tasks, &self.tasks[run.0]);
         let Some(id) = task.id.filter(|_| task.hindered > 0) else { return false };
         let is_running = |&(at, id): &(usize, TaskId)| {
@@ -110,8 +118,23 @@ impl Worker {
                 .get(at)
                 .is_some_and(|it| it.id == Some(id) && matches!(it.state, State::Running { .. }))
         };
-        self.waits.favoured = self.waits.favoured.filter(is_running).or(Some((run.0, id)));
-        self.waits.favoured == Some((run.0, id))
+        let Waits { favoured, by_run, .. } = &mut self.waits;
+        favoured.retain(is_running);
+        let job = task.call.label.job;
+        if let Some(&(at, _)) = favoured.iter().find(|(at, _)| tasks[*at].call.label.job == job) {
+            return at == run.0;
+        }
+        if favoured.len() == MAX_FAVOURED {
+            let is_hopeless = |(at, wait): &(&usize, &mut Wait)| {
+                now >= wait.stuck_since + FAVOURED_PATIENCE
+                    && favoured.iter().any(|(it, _)| it == *at)
+            };
+            let Some((at, wait)) = by_run.iter_mut().find(is_hopeless) else { return false };
+            (wait.is_seated, wait.since) = (true, wait.stuck_since);
+            favoured.retain(|(it, _)| it != at);
+        }
+        favoured.push((run.0, id));
+        true
     }
 
     /// A put has given up the table `old`, and goes on with `new`.
@@ -129,7 +152,7 @@ impl Worker {
         // Without a lease no other task could start. And a run may only wait for this worker's own bank.
         let (has_lease, mut overdue) = (self.has_lease(now), Vec::new());
         let quarantine = self.tasks.quarantine();
-        for (&at, Wait { what, keeps_slot, since }) in &mut self.waits.by_run {
+        for (&at, Wait { what, is_seated, since, stuck_since }) in &mut self.waits.by_run {
             let is_stuck = || match *what {
                 WaitsFor::Home => true,
                 WaitsFor::Table(table) => is_obstructed(table),
@@ -138,7 +161,12 @@ impl Worker {
                         || self.waits.senders.iter().any(|it| it.at == at && it.is_taken)
                 }
             };
-            if !(has_lease && (*keeps_slot || quarantine.is_on()) && is_stuck()) {
+            let counts_as_seated = *is_seated || quarantine.is_on();
+            let is_favoured = self.waits.favoured.iter().any(|(it, _)| *it == at);
+            if !(has_lease && (counts_as_seated || is_favoured) && is_stuck()) {
+                (*since, *stuck_since) = (now, now);
+                continue;
+            } else if !counts_as_seated {
                 *since = now;
                 continue;
             }
