@@ -52,7 +52,7 @@ A check refused some of those, and sound notebooks with them.
 **Cause.** A module travelled as its file alone.
 
 **Fix.** One rule takes that check's place: what differs from the end of a module's import travels. At a prompt, `_changes.py` notes a digest of each variable then, and of each attribute of the module's classes, functions and plain objects.
-At `submit` those that differ go into the notebook's pickle, and the worker sets them. Little tells a setter from a cache, so caches travel too, but for [memos](#the-fix-harmed-plain-notebooks). What has not changed is the worker's own, such as a path or a process's id.
+At `submit` those that differ go into the notebook's pickle, and the worker sets them. Little tells a setter from a cache, so caches travel too. What has not changed is the worker's own, such as a path or a process's id.
 
 **A notebook also got copies of a module's objects,** as a tester of the Python client found: after `from logic import TRUE`, `simplify(f) == TRUE` was false in a task, and so was `var("p") in AXIOMS` if `functools.cache` had interned the terms.
 A module's plain object now stands for the worker's own. If any other object travels that could be told from its copy, so does each attribute of a module that has it, and each entry of an unbounded cache that gives it.
@@ -66,7 +66,7 @@ A `submit` that is repeated after such a change is refused as another job, as it
 **What is left.**
 
 - Of a module that was imported before `allback`, Python keeps nothing that says how it began. Its literals are compared with the text. To send all its values would give workers the notebook's paths and counts of cores.
-- A value that cannot be pickled, has over 256 MiB, or whose job cannot be shipped, stays behind with a warning if some module's code writes to it: a refusal would meet every lazily opened connection. See `known/programs/notebook_change_that_cannot_travel.sh`.
+- A value that could not travel stayed behind with a warning if some module's code wrote to it. That is [now an error](notebook-state-stayed-behind.md).
 - A random generator stays behind, or all workers would draw alike once the notebook had used it. Its state does not say whether it was seeded or drawn from. See `known/programs/notebook_seeds_a_generator.sh`.
 - Of a module that is imported after another was changed, only plain data travels. Objects that it has made of the change are made anew without that.
 
@@ -103,7 +103,7 @@ Caches of lists or objects still travel, since the notebook may have changed tho
 
 **Cost.** A true memo of those shapes, such as one under `frozenset(clause)`, travels like any other cache.
 
-**What is left.** No reading shows that a function is pure. A memo still stays if it was drawn by another module's function, or came of the clock, a file, or a variable that the notebook has set since. See `known/programs/notebook_state_like_a_memo.sh`.
+No reading shows that a function is pure, so `_memos.py` has since been [taken out](notebook-state-stayed-behind.md).
 
 ## One task of a notebook ran another's code
 

@@ -13,13 +13,16 @@ import dis
 import enum
 import functools
 import gc
+import inspect
 import sys
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain, permutations
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Generic, NoReturn
 
+from . import _sources
 from ._pickling import PROTOCOL
 from .errors import AllbackError
 
@@ -30,6 +33,7 @@ INERT = list, tuple, dict, set, frozenset, *METHODS
 # Bases that add nothing to an instance.
 MARKERS = abc.ABC, Generic
 SCALARS = bool, int, float, str, bytes, type(None)
+WEAK_TABLES = weakref.WeakValueDictionary, weakref.WeakKeyDictionary
 # What it takes to unpickle an instance, and to put it into a set.
 FIRST = "__new__", "__hash__", "__eq__", "__setstate__"
 # By these a class has a say in how its instances are pickled.
@@ -81,15 +85,18 @@ class Mender:
         # Each with the empty one that stands for it. cloudpickle would make one for each function.
         self._cells: dict[int, tuple[CellType, CellType]] = {}
         self._base_to_copy: Callable[[type], Any] = functools.cache(_base_to_copy)
+        self._may_intern: Callable[[type], bool] = functools.cache(may_intern)
 
     def reduce(self, value: Any) -> Any:
         if type(value) is functools.cached_property:
             # It has a lock.
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if type(value) in WEAK_TABLES:
+            return reduce_weak_table(value)
         if type(value) is CACHE and (_is_typed_in(value) or not _has_its_name(value)):
             return _cached, (value.__wrapped__, value.cache_parameters()), _given_to(value)
         usual = self._reduce(value)
-        if usual is NotImplemented and _is_typed_in(type(value)):
+        if usual is NotImplemented and (_is_typed_in(type(value)) or self._may_intern(type(value))):
             return self._instance(value)
         if usual is NotImplemented or len(usual) < 6:
             return usual
@@ -175,6 +182,32 @@ def finish(subclasses: list[type]) -> None:
         _hooks.pop()()
 
 
+def reduce_weak_table(table: Any) -> tuple[Any, ...]:
+    """It has a callback that cannot be pickled. Its copy keeps what travels for another reason too."""
+    return type(table), (), None, None, iter([*table.items()])
+
+
+def may_intern(cls: type) -> bool:
+    """Whether it is the user's, and its `__new__` needs arguments that no unpickler would give it."""
+    if type(cls.__new__) is not FunctionType or _plain_base(cls, _is_users) is not object:
+        return False
+    try:
+        inspect.signature(cls.__new__).bind(cls)
+    except TypeError:
+        return not (hasattr(cls, "__getnewargs__") or hasattr(cls, "__getnewargs_ex__"))
+    return False
+
+
+def is_in_own_file(code: object) -> bool:
+    name = getattr(code, "__module__", None)
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    return type(module) is ModuleType and _sources.is_users(vars(module))
+
+
+def _is_users(code: object) -> bool:
+    return _is_typed_in(code) or is_in_own_file(code)
+
+
 def _is_typed_in(code: Any) -> bool:
     return bool(code.__module__ == "__main__")
 
@@ -187,14 +220,18 @@ def _has_its_name(function: Any) -> bool:
 
 
 def _base_to_copy(cls: type) -> Any:
-    """`object`, `dict` or `list`, if its instances are nothing but that and their attributes.
-
-    It is `None` too if unpickling them as usual runs none of its code.
-    """
-    bases = [it for it in cls.__mro__ if not _is_typed_in(it) and it not in MARKERS]
-    is_usual = all(getattr(cls, it, None) is getattr(object, it, None) for it in OWN_WAYS)
+    """Its `_plain_base`, unless unpickling its instances as usual runs none of its code."""
+    if may_intern(cls):
+        return object
     has_a_say = any(vars(it).keys() & UNPICKLING for it in cls.__mro__ if _is_typed_in(it))
-    return bases[0] if is_usual and has_a_say and bases[:-1] in ([], [dict], [list]) else None
+    return _plain_base(cls, _is_typed_in) if has_a_say else None
+
+
+def _plain_base(cls: type, is_own: Callable[[type], bool]) -> Any:
+    """`object`, `dict` or `list`, if its instances are nothing but that and their attributes."""
+    bases = [it for it in cls.__mro__ if not is_own(it) and it not in MARKERS]
+    is_usual = all(getattr(cls, it, None) is getattr(object, it, None) for it in OWN_WAYS)
+    return bases[0] if is_usual and bases[:-1] in ([], [dict], [list]) else None
 
 
 def _remembered_hash(instance: object, attributes: dict[str, Any]) -> dict[str, _Step]:

@@ -2,7 +2,8 @@
 
 A module travels as its file, from which a worker makes what the notebook had just after the import.
 So the module's variables are noted then, with the attributes of its classes, functions and plain
-objects. Those that differ at `submit` are set in the worker, whoever changed them, but for memos.
+objects. Those that differ at `submit` are set in the worker, whoever changed them: nothing tells
+a cache from a setting. If one cannot travel, the job is refused, unless its module lets it stay behind.
 """
 
 from __future__ import annotations
@@ -26,15 +27,26 @@ from contextlib import contextmanager, suppress
 from itertools import chain
 from logging import Handler
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, NoReturn, cast
 
-from . import _memos, _modules, _sources
-from ._by_value import CACHE, MARKERS, METHODS, OWN_WAYS, SCALARS
+from . import _modules, _sources
+from ._by_value import (
+    CACHE,
+    MARKERS,
+    METHODS,
+    OWN_WAYS,
+    SCALARS,
+    WEAK_TABLES,
+    is_in_own_file,
+    may_intern,
+    reduce_weak_table,
+)
 from ._pickling import PROTOCOL
 from .errors import AllbackError
 
-# A larger value stays behind if it may be a cache, since a whole program has at most 1 GiB.
-MAX_CACHE_BYTES = 1 << 28
+# The variable in which a module names those of its own that a worker is to make for itself.
+STAYS = "__stays_behind__"
+CHANGED = "has changed since its import"
 # What lies further from its module is compared, and travels, as a whole.
 MAX_DEPTH = 8
 # A pickler may recurse at least so deep. A thread's stack has room for twice that.
@@ -90,7 +102,8 @@ class _Holder:
             if self.made.get(name) != id(values[name]) or not _is_a_packages(values[name])
         ]
         gone = [Change(self.place, name, ()) for name in before if name not in values]
-        return [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
+        changes = [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
+        return [it for it in changes if not it.stays_behind()]
 
     def doubt(self, names: Iterable[object]) -> None:
         """These count as changed, whatever they are."""
@@ -116,36 +129,14 @@ class Change(NamedTuple):
         is_written = any(words & _written_by(it.text) for it in sources)
         return not (is_in_function or is_written)
 
-    def is_a_setting(self) -> bool:
-        return self.is_the_notebooks() and all(type(it) in SCALARS for it in self.values)
+    @property
+    def path(self) -> str:
+        """Within its module."""
+        return str(self).removeprefix(f"{self.place[0]}.")
 
-    def is_a_memo(self) -> bool:
-        """Whether it has just results of one function, which nobody can have changed since."""
-        holder = next((it.it for it in _noted[self.place[0]] if it.place == self.place), None)
-        if not self.values:
-            return False
-        if type(holder) is ModuleType:
-            home, named = self.place[0], {self.name: self.values[0]}
-        elif type(holder) is FunctionType:
-            home, named = holder.__globals__.get("__name__"), _variables_of(holder, self)
-        else:
-            return False
-        memos = _read(home).memos
-        named = {name: it for name, it in named.items() if not _is_fixed([it]) or name in memos}
-        for name, value in named.items():
-            results = value.values() if type(value) is dict else [value]
-            if name not in memos or not _is_fixed(results) or _has_users_objects(results):
-                return False
-        if type(holder) is FunctionType:
-            return bool(named)
-        is_named = any(self.name in _read(it).foreign for it in list(_noted))
-        return bool(named) and not is_named and not _memos.is_named_in_notebook(self.name)
-
-    def is_the_flag_of(self, other: Change) -> bool:
-        """Whether it may say that `other` has been set up, since one function sets both, and it to a literal."""
-        is_flag = self.place == other.place and [*map(type, self.values)] == [bool]
-        functions = (names for it in list(_noted) for names in _read(it).set_together)
-        return is_flag and any(self.name in flags and other.name in it for flags, it in functions)
+    def stays_behind(self) -> bool:
+        """Whether its module names it, or something that it is an attribute of."""
+        return any(f"{self.path}.".startswith(f"{it}.") for it in _staying(self.place[0]))
 
 
 class Entry(NamedTuple):
@@ -202,10 +193,7 @@ def since_settled(modules: Iterable[str]) -> list[Change]:
     """What a worker that has imported these modules by itself would lack."""
     if not _noted or _sources.of("__main__"):
         return []
-    changes = _changes((it.module for it in _sources.closure(modules)), is_settled=True)
-    memos = [it for it in changes if it.is_a_memo()]
-    others = _fit_to_travel((it for it in changes if not _is_among(it, memos)), _try_unpickling)
-    return others if all(it.is_a_setting() for it in others) else others + memos
+    return _changes((it.module for it in _sources.closure(modules)), is_settled=True)
 
 
 class Travelling:
@@ -224,10 +212,6 @@ class Travelling:
         self._others: list[tuple[Change, dict[int, object]]] = []
         self._caches: dict[int, Any] = {}
         self._remembered: set[tuple[int, int]] = set()
-        # The memos among `_others` that have changed.
-        self._memos: list[Change] = []
-        # Whether the modules' code may have changed anything else, as it filled those.
-        self._has_state = False
 
     def add(self, modules: Iterable[str], pickled: dict[int, object]) -> bool:
         """Says whether more travels now. `pickled` has all that does so far, by its identity."""
@@ -239,35 +223,35 @@ class Travelling:
             for holder in _noted.get(module, ()):
                 parts: Parts = {}
                 changes = holder.changes(holder.imported, parts)
-                self._memos += (it for it in changes if it.is_a_memo())
-                changes = [it for it in changes if not _is_among(it, self._memos)]
                 for change in changes:
                     parts.pop(change.name, None)
-                fit = _fit_to_travel(changes, self._try)
-                self._has_state = self._has_state or not all(it.is_a_setting() for it in fit)
-                self.changes += fit
+                self._take(changes, CHANGED)
                 values = _attributes(holder.it)
                 self._caches |= {id(it): it for it in values.values() if type(it) is CACHE}
                 for name in parts.keys() & values.keys():
                     self._others.append((Change(holder.place, name, (values[name],)), parts[name]))
         shared = [it for it, parts in self._others if not parts.keys().isdisjoint(pickled.keys())]
-        if self._has_state:
-            shared += [it for it in self._memos if not _is_among(it, shared)]
         self._others = [it for it in self._others if not _is_among(it[0], shared)]
-        self._memos = [it for it in self._memos if not _is_among(it, shared)]
-        self.changes += _fit_to_travel(
-            sorted(shared, key=lambda it: repr(it[:2])), self._try, _warn
-        )
+        shared = sorted((it for it in shared if not it.stays_behind()), key=lambda it: repr(it[:2]))
+        self._take(shared, "shares an object with what travels")
         self._caches |= {id(it): it for it in pickled.values() if type(it) is CACHE}
         for cache in self._caches.values():
             self._take_entries(cache, pickled)
         return len(self.changes) + len(self.entries) > before
 
-    def _try(self, change: Change) -> None:
-        size = len(self._dumps(change.values))
-        _try_unpickling(change)
-        if size > MAX_CACHE_BYTES and not change.is_the_notebooks():
-            raise AllbackError("it is too large")
+    def _take(self, changes: list[Change], need: str) -> None:
+        if unfit := [(it, why) for it in changes if (why := self._hindrance(it))]:
+            refuse([it for it, _ in unfit], unfit[0][1], need)
+        self.changes += changes
+
+    def _hindrance(self, change: Change) -> str | None:
+        try:
+            with _careful_pickling():
+                self._dumps(change.values)
+                _try_unpickling(change)
+        except Exception as error:  # noqa: BLE001
+            return f"it cannot be pickled ({error})"
+        return None
 
     def _take_entries(self, cache: Any, pickled: dict[int, object]) -> None:
         """A function under `functools.cache` must go on giving the very objects that travel."""
@@ -282,34 +266,21 @@ class Travelling:
             self.entries += found
 
 
-def _warn(change: Change, why: str) -> None:
-    warnings.warn(f"`{change}` stays as its import has made it, since {why}", stacklevel=1)
+def refuse(changes: list[Change], why: str, need: str = CHANGED) -> NoReturn:
+    """`why` says what keeps the first from travelling, and `need` why it should."""
+    module = changes[0].place[0]
+    paths = [*_staying(module), *dict.fromkeys(it.path for it in changes if it.place[0] == module)]
+    raise AllbackError(
+        f"`{changes[0]}` {need}, and cannot travel with the job, since {why}. "
+        "Make that change in the task or in the file, and reload that. If a worker makes it for "
+        f"itself, as it would a cache or a connection, set `{module}.{STAYS} = {paths}`, "
+        "and add any variable that says that it has been made"
+    )
 
 
-def leave_behind(change: Change, why: str) -> None:
-    text = f"`{change}` has changed since its import, and cannot travel with the job, since {why}"
-    if change.is_the_notebooks():
-        raise AllbackError(f"{text}. Change it in the task, or in the file")
-    warnings.warn(f"{text}. It is taken for a cache", stacklevel=1)
-
-
-def _fit_to_travel(
-    changes: Iterable[Change],
-    check: Callable[[Change], None],
-    leave: Callable[[Change, str], None] = leave_behind,
-) -> list[Change]:
-    fit, left = [], []
-    for change in changes:
-        try:
-            with _careful_pickling():
-                check(change)
-        except Exception as error:  # noqa: BLE001
-            left.append((change, f"it cannot be pickled ({error})"))
-        else:
-            fit.append(change)
-    for change, why in left:
-        leave(change, why)
-    return [it for it in fit if not any(it.is_the_flag_of(other) for other, _ in left)]
+def _staying(module: str) -> list[str]:
+    named = getattr(sys.modules.get(module), "__dict__", {}).get(STAYS, ())
+    return [named] if isinstance(named, str) else [*named]
 
 
 def _is_among(change: Change, changes: list[Change]) -> bool:
@@ -330,7 +301,9 @@ def reduce(value: Any) -> Any:
     if not holder or _is_code(value) or holder.place[0] not in sys.modules:
         return NotImplemented
     module, *names = holder.place
-    return _find, (sys.modules[module], names), _attributes(value), None, None, _fill
+    changes = (Change(holder.place, name, (it,)) for name, it in _attributes(value).items())
+    attributes = {it.name: it.values[0] for it in changes if not it.stays_behind()}
+    return _find, (sys.modules[module], names), attributes, None, None, _fill
 
 
 def apply(changes: list[Change], entries: Iterable[Entry] = ()) -> None:
@@ -456,7 +429,7 @@ def _settle() -> None:
     # A module may have made anything out of what the notebook had changed in another.
     with suppress(AllbackError):
         used = {it.module for it in _sources.closure(new)} if _noted.keys() - new else set()
-        earlier = [it for it in _changes(used - {*new}, is_settled=True) if not it.is_a_memo()]
+        earlier = _changes(used - {*new}, is_settled=True)
         for module in _noted.keys() & new if earlier else ():
             sources = {it.module: it.text for it in _sources.closure([module])}
             changes, text = (
@@ -469,7 +442,7 @@ def _settle() -> None:
                     values = _attributes(holder.it).items()
                     names = [name for name, it in values if _is_plain_data(it)]
                     holder.imported |= dict.fromkeys(names)
-                    # Otherwise a job that cannot be shipped gets just the warning for those changes.
+                    # Otherwise a job that cannot be shipped is refused just for those changes.
                     holder.doubt(names if is_sure else ())
 
 
@@ -482,7 +455,7 @@ def _calls_users_code(module: str, text: bytes) -> bool:
         if isinstance(node, ast.Call):
             used = (variables.get(it.id) for it in ast.walk(node.func) if isinstance(it, ast.Name))
             if any(
-                _sources.is_users(vars(it)) if type(it) is ModuleType else _is_users(it)
+                _sources.is_users(vars(it)) if type(it) is ModuleType else is_in_own_file(it)
                 for it in used
             ):
                 return True
@@ -530,8 +503,9 @@ def _with_identity(values: Iterable[object]) -> dict[int, object]:
     found, kinds = {}, dict[int, bool]()
     for value in values:
         if (has_one := kinds.get(id(kind := type(value)))) is None:
-            is_users = kind is object or kind.__module__ == "__main__" or _is_users(kind)
-            has_one = kind.__hash__ is None or (is_users and kind.__eq__ is object.__eq__)
+            is_users = kind is object or kind.__module__ == "__main__" or is_in_own_file(kind)
+            is_unique = is_users and (kind.__eq__ is object.__eq__ or may_intern(kind))
+            has_one = kind.__hash__ is None or is_unique
             has_one = kinds[id(kind)] = has_one and not (
                 _is_code(value) or issubclass(kind, enum.Enum)
             )
@@ -547,39 +521,6 @@ def _is_fixed(values: Iterable[object]) -> bool:
         kinds = {*map(type, whole)} - {type(None), ModuleType}
         return all(cast(object, it.__hash__) is not object.__hash__ for it in kinds)
     return False
-
-
-def _has_users_objects(values: Iterable[Any]) -> bool:
-    """Or their tuples have, or their frozen dataclasses. A hash does not keep an attribute from being set."""
-    unread, seen = [*values], set[int]()
-    for value in unread:
-        if (kind := type(value)) in SCALARS or id(value) in seen:
-            continue
-        seen.add(id(value))
-        if issubclass(kind, tuple | frozenset):
-            unread += value
-        elif getattr(getattr(kind, "__dataclass_params__", None), "frozen", False):
-            unread += (getattr(value, it, None) for it in kind.__dataclass_fields__)
-        elif (kind.__module__ == "__main__" or _is_users(kind)) and not isinstance(
-            value, enum.Enum
-        ):
-            return True
-    return False
-
-
-def _variables_of(function: FunctionType, change: Change) -> dict[str, Any]:
-    """Those that are in this attribute of it."""
-    code, value = function.__code__, cast(Any, change.values[0])
-    if type(change.name) is int:
-        return {code.co_freevars[change.name]: value}
-    if change.name == "__defaults__" and value:
-        return dict(zip(code.co_varnames[: code.co_argcount][::-1], value[::-1], strict=False))
-    return value if change.name == "__kwdefaults__" and value else {}
-
-
-def _read(module: Any) -> _memos.Reading:
-    source = _sources.of(module) if module in _noted else None
-    return _memos.read(source.text if source and not source.is_compiled else b"")
 
 
 def _is_a_packages(value: object) -> bool:
@@ -634,17 +575,11 @@ def _is_holder(value: object) -> bool:
     """Whether it is a class or a function of the user's, or an object that is just its attributes."""
     kind = type(value)
     if kind is FunctionType or issubclass(kind, type):
-        return _is_users(value)
+        return is_in_own_file(value)
     bases = [it for it in kind.__mro__[:-1] if not any(it is marker for marker in MARKERS)]
-    if not all(_is_users(it) and not vars(it).get("__slots__") for it in bases):
+    if not all(is_in_own_file(it) and not vars(it).get("__slots__") for it in bases):
         return False
     return all(getattr(kind, it, None) is getattr(object, it, None) for it in OWN_WAYS)
-
-
-def _is_users(code: object) -> bool:
-    name = getattr(code, "__module__", None)
-    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
-    return type(module) is ModuleType and _sources.is_users(vars(module))
 
 
 def _is_plain_data(value: Any, depth: int = 8) -> bool:
@@ -733,16 +668,21 @@ class _Digester(pickle.Pickler):
         is_own = _is_generator(value) or kind.__name__ == "memmap" or issubclass(kind, Handler)
         if not self.identity(value, is_own or _is_code(value)):
             with suppress(Exception):
-                own = copyreg.dispatch_table.get(kind)
+                own = reduce_weak_table if kind in WEAK_TABLES else copyreg.dispatch_table.get(kind)
                 reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)
                 if not isinstance(reduced, str):
                     return reduced
         return int, (self.identity(value, True),)
 
 
+class _Copy:
+    """Stands for an object that is copied without running its class's code."""
+
+
 def _try_unpickling(change: Change) -> None:
-    """Much that can be pickled cannot be made again, such as an object whose `__new__` has parameters."""
+    """Much that can be pickled cannot be made again, such as an error whose `__init__` has other parameters."""
     kept: list[object] = []
+    is_copied: Callable[[type], bool] = functools.cache(may_intern)
 
     class Pickler(pickle.Pickler):
         def reducer_override(self, value: Any) -> Any:
@@ -754,7 +694,9 @@ def _try_unpickling(change: Change) -> None:
                 return id, (len(kept) - 1,)
             if hasattr(type(value), "__del__"):
                 raise TypeError("a copy's `__del__` would give up what the original has")
-            return NotImplemented
+            if is_copied(type(value)):
+                return _Copy, (), {"state": object.__getstate__(value)}
+            return reduce_weak_table(value) if type(value) in WEAK_TABLES else NotImplemented
 
     class Unpickler(pickle.Unpickler):
         def find_class(self, module: str, name: str) -> Any:

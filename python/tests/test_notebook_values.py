@@ -378,6 +378,16 @@ RULES = """
     def size(n):
         if not READY: start()
         return _libc.abs(n)
+    import weakref
+    class Sort:
+        __slots__, POOL = ("name", "__weakref__"), weakref.WeakValueDictionary()
+        def __new__(cls, name, *parts):
+            new = super().__new__(cls)
+            new.name = name
+            return cls.POOL.setdefault((name, parts), new)
+        def __eq__(self, other): return self is other
+        def __hash__(self): return hash(self.name)
+    SORTS = [Sort("p")]
 """
 CHANGES = {
     "a variable": ("rules.N = 1000", "rules.N, rules.STEPS['up'](1)"),
@@ -427,13 +437,28 @@ CHANGES = {
     ),
     "a decimal context": ("rules.third(3)", "rules.third(5)"),
     "a log": ("rules.LOG.warning('')", "rules.N"),
-    "a library with a flag": ("rules.size(-1)", "rules.size(-3)"),
+    "a library with a flag": (
+        "rules.size(-1); rules.__stays_behind__ = ['_libc', 'READY']",
+        "rules.size(-3)",
+    ),
     "a seed": (
         "import random, numpy; from random import randint; from numpy.random import rand",
         "random.seed(1), numpy.random.seed(1), randint(0, 10**9), rand()",
     ),
     "a cache": ("rules.square(3); rules.Flag(3)", "rules.square(3), rules.PID == os.getpid()"),
-    "a connection": ("rules.base(); rules.LOG.warning('')", "rules.base()"),
+    "a connection": (
+        "rules.base(); rules.LOG.warning(''); rules.__stays_behind__ = ['_base']",
+        "rules.base()",
+    ),
+    "an object's connection": (
+        "from rules import CONFIG as C; C.n, C.base = 5, (n for n in ()); rules.__stays_behind__ = 'CONFIG.base'",
+        "C.n",
+    ),
+    "a pool that the import has begun": (
+        "Q = rules.Sort('q', rules.Sort('p'))",
+        "rules.Sort('p') is rules.SORTS[0], rules.Sort('q', *rules.SORTS) is Q",
+    ),
+    "a member of a weak pool": ("[P] = rules.SORTS", "rules.Sort('p') is P"),
     "a pool": ("rules.Term('a')", "rules.Term('a') is rules.Term('a')"),
     "chance": (
         "rules.RANDOM.random(); STATE = rules.RANDOM.getstate(); PID = os.getpid()",
@@ -499,6 +524,43 @@ def test_a_change_that_cannot_travel_is_refused(bare):  # noqa: F811
     assert "`rules.N` has changed" in client(bare, code + END)
 
 
+def test_a_copy_does_not_travel_without_the_pool_that_has_its_original(bare):  # noqa: F811
+    put({"rules.py": "class Term: pass\nPOOL = [Term(), (n for n in ())]"})
+    code = "import rules\nP = rules.POOL[0]\ndef answer(): return P in rules.POOL"
+    assert "`rules.POOL` shares an object" in client(bare, code + END)
+
+
+@pytest.mark.parametrize("is_in_file", [True, False])
+@pytest.mark.parametrize(
+    ("call", "name"), [("use('')", "BASE"), ("ENGINE.use('')", "ENGINE.base"), ("keep()", "keep")]
+)
+def test_a_change_that_cannot_travel_is_refused_whoever_has_made_it(call, name, is_in_file, bare):  # noqa: F811
+    rules = """
+        import sqlite3
+        BASE = None
+        def use(path):
+            global BASE
+            BASE = sqlite3.connect(path)
+        class Engine:
+            def use(self, path): self.base = sqlite3.connect(path)
+        ENGINE = Engine()
+        keep = (lambda kept: lambda: kept.append(sqlite3.connect("")))([])
+    """
+    solve = task("return rules.BASE is None")
+    put({"rules.py": rules, "work.py": "import rules\n" + solve})
+    code = f"""
+import rules
+{"from work import solve" if is_in_file else solve}
+rules.{call}
+try: print(*client.run(solve).results)
+except allback.AllbackError as error:
+    print(advice := str(error).split("`")[3])
+    exec(advice)
+    print(*client.run(solve).results)
+"""
+    assert client(bare, code) == f"rules.__stays_behind__ = [{name!r}]\nTrue"
+
+
 def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
     body = "return K + len(rules.ALL), 'allback-program-' in __file__"
     put({"rules.py": RULES, "work.py": "import rules\nrules.add(1)\nK = 2\n" + task(body)})
@@ -511,6 +573,9 @@ def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
     """
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         assert client(cluster, code).split("\n") == ["3 False", "3 True", "1001 True"]
+        assert client(cluster, code, ship=False).split("\n") == ["3 False", "True", "True"]
+        code = code.replace("import work", "import work; work.rules.__stays_behind__ = %s")
+        code %= ["CALLS", "MEMO"]
         assert client(cluster, code, ship=False).split("\n") == ["3 False", "3 False", "True"]
 
 
@@ -616,6 +681,9 @@ MEMOS = """
         return wrapper
     @kept
     def salt(name): return random.random()
+    SORT, SORTS, TIMES = "int", {}, {}
+    def sort_of(name): return SORTS.setdefault(name, SORT)
+    def first_seen(name): return TIMES.setdefault(name, os.times().elapsed + os.getpid())
     LIB, STRICT = None, False
     def configure(strict):
         global LIB, STRICT
@@ -625,13 +693,14 @@ MEMOS = """
 
 @pytest.mark.parametrize("setting", ["", "rules.N = 3"])
 @pytest.mark.parametrize("is_in_file", [True, False])
-def test_a_memo_neither_ships_a_job_nor_makes_it_another(is_in_file, setting):
+def test_a_memo_that_stays_behind_neither_ships_a_job_nor_makes_it_another(is_in_file, setting):
     solve = task("return all(rules.memos(3)), 'allback-program-' in __file__")
     put({"rules.py": MEMOS, "work.py": "import rules\n" + solve})
     code = f"""
 import rules
 {"from work import solve" if is_in_file else task("return all(rules.memos(3)), None")}
 {setting}
+rules.__stays_behind__ = "A", "B", "c", "d", "_pid"
 for n in 5, 50:
     rules.memos(n)
     print(*client.submit("job", solve).results())
@@ -659,7 +728,10 @@ for n in 5, 50:
         ("bits('p')", "bits('p')"),
         ("token('p')", "token('p')"),
         ("salt('p')", "salt('p')"),
-        ("configure(True)", "STRICT"),
+        ("configure(True); rules.__stays_behind__ = ['LIB']", "STRICT"),
+        ("sort_of('x'); rules.SORT = 'bool'", "sort_of('x')"),
+        ("first_seen('x')", "first_seen('x')"),
+        ("memos(50)", "memos(60)[:-1]"),
     ],
 )
 def test_what_only_looks_like_a_memo_travels(bare, change, answer):  # noqa: F811
