@@ -17,7 +17,6 @@ import hashlib
 import importlib
 import io
 import pickle
-import random
 import sys
 import traceback
 import warnings
@@ -29,7 +28,7 @@ from logging import Handler
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 
-from . import _modules, _sources
+from . import _chance, _modules, _sources
 from ._by_value import (
     CACHE,
     MARKERS,
@@ -152,6 +151,8 @@ _noted: dict[str, list[_Holder]] = {}
 _holders: dict[int, _Holder] = {}
 # The arrays that imports have made, by their identities, with their places.
 _arrays: dict[int, tuple[weakref.ref[Any], Place]] = {}
+# Likewise their random generators, each as it was then.
+_generators: dict[int, tuple[object, Place, _chance.Seeding]] = {}
 # The modules that have been imported by one which is still running.
 _unsettled: list[str] = []
 
@@ -186,6 +187,8 @@ def note_imports() -> None:
             with _harmless(name):
                 _note_early(name)
     _unsettled.clear()
+    if _may_be_notebook():
+        _chance.note_seeds()
     bootstrap["_verbose_message"], bootstrap["_exec"] = after_import, around_reload
 
 
@@ -289,11 +292,23 @@ def _is_among(change: Change, changes: list[Change]) -> bool:
 
 def reduce(value: Any) -> Any:
     """An object that an import has made stands for the worker's own, since `is` may compare them."""
-    if type(value) in (MethodType, BuiltinMethodType) and _is_generator(value.__self__):
+    if type(value) in (MethodType, BuiltinMethodType) and _chance.is_generator(value.__self__):
         # Such as `random.randint`, which must draw from the generator that `random.seed` seeds.
         home, name = sys.modules.get(type(value.__self__).__module__), value.__name__
         if getattr(home, name, None) is value:
             return getattr, (home, name)
+        if getattr(value.__self__, name, None) == value:
+            return getattr, (value.__self__, name)
+    if id(value) in _generators:
+        _, (module, *names), imported = _generators[id(value)]
+        # It may have been seeded before anything could see that.
+        is_in_doubt = imported.mark == _chance.UNSEEN and imported == _chance.seeding_of(value)
+        if module in sys.modules and not is_in_doubt:
+            change = Change((module, *names[:-1]), names[-1], ())
+            how = (
+                () if change.stays_behind() else (str(change), *_chance.resumption(value, imported))
+            )
+            return _resume, (sys.modules[module], names, *how)
     array, (module, *names) = _arrays.get(id(value), (None, [""]))
     if array and id(array()) == id(value) and module in sys.modules:
         return _overwrite, (sys.modules[module], names, value.view())
@@ -328,6 +343,7 @@ class Settings:
 
     def __init__(self, changes: list[Change]) -> None:
         places = [*(it.place for it in _holders.values()), *(it for _, it in _arrays.values())]
+        places += (it for _, it, _ in _generators.values())
         leading = {it[:n] for it in places for n in range(len(it) + 1)}
         plain = (it for it in changes if it.values and type(it.values[0]) in SCALARS)
         self._changes = [it for it in plain if (*it.place, it.name) not in leading]
@@ -343,7 +359,11 @@ def _is_watched(name: str) -> bool:
     is_worker = _sources.is_pinned or _modules.is_shipped
     if is_worker or not _sources.is_users(vars(module)):
         return False
-    # A script that runs now may be followed by a prompt.
+    return _may_be_notebook()
+
+
+def _may_be_notebook() -> bool:
+    """A script that runs now may be followed by a prompt."""
     return hasattr(sys, "ps1") or bool(sys.flags.interactive) or not _modules.of("__main__")
 
 
@@ -403,6 +423,8 @@ def _note(module: str, is_imported: Callable[[Place, object], bool] = lambda *_:
                     known = _arrays.get(id(part))
                     if not known or known[0]() is not part:
                         _arrays[id(part)] = weakref.ref(part), at
+                if _chance.is_generator(part) and is_imported(at := (*place, name), part):
+                    _generators.setdefault(id(part), (part, at, _chance.seeding_of(part)))
     # Only now, since a holder is digested by its identity.
     for holder in holders:
         holder.imported = holder.digests(to_keep=True)
@@ -415,6 +437,8 @@ def _forget(module: str) -> None:
         del _holders[id(holder.it)]
     for key in [key for key, (_, place) in _arrays.items() if place[0] == module]:
         del _arrays[key]
+    for key in [key for key, (_, place, _) in _generators.items() if place[0] == module]:
+        del _generators[key]
 
 
 def _settle() -> None:
@@ -551,6 +575,11 @@ def _overwrite(module: ModuleType, names: list[object], array: Any) -> Any:
     return array
 
 
+def _resume(module: ModuleType, names: list[object], *how: Any) -> Any:
+    own = _find(module, names)
+    return _chance.resume(own, *how) if how else own
+
+
 def _entries_of(cache: object) -> dict[Any, object]:
     """Only one without a limit has its results there."""
     tables = (it for it in gc.get_referents(cache) if type(it) is dict and it is not vars(cache))
@@ -638,11 +667,6 @@ def pickled_by(pickler: Any) -> Iterator[object]:
         yield value
 
 
-def _is_generator(value: object) -> bool:
-    kind = type(value)
-    return issubclass(kind, random.Random) or kind.__module__.startswith("numpy.random")
-
-
 def _is_code(value: object) -> bool:
     return issubclass(type(value), type | FunctionType | ModuleType)
 
@@ -663,9 +687,13 @@ class _Digester(pickle.Pickler):
         kind = type(value)
         if value is int:
             return NotImplemented
-        # If a generator's state travelled once it had been used, all workers would draw alike.
-        # The worker's logging is its own too.
-        is_own = _is_generator(value) or kind.__name__ == "memmap" or issubclass(kind, Handler)
+        if _chance.is_generator(value):
+            mark, state = _chance.seeding_of(value)
+            # Only in its place can a worker tell whether draws from such a one count.
+            counts = mark != _chance.UNSEEN or id(value) in _generators
+            return int, (self.identity(value, True), repr(mark), state if counts else None)
+        # The worker's logging is its own.
+        is_own = kind.__name__ == "memmap" or issubclass(kind, Handler)
         if not self.identity(value, is_own or _is_code(value)):
             with suppress(Exception):
                 own = reduce_weak_table if kind in WEAK_TABLES else copyreg.dispatch_table.get(kind)

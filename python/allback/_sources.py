@@ -388,6 +388,12 @@ def is_users(variables: dict[str, Any]) -> bool:
     return type(file) is str and not file.startswith(installed)
 
 
+def loaded_texts() -> list[bytes]:
+    """In a client: those of the user's modules. Nothing is read."""
+    unread = [text for _, text in list(_loaded.values()) if text]
+    return unread + [it.text for it in list(_read.values()) if not it.is_installed]
+
+
 def _users_file(variables: dict[str, Any]) -> Path | None:
     """The file of the module that has them, if that is the user's."""
     file = variables.get("__file__")

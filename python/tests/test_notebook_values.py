@@ -747,3 +747,88 @@ def test_a_task_that_stands_for_the_workers_is_not_shipped_for_a_change():
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         code = "import calls\ncalls.N = 3\nprint(*client.run(calls.solve).results)"
         assert client(cluster, code) == "7"
+
+
+GENERATORS = """
+    import os, random
+    import numpy as np
+    G = %s
+    draw, KEPT = G.random, [%s]
+"""
+SEEDED = [
+    "random.Random(1)",
+    "np.random.default_rng(1)",
+    "np.random.default_rng(0x8c3c010cb4754c905776bdac5ee7501)",
+    "np.random.RandomState(1)",
+]
+
+
+@pytest.mark.parametrize(
+    ("generator", "change"),
+    [
+        *((it, "rules.draw(), rules.KEPT[0].random()") for it in SEEDED),
+        ("random.Random(1)", "G.seed(5), rules.KEPT[0].seed(5)"),
+        ("random.Random()", "G.seed(5), G.random(), rules.KEPT[0].setstate(G.getstate())"),
+        ("random.Random(os.getpid())", "G.seed(a=5), rules.KEPT[0].seed(5)"),
+        ("np.random.RandomState()", "G.seed(5), rules.KEPT[0].seed(5)"),
+        ("np.random.RandomState(1)", "G.seed(5), rules.KEPT[0].seed(5)"),
+        (
+            "np.random.default_rng()",
+            "G.bit_generator.state = rules.KEPT[0].bit_generator.state = rules.np.random.PCG64(5).state",
+        ),
+    ],
+)
+def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generator, change):  # noqa: F811
+    put({"rules.py": GENERATORS % (generator, generator)})
+    answer = "rules.G.random(), rules.draw(), G.random(), rules.KEPT[0].random()"
+    code = f"import rules\nfrom rules import G\n{change}\ndef answer(): return {answer}"
+    assert client(bare, code + END) == "True"
+
+
+@pytest.mark.parametrize(
+    ("start", "generator", "change"),
+    [
+        ("", "random.Random()", "rules.G.seed()"),
+        ("", "random.Random(1)", "rules.G.seed()"),
+        ("", "random.Random(os.getpid())", ""),
+        ("", "random.SystemRandom()", ""),
+        ("", "np.random.default_rng()", ""),
+        ("", "np.random.RandomState()", ""),
+        ("", "np.random.default_rng(os.getpid())", ""),
+        ("import rules", "random.Random()", ""),
+    ],
+)
+def test_workers_do_not_draw_alike_from_a_generator_that_nobody_has_seeded(
+    bare,  # noqa: F811
+    start,
+    generator,
+    change,
+):
+    put({"rules.py": GENERATORS % (generator, "random.Random()")})
+    code = f"""{start}
+import allback, rules
+{change}
+rules.draw(), rules.KEPT[0].random()
+{task("return rules.G.random(), rules.KEPT[0].random()")}
+[drawn], here = allback.Client().run(solve).results, (rules.G.random(), rules.KEPT[0].random())
+print(len({{*drawn, *here}}))
+"""
+    assert output("-c", code, env=join_env(bare)) == "4"
+
+
+def test_draws_from_an_unseeded_generator_do_not_make_a_job_another(bare):  # noqa: F811
+    put({"rules.py": GENERATORS % ("np.random.default_rng()", "random.Random()")})
+    code = f"""
+import rules
+{task("return rules.draw()")}
+for _ in range(2):
+    rules.draw(), rules.KEPT[0].random(), rules.random.random()
+    print(client.submit("unseeded", solve).wait().verdict)
+"""
+    assert client(bare, code) == "done\ndone"
+
+
+def test_a_seed_that_cannot_be_told_from_draws_fails_the_job(bare):  # noqa: F811
+    put({"rules.py": GENERATORS % ("np.random.RandomState(os.getpid())", "")})
+    code = "import rules\nrules.G.seed(5)\ndef answer(): return rules.draw()"
+    assert "each import seeds `rules.G` in another way" in client(bare, code + END)
