@@ -119,6 +119,9 @@ class Worker:
     def forget_dead_tables(self) -> None:
         if time.monotonic() >= self._collect_at and any(table() for table in self.tables.values()):
             # It may be in a dead cycle, for which Python need not look for a long time.
+            if lift := self.conversation.without_time_limit:
+                # The task has returned, but the worker's clock would run until `done`.
+                self.line.say(lift, is_urgent=True)
             began = time.monotonic()
             gc.collect()
             self._collect_at = began + min(10, 100 * (time.monotonic() - began))
@@ -241,6 +244,8 @@ class Conversation:
     def __init__(self, worker: Worker | None) -> None:
         self._to = worker
         self._mapped: dict[int, mmap.mmap | bytes] = {}
+        # The line that takes the time out of its latest `limit`.
+        self.without_time_limit = b""
         # A thread that outlives its task must not get a line in after `done`.
         self._lock = threading.RLock()
 
@@ -263,8 +268,10 @@ class Conversation:
         self._say(b"".join(self._lines_of(child, 0)))
 
     def limit(self, seconds: float, instead: Call) -> None:
-        words = f"limit {float(seconds)}"
-        self._say(_line(*self._call(words, instead, _place(instead))), is_urgent=True)
+        words, arguments = self._call("", instead, _place(instead))
+        with self._lock:
+            self._say(_line(f"limit {float(seconds)}{words}", arguments), is_urgent=True)
+            self.without_time_limit = _line(f"limit inf{words}", arguments)
 
     def cancel_scope(self) -> None:
         self._say(_line("cancel"))

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import gc
 import json
 import multiprocessing
 import os
@@ -95,6 +96,20 @@ def keep(cx, table):
 
 def take_kept(cx):
     return bytes(cx.map(cx.kept.pop("table")))
+
+
+def return_before_a_slow_collection(cx, table):
+    """Only a collection that begins once it has returned is slow."""
+
+    def slow(phase, _):
+        if sys._getframe(1).f_code.co_name == "forget_dead_tables":
+            gc.callbacks.remove(slow)
+            time.sleep(2)
+
+    cx.kept["collected"] = table
+    gc.callbacks.append(slow)
+    cx.limit(1, call, leave_a_cycle)
+    return "in time"
 
 
 def leave_a_cycle(cx):
