@@ -108,9 +108,8 @@ def _modules_with_tasks() -> list[str]:
 
 def _texts() -> IO[bytes]:
     """The tasks' files as they were loaded here, for workers that start or restart after an edit."""
-    sources = _sources.closure({task._module for task in TASKS.values()})
     file = tempfile.TemporaryFile()  # noqa: SIM115
-    pickle.dump({source.path: source.text for source in sources if not source.is_installed}, file)
+    pickle.dump(_sources.texts_of({task._module for task in TASKS.values()}), file)
     file.flush()
     return file
 

@@ -607,6 +607,11 @@ def closure(modules: Iterable[str], *, with_guesses: bool = True) -> list[Source
     return list(found.values())
 
 
+def texts_of(modules: Iterable[str]) -> dict[Path, bytes]:
+    """What `pin` needs in order to give them the versions that they have here."""
+    return {it.path: it.text for it in closure(modules) if not it.is_installed}
+
+
 @cached_in_workers
 def digest(module: str) -> str:
     """Changes with the module and with all of the user's that it imports, wherever they lie."""

@@ -23,6 +23,8 @@ from .errors import AllbackError
 
 # A child that a task has forked has no worker's threads.
 PID = os.getpid()
+# Names the descriptor from which a worker that has restarted itself reads its files as it had them.
+OWN_TEXTS = "ALLBACK_PYTHON_OWN_SOURCES"
 
 
 def main(modules: list[str]) -> NoReturn:
@@ -31,14 +33,17 @@ def main(modules: list[str]) -> NoReturn:
     sys.path.append(os.getcwd())
     # For shipped programs.
     os.environ.setdefault("ALLBACK_PYTHON", sys.executable)
+    own = os.environ.pop(OWN_TEXTS, None)
     # Before the tasks are imported, since they may change the folder or the variables.
-    restart = [sys.executable, *sys.orig_argv[1:]], os.getcwd(), list(os.environ.items())
+    variables = list(os.environ.items())
+    restart = [sys.executable, *sys.orig_argv[1:]], os.getcwd(), variables
     # Before the tasks are imported, since they may take it by name.
     os._exit = report_and_exit
     _output.capture(log)
     given = os.environ.get(_sources.TEXTS)
-    texts = pickle.loads(os.pread(int(given), os.fstat(int(given)).st_size, 0)) if given else {}
-    _sources.pin(texts)
+    _sources.pin(read_texts(given) | read_texts(own))
+    if own:
+        os.close(int(own))
     _threads.follow_starts()
     # Elsewhere, a task that is imported inside another may be meant for other workers.
     _modules.load(modules, modules_with_inner_tasks if given else list)
@@ -53,6 +58,7 @@ def main(modules: list[str]) -> NoReturn:
     # One that is named here and has no task is versioned by the arguments that refer to it.
     named = [Path(it).stem if os.sep in it or it.endswith(".py") else it for it in modules]
     _sources.begin_tasks({task._module for task in TASKS.values()}, named)
+    variables.append((OWN_TEXTS, str(keep_texts())))
     try:
         _native.work(types, run, restart)
     except AllbackError as error:
@@ -61,6 +67,23 @@ def main(modules: list[str]) -> NoReturn:
     sys.stdout.flush()
     # Threads may still be in tasks that were handed back, so the interpreter must not be finalized.
     os._exit(0)
+
+
+def read_texts(descriptor: str | None) -> dict[Path, bytes]:
+    if not descriptor:
+        return {}
+    texts: dict[Path, bytes] = pickle.loads(
+        os.pread(int(descriptor), os.fstat(int(descriptor)).st_size, 0)
+    )
+    return texts
+
+
+def keep_texts() -> int:
+    """For after a restart. With an edited file it would have another version than its jobs."""
+    descriptor = os.memfd_create("allback-sources", 0)
+    with open(descriptor, "wb", closefd=False) as file:
+        pickle.dump(_sources.texts_of({task._module for task in TASKS.values()}), file)
+    return descriptor
 
 
 def prepare_for_forks() -> None:

@@ -76,6 +76,23 @@ def test_an_installed_task_does_not_run_the_workers_other_code(monkeypatch, tmp_
         assert client(cluster, code, cwd="new") == "True"
 
 
+def test_a_worker_that_restarts_itself_has_its_files_as_they_were():
+    work = """
+        import allback, time
+        @allback.task
+        def spin(cx):
+            open(__file__, "a").write("def half_written(")
+            cx.limit(0.1, give_up)
+            time.sleep(600)
+        @allback.task
+        def give_up(cx): return "gave up"
+    """
+    put({"work.py": work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import work\njob = client.submit('job', work.spin)\nprint(job.wait(60).verdict)"
+        assert client(cluster, code, ship=False) == "done"
+
+
 def test_a_file_that_is_edited_while_a_worker_imports_it_keeps_its_version():
     edit = "if 'ALLBACK_DIR' in os.environ: open('rules.py', 'w').write('FACTOR = 1000')\n"
     put({"rules.py": "FACTOR = 2"})
