@@ -19,3 +19,9 @@ The tests of memos and of connections that stay behind now name those.
 
 **Cost.** Until it is named, a plain memo is like any other cache: it has a file's task shipped, it takes time to pickle, and a `submit` cannot be repeated once it has grown. A lazily noted process id is the notebook's.
 A notebook that has opened a module's connection is refused, and so is one that has filled a cache if no worker allows programs. Those had worked. See `known/programs/notebook_fills_a_cache.sh`.
+
+## The fix refused what a worker's imports do too
+
+**Found by** its author, in a test. After `import rules` and then `import work`, which fills a registry of `rules`, a job that could not be shipped was refused.
+Now the modules that an import names are digested before it too. What it alone has changed is no reason to refuse a job that has that import: `test_a_job_need_not_be_shipped_for_what_its_own_imports_do`.
+That costs two more digests of those modules at each such import. It does not hold for an import that had acted before `import allback`.

@@ -23,9 +23,10 @@ import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from importlib.machinery import SourceFileLoader
 from itertools import chain
 from logging import Handler
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 
 from . import _chance, _modules, _sources
@@ -70,6 +71,8 @@ class _Holder:
         self.imported: dict[Any, bytes | None] = {}
         # As they were once the modules that were importing it had run too.
         self.settled: dict[Any, bytes | None] = {}
+        # As later imports alone have left them, each with the modules that the notebook has imported.
+        self.left_by: dict[Any, tuple[bytes | None, set[str]]] = {}
         # All whose identity is in those, so that nothing else gets that.
         self._kept: dict[int, object] = {}
         # The identities of the attributes that the import has made.
@@ -104,10 +107,22 @@ class _Holder:
         changes = [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
         return [it for it in changes if not it.stays_behind()]
 
+    def credit(self, module: str, before: dict[Any, bytes | None]) -> None:
+        """The import of `module` has made what differs from `before`."""
+        for name, digest in self.digests(to_keep=False).items():
+            expected, modules = self.left_by.get(name, (self.settled.get(name), set()))
+            if digest != before.get(name) == expected:
+                self.left_by[name] = digest, {*modules, module}
+
+    def settled_by(self, modules: set[str]) -> dict[Any, bytes | None]:
+        left = {name: it for name, (it, by) in self.left_by.items() if by <= modules}
+        return self.settled | left
+
     def doubt(self, names: Iterable[object]) -> None:
         """These count as changed, whatever they are."""
         for name in names:
             self.imported[name] = self.settled[name] = None
+            self.left_by.pop(name, None)
 
 
 class Change(NamedTuple):
@@ -155,12 +170,22 @@ _arrays: dict[int, tuple[weakref.ref[Any], Place]] = {}
 _generators: dict[int, tuple[object, Place, _chance.Seeding]] = {}
 # The modules that have been imported by one which is still running.
 _unsettled: list[str] = []
+# The holders of earlier modules that those name, with their digests from before they ran.
+_before: dict[_Holder, dict[Any, bytes | None]] = {}
 
 
 def note_imports() -> None:
     """From now on, and of the modules that are there."""
     bootstrap = vars(sys.modules["_frozen_importlib"])
     tell, reload = bootstrap["_verbose_message"], bootstrap["_exec"]
+    usual_code = SourceFileLoader.get_code
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        code = usual_code(loader, name)
+        if code and _noted and _is_watched(name):
+            with suppress(Exception):
+                _before_import(name, code)
+        return code
 
     # Unlike a loader's methods, this is called after the imports that are under way too.
     def after_import(message: str, *arguments: Any, **options: Any) -> None:
@@ -187,16 +212,24 @@ def note_imports() -> None:
             with _harmless(name):
                 _note_early(name)
     _unsettled.clear()
+    if _noted and _has_others_running(""):
+        with suppress(Exception):
+            _note_before(_noted)
+    SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
     if _may_be_notebook():
         _chance.note_seeds()
     bootstrap["_verbose_message"], bootstrap["_exec"] = after_import, around_reload
 
 
-def since_settled(modules: Iterable[str]) -> list[Change]:
-    """What a worker that has imported these modules by itself would lack."""
+def since_settled(modules: Iterable[str], *, in_any_order: bool = False) -> list[Change]:
+    """What a worker that has imported these modules by itself would lack.
+
+    `in_any_order` leaves out what one's import has done to another that the notebook had imported before.
+    """
     if not _noted or _sources.of("__main__"):
         return []
-    return _changes((it.module for it in _sources.closure(modules)), is_settled=True)
+    used = {it.module for it in _sources.closure(modules)}
+    return _changes(used, settled_by=used if in_any_order else set())
 
 
 class Travelling:
@@ -441,11 +474,33 @@ def _forget(module: str) -> None:
         del _generators[key]
 
 
+def _has_others_running(module: str) -> bool:
+    others = (it for name, it in list(sys.modules.items()) if name != module)
+    return any(_is_running(it) and _sources.is_users(vars(it)) for it in others)
+
+
+def _before_import(module: str, code: CodeType) -> None:
+    """It may act on the modules that it names, as by filling a registry, and so will a worker's import."""
+    if not _has_others_running(module):
+        _before.clear()
+    words = {word for name in code.co_names for word in name.split(".")}
+    named = (it for it in list(_noted) if it.rpartition(".")[2] in words and it not in _unsettled)
+    _note_before({it.module for it in _sources.closure(named)} - {*_unsettled, module})
+
+
+def _note_before(modules: Iterable[str]) -> None:
+    for holder in (it for module in modules for it in _noted.get(module, ())):
+        if holder not in _before:
+            _before[holder] = holder.digests(to_keep=False)
+
+
 def _settle() -> None:
     """If the notebook's own `import` has ended."""
-    others = (it for name, it in list(sys.modules.items()) if name != _unsettled[-1])
-    if any(_is_running(it) and _sources.is_users(vars(it)) for it in others):
+    if _has_others_running(_unsettled[-1]):
         return
+    while _before:
+        holder, digests = _before.popitem()
+        holder.credit(_unsettled[-1], digests)
     new = [*dict.fromkeys(_unsettled)]
     _unsettled.clear()
     for holder in (it for module in new[:-1] for it in _noted.get(module, ())):
@@ -453,7 +508,7 @@ def _settle() -> None:
     # A module may have made anything out of what the notebook had changed in another.
     with suppress(AllbackError):
         used = {it.module for it in _sources.closure(new)} if _noted.keys() - new else set()
-        earlier = _changes(used - {*new}, is_settled=True)
+        earlier = _changes(used - {*new}, settled_by=used)
         for module in _noted.keys() & new if earlier else ():
             sources = {it.module: it.text for it in _sources.closure([module])}
             changes, text = (
@@ -517,9 +572,13 @@ def _note_early(name: str) -> None:
                 holder.settled[variable] = None
 
 
-def _changes(modules: Iterable[str], *, is_settled: bool = False) -> list[Change]:
+def _changes(modules: Iterable[str], *, settled_by: set[str] | None = None) -> list[Change]:
     holders = (it for module in sorted(modules) for it in _noted.get(module, ()))
-    return [one for it in holders for one in it.changes(it.settled if is_settled else it.imported)]
+    return [
+        change
+        for it in holders
+        for change in it.changes(it.imported if settled_by is None else it.settled_by(settled_by))
+    ]
 
 
 def _with_identity(values: Iterable[object]) -> dict[int, object]:

@@ -255,8 +255,8 @@ class Client(Tables):
             must_ship = must_ship or self._must_ship(task, first, needs)
         else:
             must_ship = bool(self._ship)
-        if changes and not must_ship:
-            _changes.refuse(changes, "that is not shipped")
+        if changes and not must_ship and (lost := _changes.since_settled(used, in_any_order=True)):
+            _changes.refuse(lost, "that is not shipped")
         yield shipped(others) if must_ship else first
 
         if differs or folder or _shipping.is_in_notebook(task._module):

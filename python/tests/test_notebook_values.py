@@ -580,6 +580,29 @@ def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
 
 
 @pytest.mark.parametrize(
+    ("imports", "expected"),
+    [
+        ("import allback, rules, work", "2"),
+        ("import allback, rules, plugin, work", "2"),
+        ("import rules, work, allback", "2"),
+        ("import allback, rules; rules.add(1); import work", "refused"),
+        ("import allback, rules, work; rules.add(1)", "refused"),
+        ("import allback, rules, other, work", "refused"),
+    ],
+)
+def test_a_job_need_not_be_shipped_for_what_its_own_imports_do(imports, expected):
+    adds = "import allback, rules\nK = len(rules.ALL)\nrules.add(1)\n"
+    put({"rules.py": "ALL = []\ndef add(it): ALL.append(it)", "plugin.py": adds, "other.py": adds})
+    put({"work.py": "import plugin\n" + adds + task("return len(rules.ALL)")})
+    code = f"""{imports}
+try: print(*allback.Client(ship=False).run(work.solve).results)
+except allback.AllbackError as error: print("refused" if "has changed" in str(error) else error)
+"""
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert output("-c", code, env=join_env(cluster)) == expected
+
+
+@pytest.mark.parametrize(
     "proof",
     [
         "@dataclasses.dataclass(slots=True)\nclass Proof: steps: int",
