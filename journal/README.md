@@ -269,6 +269,7 @@ Each says what happened, what found it, and what fixed it.
 - [More ways in which a Python job ran other code](bugs/python-ran-other-code-again.md).
 - [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).
 - [Nothing ran while 50,000 nested scopes were lifted](bugs/deep-scopes-lifted-slowly.md).
+- [A draining worker left under a running task](bugs/drain-left-under-a-run.md).
 - [Nothing ran while the members of a huge scope went to the bank](bugs/huge-scope.md).
 - [Nothing that was held back was freed while two banks were apart](bugs/two-banks-apart.md).
 - [Cancellations piled up for a bank that was down](bugs/cancellations-piled-up.md).

@@ -188,8 +188,13 @@ struct Peers {
 
 impl Peers {
     fn news() -> FromBank<'static> {
-        let member =
-            |n| Member { id: peer(n), inbox: Some(inbox()), takes_tasks: true, domain: None };
+        let member = |n| Member {
+            id: peer(n),
+            inbox: Some(inbox()),
+            takes_tasks: true,
+            is_present: true,
+            domain: None,
+        };
         let version = Version { origin: 0, change: 1 };
         let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
         let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];

@@ -24,6 +24,8 @@ pub struct Member {
     pub inbox: Option<Inbox>,
     /// False while it drains, or is silent.
     pub takes_tasks: bool,
+    /// False only while it is silent. One that drains still finishes and returns what it has borrowed.
+    pub is_present: bool,
     /// The failure domain of its disk, if it keeps tables.
     pub domain: Option<String>,
 }

@@ -113,7 +113,7 @@ impl Borrower {
                 LoanFate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
                 LoanFate::Returned(owner, back) => fleet.send(*owner, back.clone()),
                 // Its owner has never heard of that worker, and would blame this one for the silence.
-                LoanFate::Forwarded(to) if !fleet.takes_tasks(*to) => {
+                LoanFate::Forwarded(to) if !fleet.is_present(*to) => {
                     fleet.send(owner, codec::encode(&Datagram::Gone(id)))
                 }
                 LoanFate::Forwarded(to) => forward(fleet, me, *to, loan),

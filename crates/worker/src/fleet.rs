@@ -56,6 +56,7 @@ struct Buckets {
 struct OtherWorker {
     inbox: Option<Arc<Inbox>>,
     takes_tasks: bool,
+    is_present: bool,
     domain: Option<String>,
     busy_until: Time,
     shunned: Shunned,
@@ -157,9 +158,10 @@ impl Fleet {
             let Fact::Bucket(bucket @ ..MAX_BUCKETS, member) = fact else { continue };
             workers.resize(workers.len().max(bucket as usize + 1), None);
             (workers[bucket as usize], has_changed) = (member.as_ref().map(|it| it.id), true);
-            if let Some(Member { id, inbox, takes_tasks, domain }) = member {
+            if let Some(Member { id, inbox, takes_tasks, is_present, domain }) = member {
                 let peer = self.peers.entry(id).or_default();
                 (peer.inbox, peer.takes_tasks) = (inbox.map(Arc::new), takes_tasks);
+                peer.is_present = is_present;
                 peer.domain = domain;
             }
         }
@@ -220,6 +222,11 @@ impl Fleet {
 
     pub fn takes_tasks(&self, worker: WorkerId) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.takes_tasks)
+    }
+
+    /// Whether a worker can be expected to return what it has borrowed, as it does while it drains.
+    pub fn is_present(&self, worker: WorkerId) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.is_present)
     }
 
     pub fn knows(&self, worker: WorkerId) -> bool {
@@ -302,7 +309,10 @@ mod tests {
             let version = Version { origin: 0, change: 1 };
             let facts = vec![(
                 version,
-                Fact::Bucket(0, Some(Member { id, inbox, takes_tasks: true, domain: None })),
+                Fact::Bucket(
+                    0,
+                    Some(Member { id, inbox, takes_tasks: true, is_present: true, domain: None }),
+                ),
             )];
             (id.bank, Changes { version, facts, ..Changes::default() })
         });

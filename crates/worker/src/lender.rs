@@ -278,7 +278,7 @@ impl Lender {
             if now < remind_at || answer == LoanState::PutOff {
                 return true;
             }
-            let is_gone = answer == LoanState::Gone || !fleet.takes_tasks(borrower);
+            let is_gone = answer == LoanState::Gone || !fleet.is_present(borrower);
             // A worker that was paused itself must ask at least once before it blames another.
             if remind_at >= due_at + GIVE_UP || is_gone {
                 if is_gone {
@@ -435,6 +435,11 @@ mod tests {
 
     impl Owner {
         fn new() -> Owner {
+            Owner::among(true, true)
+        }
+
+        /// This is what it has heard of each worker.
+        fn among(takes_tasks: bool, is_present: bool) -> Owner {
             let (mut tasks, mut fleet) =
                 (Tasks::new(0, Default::default()), Fleet::new(ME.bank, 0));
             let version = Version { origin: 0, change: 1 };
@@ -444,7 +449,7 @@ mod tests {
                     version,
                     Fact::Bucket(
                         bucket,
-                        Some(Member { id, inbox, takes_tasks: true, domain: None }),
+                        Some(Member { id, inbox, takes_tasks, is_present, domain: None }),
                     ),
                 )
             };
@@ -482,6 +487,15 @@ mod tests {
         let mut owner = Owner::new();
         owner.0.handle_pending(LOAN);
         assert_eq!(owner.wait(), (TakeBacks { unready: 1, ..TakeBacks::default() }, true));
+    }
+
+    #[test]
+    fn a_borrower_that_drains_has_its_usual_time_and_one_that_is_silent_has_none() {
+        for (is_present, gone) in [(true, 0), (false, 1)] {
+            let Owner(mut lender, mut tasks, mut fleet) = Owner::among(false, is_present);
+            (0..10).for_each(|n| lender.handle_timeout(&mut tasks, &mut fleet, ME, REMIND * n));
+            assert_eq!(lender.take_counts(), TakeBacks { gone, ..TakeBacks::default() });
+        }
     }
 
     #[test]

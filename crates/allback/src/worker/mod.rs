@@ -375,6 +375,7 @@ async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible
 async fn drain_on_signal(identity: &Arc<Identity>, signals: &mut Signals, timeout: Duration) {
     signals.next().await;
     identity.is_signalled.store(true, Relaxed);
+    identity.with(|state, _| state.worker.await_orphans());
     let signalled_at = Instant::now();
     let second_signal = async {
         signals.next().await;

@@ -150,7 +150,7 @@ impl Identities {
             let (id, identity) = bucket.map(|id| (id, &self.live[&id]))?;
             let (inbox, takes_tasks) = (identity.profile.inbox.clone(), identity.demand.want > 0);
             let domain = identity.profile.disk.as_ref().map(|disk| disk.domain.clone());
-            Some(Member { id, inbox, takes_tasks, domain })
+            Some(Member { id, inbox, takes_tasks, is_present: identity.absence.is_none(), domain })
         })
     }
 

@@ -99,7 +99,8 @@ impl Tasks {
     /// Takes a renewal, and passes it on. The log takes a `stride` to get from one claim to the next.
     ///
     /// It may be late or from a fenced worker, and its line long dead. So it keeps no claim for longer
-    /// that is in the way: of a worker that `is_draining`, or of other tasks, by a flush that waits in its slot.
+    /// that is in the way: of a worker that `is_draining` and runs no task of it, or of other tasks, by a flush
+    /// that waits in its slot.
     pub fn handle_renewal(
         &mut self,
         renewal: Renewal,
@@ -112,6 +113,7 @@ impl Tasks {
         let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
         for serial in renewal.claims {
             let Some(no) = self.speculations.claimed_as(serial) else { continue };
+            let is_draining = is_draining && self.running_in(no).is_empty();
             let is_blocked =
                 self.holds.staging().any(|it| self.held[it.parent].speculation == Some(no));
             let speculation = &mut self.speculations[no];

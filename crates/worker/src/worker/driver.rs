@@ -134,7 +134,8 @@ impl Worker {
         self.tend_tables(now);
         if self.lifecycle.is_draining() {
             let is_saving = self.tasks.tables.unsaved_tables.has_promises(now);
-            if self.tasks.is_drained() && !is_saving {
+            let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
+            if self.tasks.is_drained() && !is_saving && !has_orphans {
                 self.lifecycle.advance(Stage::Leaving);
             }
         }
@@ -268,5 +269,44 @@ impl Worker {
     pub(super) fn refuse_flushes(&mut self, flushes: Vec<Ticket>) {
         self.events
             .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
+    }
+}
+
+#[test]
+fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
+    use allback_protocol::message::Profile;
+    use allback_protocol::task::{Kind, Label, Place};
+
+    use crate::speculation::{Cover, Speculation};
+
+    for is_signalled in [true, false] {
+        let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
+        let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+        let (replicas, cluster) = (vec!["leader:7400".into()], None);
+        let config =
+            super::WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
+        let (mut worker, now) = (Worker::new(config), Time::ZERO);
+        let (job, (scope, depth, priority, family)) = (AccountId::new(bank, 0), Default::default());
+        let label = Label { job, scope, kind: Kind(0), depth, priority, family };
+        let (tables, payload) = Default::default();
+        let call = crate::Call { label, place: Place::Anywhere, tables, payload };
+        let mut claim = Speculation::new(Cover::Claim(1), label, Default::default(), 0);
+        claim.halts_at = Time::from_secs(1);
+        let at = worker.tasks.borrow(claim, call, false);
+        worker.tasks.enqueue(at, false);
+        let run = worker.start_next(now).unwrap();
+
+        if is_signalled {
+            worker.await_orphans();
+        }
+        worker.drain();
+        worker.tasks.end_speculations(now);
+        worker.tasks.take_ended().for_each(drop);
+        worker.handle_timeout(now);
+        assert!(worker.is_abandoned(&run));
+        assert_eq!(worker.lifecycle.is_draining(), is_signalled);
+        worker.tasks.stop(run, None);
+        worker.handle_timeout(now);
+        assert_eq!(worker.lifecycle.stage(), Stage::Leaving);
     }
 }

@@ -55,6 +55,7 @@ pub struct Worker {
     requests: Requests,
     saves: Saves,
     lifecycle: Lifecycle,
+    awaits_orphans: bool,
     slots: Slots,
     waits: waiting::Waits,
     cancellations: Cancellations,
@@ -185,6 +186,7 @@ impl Worker {
             requests: Requests::default(),
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
+            awaits_orphans: false,
             slots: Slots::default(),
             waits: Default::default(),
             cancellations: Cancellations::default(),
@@ -240,6 +242,11 @@ impl Worker {
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
     pub fn drain(&mut self) {
         self.lifecycle.advance(Stage::Draining);
+    }
+
+    /// Has a drain wait for orphans too. They cannot count, but nobody has asked for them to be cut short.
+    pub fn await_orphans(&mut self) {
+        self.awaits_orphans = true;
     }
 
     /// Leaves without waiting for running tasks. They will run again elsewhere.

@@ -42,7 +42,13 @@ async fn an_identity_that_has_ended_sends_no_datagram() {
         WorkerConfig { bank, replicas, cluster: None, profile, cores: 0, unsaved_bytes: 0 };
     let mailbox = Mailbox::new(socket.clone(), reader).unwrap();
     let identity = Identity::new(config, 0, store.await.unwrap(), Some(mailbox), None);
-    let member = Member { id: ME, inbox: Some(inbox.clone()), takes_tasks: true, domain: None };
+    let member = Member {
+        id: ME,
+        inbox: Some(inbox.clone()),
+        takes_tasks: true,
+        is_present: true,
+        domain: None,
+    };
     identity.visit(|state, now| welcome(&mut state.worker, member, now));
 
     let (mailbox, mut arrived) = (identity.mailbox().unwrap(), Vec::new());
