@@ -137,6 +137,7 @@ impl Conversation<'_> {
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
                 Message::Once(key, goal) => cx.spawn_once(key, &self.task(&line, goal)?)?,
                 Message::Scope(then) => {
+                    cx.fill_every_scope();
                     cx.scope(&self.task(&line, then)?, |cx| self.obey(cx, nesting + 1))?;
                 }
                 Message::Limit(time, instead) => {

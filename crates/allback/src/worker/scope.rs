@@ -82,7 +82,19 @@ impl Context {
             _ => self.undo_scope(at, bytes),
         };
         filled.unwrap_or_else(|panic| resume_unwind(panic))?;
-        Ok(ended?)
+        ended?;
+        // The members that have stayed here must not set out only when the run has ended.
+        if self.spending.has_children_to_send(0) {
+            self.send_children()?;
+        }
+        Ok(())
+    }
+
+    /// Has all members go ahead as they are spawned, for a caller that relays them from another process. That
+    /// would not wait for the end of a scope, and cannot undo one.
+    #[doc(hidden)]
+    pub fn fill_every_scope(&mut self) {
+        self.spending.fills_every_scope = true;
     }
 
     /// How many children it has spawned since its last flush.

@@ -7,6 +7,10 @@ use allback_worker::{CHILDREN_AHEAD_BYTES, Emitted, should_send_ahead};
 
 use crate::Error;
 
+/// Once a run has sent so much ahead, the members of its open scopes stay until those are filled. They may yet be
+/// undone, and until then each replica would log them, and keep them in its memory and its snapshots.
+const TENTATIVE_BYTES: u32 = 32 << 20;
+
 /// What one run has made so far. Every tiny task starts with a new one, so it is kept small.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Spending {
@@ -18,6 +22,8 @@ pub(super) struct Spending {
     pub sent_children: u32,
     /// How many scopes it is filling.
     pub open_scopes: u16,
+    /// Whether their members go ahead however many they are.
+    pub fills_every_scope: bool,
     /// Whether it has a time limit.
     pub has_limit: bool,
     /// Whether it has found no room for results ahead. It then sends no more, since all that it has
@@ -59,6 +65,13 @@ impl Spending {
         let is_void = self.sent_bytes == u32::MAX;
         self.children_bytes + more >= self.sent_children_bytes as usize + CHILDREN_AHEAD_BYTES
             && !is_void
+    }
+
+    /// Whether its children wait for the end of its outermost scope instead.
+    pub fn keeps_members(&self) -> bool {
+        self.open_scopes > 0
+            && self.sent_children_bytes >= TENTATIVE_BYTES
+            && !self.fills_every_scope
     }
 
     pub fn note_children_sent(&mut self, children: usize) {

@@ -9,6 +9,7 @@ use allback::{Context, Error, Place, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
+use crate::tasks::{Do, Gate};
 
 #[derive(Serialize, Deserialize)]
 pub enum Emitter {
@@ -31,6 +32,8 @@ pub enum Emitter {
     Sum(String),
     /// Opens a scope, and never stops filling it.
     Filling,
+    /// Fills a scope with 60 MB, and waits at the first gate inside it and at the second after it.
+    Overfilling(Gate, Gate),
     /// Emits 220 MB and spawns its successor, up to five. Their runs go over their limits only once the sixth,
     /// which counts, has emitted 60 MB and made this file.
     Bulky(u64, PathBuf),
@@ -117,6 +120,16 @@ impl Task for Emitter {
                 }
                 Ok::<_, Error>(())
             })?,
+            Emitter::Overfilling(inside, after) => {
+                cx.scope(&Emitter::Sum("outer".into()), |cx| {
+                    (0..2).try_for_each(|_| members(cx, 1))?;
+                    cx.scope(&Emitter::Sum("inner".into()), |cx| members(cx, 1))?;
+                    let undone = |cx: &mut Context| members(cx, 1 << 40).and(Err(Error::NoScope));
+                    assert!(cx.scope(&Emitter::Sum("undone".into()), undone).is_err());
+                    Do::Wait(inside).run(cx)
+                })?;
+                Do::Wait(after).run(cx)?
+            }
             Emitter::Lingering => {
                 cx.spawn(&Emitter::Child("x".repeat(1_000_000)))?;
                 while !cx.is_cancelled() {
@@ -202,4 +215,21 @@ fn members_go_ahead_while_their_scope_is_filled_and_are_undone_if_it_is_not() {
     let job = client.submit("filling", &Emitter::Filling).unwrap();
     eventually("most members are at the bank", || total(&client, |bank| bank.tasks_staged) > 100);
     job.cancel().unwrap();
+}
+
+#[test]
+fn the_bulk_of_a_huge_scope_goes_to_the_bank_only_once_it_is_filled_but_before_its_run_ends() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2");
+    let (client, [inside, after]) = (up.client(), ["in", "after"].map(|it| Gate::new(&turn, it)));
+    let job = client.submit("huge", &Emitter::Overfilling(inside.clone(), after.clone())).unwrap();
+    let staged = || total(&client, |bank| bank.tasks_staged);
+    inside.first_arrival();
+    eventually("just 32 MiB are at the bank", || (330..345).contains(&staged()));
+    inside.open();
+    after.first_arrival();
+    eventually("all are at the bank", || staged() == 602);
+    after.open();
+    let sums = done(&job).counters;
+    assert_eq!((sums["outer"], sums["inner"], sums.get("undone")), (400, 200, None));
 }
