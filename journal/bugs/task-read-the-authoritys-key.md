@@ -21,6 +21,27 @@ cost below, though nobody else has its credentials.
 and a worker cannot map a client's cached copy of a table. Workers that are started by hand are as before. `layout.json` has a new field, which may be missing.
 
 **What is left.** This is no sandbox. A task can still leave code for you to run, as in `~/.profile`, or ask a service to run it, as with `sbatch`, and root's can read the disk itself. A machine that allows no namespaces gets only a warning.
-A tester of the fix found that the covers go by paths: a task can [move the cluster's folder](../../known/security/task_moves_the_clusters_folder.sh) and have its worker restarted, and a replica's folder that is deleted and made anew
-is bare until the workers restart. To pin the paths would not stop such a task, which could as well replace the program that replicas are restarted with. Only another user for the workers does.
-[Without `--tls`](../../known/security/task_reads_the_authoritys_key.sh) nothing is hidden.
+It could also replace the program that replicas are restarted with. Only another user for the workers stops that.
+
+## A task moved the folder
+
+**Found by** a tester of the fix. Covers went by paths, so a task moved the cluster's folder, killed its worker, and read the key in the next. The script showed that only now and then: a prover dies with its worker,
+so it might not get to kill the other two, and its rerun then came to one of those.
+
+**Fix.** The folders are held open from the start, and each new worker has them covered wherever they are by then, as well as whatever is at their paths. If one is moved again meanwhile, the worker does not start, and is tried again.
+Not chosen: to forbid the move by a mount on each folder above. Linux forbids it only in the namespace that has the mount, and a task can make another.
+
+**Test.** `a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_secret`.
+
+**What is left.** A later Slurm allocation, like a later `up`, knows only the paths. A replica's folder that is deleted and made anew is bare until the workers restart.
+
+## Without `--tls`
+
+Such a cluster has no shield, but it had a `client` credential, and a key to make more. Whoever was given one could read all the others, and they stayed valid once the owner added `--tls`.
+
+**Fix.** Credentials that nobody has asked for have neither, so only the operator, who is the owner, and the cluster's own nodes can send tasks. The first `--tls` replaces them, with a new authority.
+Its tasks can still read the operator's and the replicas' keys. A shield for every local cluster would end that, but would take from each `LocalCluster` its `sudo` and `ssh`, and from root's the [locks on cached tables](paged-in-unchecked.md).
+
+**Test.** `no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls`.
+
+**Cost.** `allback credentials --add` needs a cluster with `--tls`, and a copy of an earlier credential ends with that flag. A folder that an older version has made stays as it is.

@@ -124,12 +124,8 @@ impl Owner {
         let folder = Folder::claim(dir)?;
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
         let credentials = dir.join("credentials");
-        if options.needs_tls() && !credentials.exists() {
-            // They appear whole or not at all, since the next start takes what it finds.
-            let unfinished = credentials.with_extension("new");
-            _ = fs::remove_dir_all(&unfinished);
-            allback_net::make_credentials(&unfinished)?;
-            fs::rename(unfinished, &credentials)?;
+        if options.needs_tls() {
+            provide_credentials(&credentials, options.tls)?;
         }
         let mut layout = Layout::open(&dir, &options, &mut ports)?;
         nodes::create_banks(&mut layout, &dir)?;
@@ -157,6 +153,32 @@ impl Owner {
     pub fn cluster(&self) -> Cluster {
         self.cluster.clone()
     }
+}
+
+/// Makes a cluster's credentials, unless it has some that will do.
+///
+/// Until they are asked for, tasks can read them all. So there is then none that lets another send tasks without
+/// the owner's powers, and no key to make one. Those that are shared later have a new authority.
+fn provide_credentials(dir: &Path, are_shared: bool) -> Result<()> {
+    const UNSHARED: &str = "for-the-owner-alone";
+    let unfinished = dir.with_extension("new");
+    if are_shared && dir.join(UNSHARED).exists() {
+        _ = fs::remove_dir_all(&unfinished);
+        fs::rename(dir, &unfinished)?;
+    }
+    if !dir.exists() {
+        // They appear whole or not at all, since the next start takes what it finds.
+        _ = fs::remove_dir_all(&unfinished);
+        allback_net::make_credentials(&unfinished)?;
+        if !are_shared {
+            fs::remove_file(unfinished.join("ca.key"))?;
+            fs::remove_dir_all(unfinished.join("client"))?;
+            let why = "Tasks can read these. For credentials to give to others, run `allback up --tls`.\n";
+            fs::write(unfinished.join(UNSHARED), why)?;
+        }
+        fs::rename(unfinished, dir)?;
+    }
+    Ok(())
 }
 
 impl Cluster {

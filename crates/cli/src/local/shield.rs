@@ -4,10 +4,11 @@
 //! the secret folders are covered. It cannot take the covers off, nor look past them through a process
 //! outside, since it is in a user namespace that none of those is in.
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,8 @@ use std::ptr::null;
 use std::sync::Arc;
 
 use allback::credential::Role;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, fstat};
+use rustix::io::Errno;
 
 /// A worker needs the first, and whoever can send it code has the powers of the others.
 const SHOWN: [Role; 3] = [Role::Worker, Role::Client, Role::Watcher];
@@ -27,6 +29,8 @@ const CAPABILITIES: [libc::c_ulong; 3] = [2, 19, 21];
 #[derive(Clone)]
 pub struct Shield {
     hidden: Vec<PathBuf>,
+    /// The folders that were there at first. A task may move them, and then have its worker started anew.
+    pinned: Arc<[OwnedFd]>,
     /// The workers share one user namespace, since they open each other's cached tables through `/proc`.
     /// Where a machine allows none, root can still mount, and is kept out of all that has more privileges.
     users: Option<Arc<File>>,
@@ -35,6 +39,8 @@ pub struct Shield {
 /// What takes the place of a hidden folder. It is made ready before the fork.
 struct Cover {
     path: CString,
+    /// The device and inode of the folder, if it must be that one.
+    pin: Option<(u64, u64)>,
     folders: Vec<CString>,
     files: Vec<(CString, Vec<u8>)>,
 }
@@ -43,9 +49,12 @@ impl Shield {
     /// Gives none if there is nothing to hide, or if this machine allows no namespaces.
     pub fn new(hidden: Vec<PathBuf>) -> Option<Shield> {
         let first = hidden.first()?;
+        let pinned: Arc<[_]> = hidden.iter().flat_map(|it| open_folder(it.as_path())).collect();
         let tried = |users| {
-            let (shield, mut nothing) =
-                (Shield { hidden: hidden.clone(), users }, Command::new("sh"));
+            let (shield, mut nothing) = (
+                Shield { hidden: hidden.clone(), pinned: pinned.clone(), users },
+                Command::new("sh"),
+            );
             shield.apply(nothing.args(["-c", ""]))?;
             nothing.status().map(|_| shield)
         };
@@ -62,8 +71,7 @@ impl Shield {
 
     /// Has `command` start behind the shield, or not at all.
     pub fn apply(&self, command: &mut Command) -> io::Result<()> {
-        let covers: Vec<_> =
-            self.hidden.iter().map(|it| Cover::of(it)).collect::<io::Result<_>>()?;
+        let covers = self.covers()?;
         let users = self.users.clone();
         let enter = move || {
             // SAFETY: these calls read only the C string that they are given.
@@ -86,12 +94,29 @@ impl Shield {
         unsafe { command.pre_exec(enter) };
         Ok(())
     }
+
+    /// One for each folder wherever it is now, and for any other that has taken its place.
+    fn covers(&self) -> io::Result<Vec<Cover>> {
+        let mut places = BTreeMap::from_iter(self.hidden.iter().map(|it| (it.clone(), None)));
+        for folder in self.pinned.iter() {
+            if let Some(about) = fstat(folder).ok().filter(|it| it.st_nlink > 0) {
+                let path = fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd()))?;
+                // Two can have one path only if they are being moved about.
+                let pin = (about.st_dev, about.st_ino);
+                if places.insert(path, Some(pin)).flatten().is_some_and(|other| other != pin) {
+                    return Err(ErrorKind::ResourceBusy.into());
+                }
+            }
+        }
+        // The innermost first, since a cover would hide it.
+        places.iter().rev().map(|(path, &pin)| Cover::of(path, pin)).collect()
+    }
 }
 
 impl Cover {
-    fn of(dir: &Path) -> io::Result<Cover> {
+    fn of(dir: &Path, pin: Option<(u64, u64)>) -> io::Result<Cover> {
         let name = |path: &Path| CString::new(path.as_os_str().as_bytes());
-        let mut cover = Cover { path: name(dir)?, folders: Vec::new(), files: Vec::new() };
+        let mut cover = Cover { path: name(dir)?, pin, folders: Vec::new(), files: Vec::new() };
         for folder in SHOWN.map(|role| dir.join(role.name())) {
             let Ok(entries) = fs::read_dir(&folder) else { continue };
             cover.folders.push(name(&folder)?);
@@ -103,16 +128,28 @@ impl Cover {
     }
 
     fn mount(&self) -> io::Result<()> {
-        let (tmpfs, mode) = (c"tmpfs".as_ptr(), c"mode=700".as_ptr());
-        // SAFETY: mount reads only the C strings that it is given.
-        match check(unsafe { libc::mount(tmpfs, self.path.as_ptr(), tmpfs, 0, mode.cast()) }) {
+        let folder = match open_folder(self.path.as_c_str()) {
             // Slurm's nodes need not see the banks' disks.
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Err(Errno::NOENT) if self.pin.is_none() => return Ok(()),
             other => other?,
+        };
+        // It may have been moved again since, so the path is looked up only this once.
+        let about = fstat(&folder)?;
+        if self.pin.is_some_and(|pin| pin != (about.st_dev, about.st_ino)) {
+            return Err(Errno::STALE.into());
         }
+        let mut target = [0; 32];
+        write!(&mut target[..], "/proc/self/fd/{}", folder.as_raw_fd())?;
+        let (tmpfs, mode) = (c"tmpfs".as_ptr(), c"mode=700".as_ptr());
+        // SAFETY: mount reads only the C strings that it is given, and `target` still ends with a zero.
+        check(unsafe { libc::mount(tmpfs, target.as_ptr().cast(), tmpfs, 0, mode.cast()) })?;
         self.folders.iter().try_for_each(|it| rustix::fs::mkdir(it.as_c_str(), Mode::RWXU))?;
         self.files.iter().try_for_each(|(path, bytes)| create(path)?.write_all(bytes))
     }
+}
+
+fn open_folder(path: impl rustix::path::Arg) -> Result<OwnedFd, Errno> {
+    rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }
 
 fn create(path: &CStr) -> io::Result<File> {

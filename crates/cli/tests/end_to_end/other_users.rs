@@ -132,6 +132,50 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
 }
 
 #[test]
+fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_secret() {
+    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+        return;
+    }
+    let turn = Turn::take();
+    let up = Up::new(&turn, &format!("{SMALL} --tls --allow-programs"));
+    let (program, top) = (turn.path("program"), up.dir.parent().unwrap());
+    fs::create_dir(&program).unwrap();
+    let look = r#"echo allback 1 look; read -r _; cd $1
+        if [ ! -e moved ]; then
+            mv cluster moved && mkdir cluster && cp -r moved/credentials cluster
+            ln -s $1/moved/logs $1/moved/worker-0 cluster
+            kill -KILL $PPID; sleep 60
+        fi
+        cat moved/credentials/ca.key moved/bank-0-0/* | wc -c | sed 's/^/add secret /'
+        echo add looks 1; echo done; read -r _"#;
+    fs::write(program.join("run.sh"), format!("exec 2>/dev/null; {look}")).unwrap();
+    let mut submit =
+        allback(&format!("submit job look --wait --json --join {} --program", up.join));
+    submit.arg(program).arg("--credentials").arg(up.dir.join("credentials/client"));
+    let said = run(submit.args(["--", "sh", "run.sh"]).arg(top)).json();
+    assert!(top.join("moved/credentials/ca.key").exists());
+    assert_eq!(said["counters"]["looks"], 1, "{said}");
+    assert_eq!(said["counters"]["secret"].as_u64().unwrap_or(0), 0);
+}
+
+#[test]
+fn no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls() {
+    let turn = Turn::take();
+    let path = |name| turn.path("cluster/credentials").join(name);
+    let authorities = ["", "", "--tls", "", "--tls"].map(|flag| {
+        let up = Up::new(&turn, &format!("{SMALL} --allow-programs {flag}"));
+        let pids = [up.pids("worker"), up.pids("bank")].concat();
+        drop(up);
+        eventually("the cluster is gone", || pids.iter().all(|&pid| is_gone(pid)));
+        assert_eq!(path("ca.key").exists(), path("client").exists());
+        (fs::read(path("ca.pem")).unwrap(), path("ca.key").exists())
+    });
+    let [first, again, shared, later @ ..] = authorities;
+    assert!(!first.1 && again == first);
+    assert!(shared.1 && shared.0 != first.0 && later.iter().all(|it| *it == shared));
+}
+
+#[test]
 fn a_stranger_at_one_address_fails_no_client() {
     let turn = Turn::take();
     let up = Up::new(&turn, &format!("{SMALL} --tls"));
