@@ -34,6 +34,7 @@ continuations and by Python: a wrapping now has at least one.
 
 A prover with an event loop or timed threads, as in Java, Go or Node, or behind a relay, now starts anew for each task until it is made to say `begin`, which is a new and optional line. What it was doing after `done` is cut short.
 Any other task of a prover without `begin` costs two looks through `/proc`.
-A prover with a handler for an alarm starts anew for each task too, until it says `begin`. So does any whose every task leaves an orphan with its output, and that orphan is killed if it is in the prover's group.
-A tester of the fix found that this fails a job whose later tasks count on such a server: see `known/programs/server_with_the_provers_output.sh`. To spare it would leave a process behind for each task of other provers.
+A prover with a handler for an alarm starts anew for each task too, until it says `begin`. So does any whose every task leaves an orphan with its output.
+At first that orphan was killed too, and a tester of the fix found that this failed a job whose later tasks counted on such a server. Now only the prover's family ends. The orphan keeps a socket that is shut, and ends with the prover's successor.
+That holds for four such provers in a row, of those whose orphans are still there, so that no process is left for each task. An orphan keeps any lock or port that it has inherited, which a successor must therefore not need. The test is `a_server_with_its_provers_output_outlives_that_but_few_orphans_do_and_none_its_worker`.
 Each task of any prover but Python's costs a read of one file in `/proc` for each of the worker's ancestors.

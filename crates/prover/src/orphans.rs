@@ -22,6 +22,7 @@ pub(crate) struct Orphans {
 /// One that can speak for its prover.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Orphan {
+    pub pid: u32,
     /// If so, it may have just been forked, and be about to take another output.
     pub is_awake: bool,
 }
@@ -52,6 +53,7 @@ impl Orphans {
             for pid in new.iter().filter(|&&pid| pid != prover).flat_map(|&pid| family::of(pid)) {
                 // In this order, or it could close its output and fall asleep between the two.
                 let orphan = Orphan {
+                    pid,
                     is_awake: !status(pid, "State:").is_some_and(|it| it.starts_with('S')),
                 };
                 if files(pid).iter().any(is_output) {

@@ -26,13 +26,13 @@ use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::files::Channel;
+use crate::files::{Channel, open_files};
 use crate::leash::{Groups, Leash};
 use crate::message::{self, Message, Problem, Types};
 use crate::orphans::{Orphan, Orphans};
 use crate::rest::{self, State};
 use crate::stderr::Stderr;
-use crate::{Error, memory};
+use crate::{Error, family, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -55,6 +55,8 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const DEADLOCK: Duration = Duration::from_secs(10);
 /// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
 const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
+/// What so many of a prover's predecessors have left behind lives on. Some provers leave a process after each task.
+const MOST_PREDECESSORS: usize = 4;
 
 /// How to start a prover.
 pub(crate) struct Launch {
@@ -100,6 +102,10 @@ pub(crate) struct Process {
     pub folder: PathBuf,
     /// Whether it has said anything since it was given its task.
     has_spoken: bool,
+    /// The orphan with its line for which it was retired. That lives on, but can no longer write there.
+    orphan: Option<u32>,
+    /// The retired provers whose place it has taken. Their orphans end with it, as its own do.
+    pub predecessors: Vec<Process>,
     is_reaped: bool,
     looked_at: Instant,
     /// The most memory that it may have.
@@ -198,12 +204,12 @@ impl Process {
             match state {
                 State::AtRest => self.may_speak = false,
                 _ if self.has_exited() => return Ok(false),
-                State::Busy | State::HasLeft(Orphan { is_awake: true })
+                State::Busy | State::HasLeft(Orphan { is_awake: true, .. })
                     if began.elapsed() < TIDYING =>
                 {
                     thread::sleep(GLANCE.max(began.elapsed() / 10))
                 }
-                State::HasLeft(_) => {
+                State::HasLeft(orphan) => {
                     static WARNING: Once = Once::new();
                     WARNING.call_once(|| {
                         tracing::warn!(
@@ -211,6 +217,7 @@ impl Process {
                              output is replaced: to spare that, give that process others"
                         )
                     });
+                    self.retire(orphan);
                     return Ok(false);
                 }
                 State::Busy | State::Restless => {
@@ -220,6 +227,33 @@ impl Process {
             }
         }
         Ok(true)
+    }
+
+    /// Ends it and its family, but not the rest of its group: later tasks may count on a server there.
+    fn retire(&mut self, orphan: Orphan) {
+        for pid in family::of(self.child.id()) {
+            // SAFETY: kill touches no memory.
+            unsafe { libc::kill(pid as i32, libc::SIGKILL) };
+        }
+        _ = self.socket.get_ref().shutdown(Shutdown::Both);
+        (self.orphan, self.kept, self.lent) = (Some(orphan.pid), Vec::new(), Vec::new());
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.orphan.is_some()
+    }
+
+    /// The predecessors of the prover that takes the place of this retired one.
+    pub fn into_predecessors(mut self) -> Vec<Process> {
+        let mut all = std::mem::take(&mut self.predecessors);
+        all.push(self);
+        if all.len() > MOST_PREDECESSORS {
+            // A server is likely to be among the first, so the latest goes unless another's orphan has ended.
+            let has_files = |pid| open_files(pid).is_ok_and(|it| !it.is_empty());
+            let is_over = |it: &Process| !it.orphan.is_some_and(has_files);
+            all.remove(all.iter().position(is_over).unwrap_or(MOST_PREDECESSORS));
+        }
+        all
     }
 
     /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
@@ -408,6 +442,8 @@ impl Process {
             lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: true,
+            orphan: None,
+            predecessors: Vec::new(),
             is_reaped: false,
             looked_at,
             memory: launch.memory,

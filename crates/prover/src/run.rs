@@ -27,23 +27,28 @@ pub(crate) fn in_prover(
     cx: &mut Context,
 ) -> (Result<(), Error>, Option<Process>) {
     loop {
+        let predecessors = idle.take_if(|it| it.is_retired()).map(Process::into_predecessors);
         let is_new = idle.is_none();
         let mut process = match idle.take().map_or_else(|| start(cx), Ok) {
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };
+        process.predecessors.extend(predecessors.into_iter().flatten());
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
             result @ (Ok(()) | Err(Error::Reported(_))) => {
                 cx.stop_the_clock();
                 match process.end_task() {
-                    Ok(is_fit) => (result, is_fit.then_some(process)),
+                    Ok(is_fit) => (result, (is_fit || process.is_retired()).then_some(process)),
                     Err(breach) => (result.and(Err(breach)), None),
                 }
             }
             result @ Err(Error::UnknownType(_)) => (result, Some(process)),
             // It ended between two tasks, which is no fault of this one.
-            Err(Error::Ended { was_idle: true, .. } | Error::Restless) if !is_new => continue,
+            Err(Error::Ended { was_idle: true, .. } | Error::Restless) if !is_new => {
+                idle = process.is_retired().then_some(process);
+                continue;
+            }
             Err(error @ Error::LateLine(_)) if !is_new => {
                 tracing::warn!("{error}; it is replaced");
                 continue;

@@ -534,6 +534,31 @@ fn a_line_from_an_orphan_counts_for_no_other_task() {
 }
 
 #[test]
+fn a_server_with_its_provers_output_outlives_that_but_few_orphans_do_and_none_its_worker() {
+    // Each step leaves an orphan that holds a lock, and counts those that are held.
+    const HOST: &str = r#"echo allback 1 step
+while read -r _ _ _ _ n; do
+    flock -n "$0/0" true || echo add served 1
+    for lock in "$0"/*; do [ $n = 9 ] && ! flock -n "$lock" true && echo add orphans 1; done
+    (exec 9>"$0/$n"; flock 9; sleep 600 &)
+    [ $n = 9 ] || echo "spawn step : $((n + 1))"
+    echo done
+done"#;
+    let turn = Turn::take();
+    let locks = turn.path("locks");
+    fs::create_dir(&locks).unwrap();
+    let words = ["sh", "-c", HOST, locks.to_str().unwrap()];
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    let counters = done(&submit(&up.client(), "step", "0")).counters;
+    assert_eq!(counters.get("served"), Some(&9));
+    // One that has just been killed may still have its lock.
+    assert!((4..=6).contains(&counters["orphans"]), "{counters:?}");
+    signal(up.pids("worker")[0], libc::SIGKILL);
+    let server = fs::File::open(locks.join("0")).unwrap();
+    eventually("the server has ended", || server.try_lock().is_ok());
+}
+
+#[test]
 fn a_provers_limit_ends_at_its_done() {
     const TIDY: &str = r#"echo allback 1 prove give-up
 while read -r _ type _; do
