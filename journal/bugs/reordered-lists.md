@@ -14,12 +14,16 @@ The same goes for a map.
 And a map that was written in a loop could still be read in another order. Now, where the order has changed, the task is written again with one member twice. If no more members arrive, that place is a set or a map, and its order does not count.
 The same is assumed of a map that then cannot be read, and never of an `IndexMap` or `IndexSet` whose iterator is given.
 
-**What no check can do.** Take a set that its own code copies into a list, and a list whose `Deserialize` passes it through such a set. They make the same calls to serde, with the same bytes, at every reading.
+**A list that a task keeps** was then excused too, if its `Deserialize` passed it through a set. But a copy is made only to be written, so a `Vec` or `VecDeque` that lies in the task's own memory is none, and the task's code sees its order.
+Such a field is now never excused: `a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set`. One behind a pointer, or that hand-written code writes, cannot be seen to be the task's.
+To write the task again from inside, and compare addresses, would show those, but would deadlock on a field under a `Mutex`.
+
+**What no check can do.** Take a set that its own code copies into a list, and any other list whose `Deserialize` passes it through such a set. They make the same calls to serde, with the same bytes, at every reading.
 They differ only in whether the task's code cares, so a check must refuse both or neither. We accept both, since that `Deserialize` has asked for a set: see `known/programs/list_read_through_a_set.sh`.
 A text has no members to repeat, and a bag keeps its repeats, as does a `Deserialize` that sorts. Those are refused. It does not help to read back twice, and accept an order that settles: a `Deserialize` that sorts settles too, and a set of two that collide in its last
 bucket turns round at each reading. Nor can a type's own equality be had, since a task need not have one.
 
 **Tests.** `a_task_is_refused_if_a_list_would_come_in_another_order`, `a_sound_task_is_accepted_whatever_the_order_of_its_hash_tables` and the three that follow it, in `allback/src/payload/tests.rs`.
 
-**Cost.** A bag or a multimap with a fixed seed that hand-written code writes out flat used to be accepted, and can now be refused. The error says what to do. So can a `Deserialize` that sorts on purpose.
+**Cost.** A bag or a multimap with a fixed seed that hand-written code writes out flat used to be accepted, and can now be refused. The error says what to do. So can a `Deserialize` that sorts on purpose, also by way of a set.
 A task with a copy of a hash table is read back five times or more, in place of once.

@@ -1,4 +1,5 @@
-# A `Deserialize` passes a list through a set. Nothing tells that from a copy of a set, so the task gets another order.
+# A `Deserialize` passes a list that is no `Vec` in the task itself through a set. Nothing tells that from
+# a copy of a set, so the task gets another order.
 . "$(dirname "$0")/../rig.sh"
 up --workers 1 --banks 1 -- "$KNOWN"
 said=$(timeout 30 "$ALLBACK" submit job moves '[]' --wait 2>&1)

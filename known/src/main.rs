@@ -89,7 +89,7 @@ impl Task for Clause {
 /// Spawns the moves 2 and 1, which are read through a set, and so as 1 and 2.
 #[derive(Serialize, Deserialize)]
 #[serde(from = "BTreeSet<u64>")]
-struct Moves(Vec<u64>);
+struct Moves(Box<[u64]>);
 
 impl From<BTreeSet<u64>> for Moves {
     fn from(moves: BTreeSet<u64>) -> Moves {
@@ -103,7 +103,7 @@ impl Task for Moves {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self.0.first() {
             Some(&first) => cx.max("first", first),
-            None => cx.spawn(&Moves(vec![2, 1]))?,
+            None => cx.spawn(&Moves([2, 1].into()))?,
         }
         Ok(())
     }

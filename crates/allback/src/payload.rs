@@ -122,6 +122,7 @@ fn excuse_order<T: Task>(
     tables: &mut Handles,
 ) -> Result<(), Error> {
     let (mut moved, mut excused, mut last) = (Places::default(), Places::default(), None);
+    let fields = if given.is_cut { Places::default() } else { list_fields(task)? };
     for _ in 0..REREADS {
         let written = Orders::of(&moved, task).ok_or_else(misread::<T>)?;
         let read = reread(given, payload, tables, |it: &T| Orders::of(&moved, it))?;
@@ -133,7 +134,7 @@ fn excuse_order<T: Task>(
             last = None;
             continue;
         }
-        if read.content != written.content {
+        if read.content != written.content || !changes.is_disjoint(&fields) {
             break;
         }
         match &last {
@@ -149,6 +150,13 @@ fn excuse_order<T: Task>(
         last = Some(read);
     }
     Err(misread::<T>())
+}
+
+/// The places of the lists that a task has as fields. Its code sees their order, even if a set makes it.
+fn list_fields<T: Task>(task: &T) -> Result<Places, Error> {
+    let (start, found) = (std::ptr::from_ref(task).addr(), Default::default());
+    rewrite(task, Change::FindFields(&(start..start + size_of::<T>()), &found))?;
+    Ok(found.into_inner())
 }
 
 /// Those of `places` that have no more members if one is written twice, or maps that then cannot be read.

@@ -1,5 +1,9 @@
 //! Writes a task with a change to its collections, wherever in it they are.
 
+use std::any::type_name;
+use std::cell::RefCell;
+use std::ops::Range;
+
 use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, SerializeTuple, Serializer};
 
 use crate::survey::{LIST, MAP, Place, Places, Survey, TUPLE, is_hash_table};
@@ -10,6 +14,8 @@ pub(super) enum Change<'a> {
     Sort,
     /// The first member of each collection at these places is there twice.
     Repeat(&'a Places),
+    /// Nothing changes. It notes the places of the lists that are fields within this memory, and so no passing copies.
+    FindFields(&'a Range<usize>, &'a RefCell<Places>),
 }
 
 /// Wraps a value, and then its serializer, so that every collection is met.
@@ -41,6 +47,17 @@ impl<'a> Change<'a> {
 impl<'a> At<'a> {
     fn of<T>(self, value: T) -> Rewritten<'a, T> {
         Rewritten(value, self)
+    }
+
+    fn field<T: ?Sized>(self, value: &T) -> Rewritten<'a, &T> {
+        const LISTS: [&str; 2] = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"];
+        if let Change::FindFields(memory, found) = self.change
+            && memory.contains(&std::ptr::from_ref(value).addr())
+            && LISTS.iter().any(|it| type_name::<T>().starts_with(it))
+        {
+            found.borrow_mut().insert(self.place.inside(LIST));
+        }
+        self.of(value)
     }
 
     fn to(self, place: Place) -> At<'a> {
@@ -90,7 +107,7 @@ macro_rules! leaves {
 macro_rules! wrappers {
     ($($method:ident($($argument:ident: $type:ty),*) $(in $name:ident)?;)*) => {$(
         fn $method<T: Serialize + ?Sized>(self, $($argument: $type,)* value: &T) -> Result<S::Ok, S::Error> {
-            self.0.$method($($argument,)* &self.1.to(self.1.place$(.inside($name))?).of(value))
+            self.0.$method($($argument,)* &self.1.to(self.1.place$(.inside($name))?).field(value))
         }
     )*};
 }
@@ -224,7 +241,7 @@ macro_rules! fields {
 
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Result<(), S::Error> {
                 self.fields += 1;
-                self.whole.$method($($name,)? &self.at.to(self.at.place.step(self.fields)).of(value))
+                self.whole.$method($($name,)? &self.at.to(self.at.place.step(self.fields)).field(value))
             }
 
             fn end(self) -> Result<S::Ok, S::Error> {

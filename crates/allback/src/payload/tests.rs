@@ -348,6 +348,48 @@ fn a_hash_table_with_a_fixed_seed_is_accepted_though_its_own_code_copies_it() {
 }
 
 #[test]
+fn a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set() {
+    #[derive(Serialize, Deserialize)]
+    struct Moves<S: FromIterator<u32> + IntoIterator<Item = u32>>(
+        #[serde(deserialize_with = "through::<_, S>")] Vec<u32>,
+        PhantomData<S>,
+    );
+    fn through<'de, D: Deserializer<'de>, S: FromIterator<u32> + IntoIterator<Item = u32>>(
+        from: D,
+    ) -> Result<Vec<u32>, D::Error> {
+        Ok(S::from_iter(Vec::<u32>::deserialize(from)?).into_iter().collect())
+    }
+    #[derive(Serialize, Deserialize, Clone)]
+    #[serde(from = "Flat", into = "Flat")]
+    struct Set(rustc_hash::FxHashSet<u32>);
+    #[derive(Serialize, Deserialize)]
+    struct Flat(Vec<u32>);
+    impl From<Set> for Flat {
+        fn from(set: Set) -> Flat {
+            Flat(set.0.into_iter().collect())
+        }
+    }
+    impl From<Flat> for Set {
+        fn from(flat: Flat) -> Set {
+            Set(flat.0.into_iter().collect())
+        }
+    }
+    let sorted = |moves| Moves(moves, PhantomData::<std::collections::BTreeSet<u32>>);
+    assert!(is_refused(sorted(vec![2, 1])) && !is_refused(sorted(vec![1, 2])));
+    assert!(is_refused((7, Some(Moves((0..50).collect(), PhantomData::<HashSet<u32>>)))));
+    // Neither a list that is made only to be written nor a field that has sets in it is such a list.
+    for n in 0..50 {
+        let set = || {
+            let mut set = rustc_hash::FxHashSet::with_capacity_and_hasher(1000, Default::default());
+            set.extend((0..20).map(|k| n + k * 7919));
+            Set(set)
+        };
+        let listed = vec![Listed((0..n).collect()), Listed((0..n).collect())];
+        assert!(!is_refused((set(), vec![set(), set()], listed, sorted(vec![1, 2]))));
+    }
+}
+
+#[test]
 fn a_copied_set_is_accepted_though_its_members_differ_only_in_their_order() {
     for _ in 0..100 {
         let words = HashSet::from(["abc", "acb", "bac", "bca", "cab", "cba"].map(String::from));
