@@ -311,6 +311,7 @@ Each says what happened, what found it, and what fixed it.
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
 - [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
+- [The members of many small scopes were read from disk only to be dropped](bugs/small-scopes-on-disk.md).
 - [Millions of open scopes delayed the verdict after a cancellation](bugs/many-scopes-delayed-a-cancel.md).
 - [A wide task's scopes were opened only to be dropped](bugs/scopes-opened-to-be-dropped.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).

@@ -69,6 +69,11 @@ impl Bundle {
         self.0.iter().map(|(&(account, issuer), sum)| (account, issuer, sum.units))
     }
 
+    /// How many shares each of its sums stands for, and of which account.
+    pub fn shares(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.0.iter().map(|(&(account, _), sum)| (account, sum.shares))
+    }
+
     /// How many shares of `account` it stands for.
     pub fn shares_of(&self, account: AccountId) -> u64 {
         let sums = self.0.range((account, Issuer::Account)..);

@@ -248,6 +248,64 @@ fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue(
 }
 
 #[test]
+fn members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_among_them() {
+    const SCOPES: usize = 1000;
+    for priorities in [1, 1000] {
+        let mut story = Story::new(Rules { work_per_entry: 4000, ..Rules::default() });
+        story.apply(Command::Fence(story.worker));
+        story.apply(Command::SpillAbove(Some(2_000_000)));
+        let (bank, born, mut rng) = (&mut story.bank, story.worker, fastrand::Rng::with_seed(0));
+        let mut job = bank.ledger.open();
+        let [mut unused, mut used] = [(); 2].map(|_| bank.open_table(None));
+        let (mut scopes, mut others) = (Vec::new(), Vec::new());
+        for n in 0..SCOPES {
+            let (mut scope, is_cancelled) = (bank.ledger.open(), n % 100 > 0);
+            for member in 0..100 {
+                let is_other = !is_cancelled || member == 0 && n % 10 == 0;
+                let tables =
+                    vec![bank.ledger.split(if is_other { &mut used } else { &mut unused })];
+                let payload = (n * 100 + member).to_le_bytes();
+                let mut task =
+                    Task::first(bank.ledger.split(&mut job), KIND, tables, &payload, born);
+                task.priority = rng.i32(0..priorities);
+                if is_other != is_cancelled {
+                    _ = task.enter_scope(bank.ledger.split(&mut scope));
+                }
+                others.extend(is_other.then_some(payload));
+                bank.place_here(Place::Anywhere, task);
+            }
+            scopes.extend(is_cancelled.then_some(scope.account()));
+            bank.ledger.give_back(scope);
+            while n % 20 == 19 && bank.is_behind() {
+                bank.apply(&[]);
+            }
+        }
+        let (id, tables) = (job.account(), [unused.account(), used.account()]);
+        [job, unused, used].into_iter().for_each(|share| bank.ledger.give_back(share));
+        assert!(bank.spilled_tasks() > 80 * SCOPES);
+        scopes.into_iter().for_each(|scope| bank.handle_cancel(scope));
+        let mut entries = 0;
+        while bank.is_behind() {
+            bank.apply(&[]);
+            entries += 1;
+            assert!(bank.is_in_balance());
+        }
+        assert!(entries < 40, "{entries} entries");
+        assert_eq!(tables.map(|table| bank.catalog.contains(table)), [false, true]);
+        assert!(bank.cancelled.accounts().is_empty());
+        let mut left = Vec::new();
+        while let Some(task) = bank.queues.pop_next_of(id) {
+            left.push(<[u8; 8]>::try_from(&*task.payload).unwrap());
+            task.discard(&mut bank.ledger);
+        }
+        left.sort_unstable_by_key(|&payload| usize::from_le_bytes(payload));
+        assert!(left == others);
+        bank.apply(&[]);
+        assert_eq!((bank.ledger.credit_out().count(), bank.blob_bytes()), (0, 0));
+    }
+}
+
+#[test]
 fn readers_beyond_what_a_worker_may_keep_wait_at_the_bank() {
     let mut story = Story::new(Rules::default());
     story.commit(Commit::default());

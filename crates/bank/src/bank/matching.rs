@@ -146,7 +146,8 @@ impl Bank {
     pub(super) fn place_displaced(&mut self) {
         let mut budget = self.budget();
         while !budget.is_spent()
-            && let Some(task) = self.queues.pop_displaced()
+            && let Some(task) =
+                self.queues.pop_displaced(&self.cancelled, &mut budget, &mut self.deferred)
         {
             budget.spend(1, task.memory_size().1);
             self.keep(task);

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
-use super::deferred::Budget;
+use super::deferred::{Budget, DeferredWork};
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
 use super::ready_queue::ReadyQueue;
@@ -34,7 +34,8 @@ pub(crate) struct Queues {
     common_types: Option<TaskTypes>,
     common: ReadyQueue,
     by_kind: BTreeMap<Kind, ReadyQueue>,
-    /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
+    /// Tasks that have a better place to wait now, or lie on disk among many that are cancelled. They may be
+    /// millions, and move a part at a time.
     displaced: Vec<ReadyQueue>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
@@ -211,10 +212,23 @@ impl Queues {
         !self.displaced.is_empty()
     }
 
-    pub(super) fn pop_displaced(&mut self) -> Option<Task> {
+    /// Displaces the tasks that lie on disk among `fewest` or more cancelled ones, which then need not be read.
+    pub(super) fn displace_to_sift(&mut self, cancelled: &Cancelled, fewest: usize) {
+        let spills = self.iter_mut().filter_map(|it| it.take_spills_to_sift(cancelled, fewest));
+        let spills = Vec::from_iter(spills);
+        self.displaced.extend(spills);
+    }
+
+    pub(super) fn pop_displaced(
+        &mut self,
+        cancelled: &Cancelled,
+        budget: &mut Budget,
+        deferred: &mut DeferredWork,
+    ) -> Option<Task> {
         loop {
-            match self.displaced.last_mut()?.pop_to_move() {
+            match self.displaced.last_mut()?.pop_to_move(cancelled, budget, deferred) {
                 Some(task) => return Some(task),
+                None if budget.is_spent() => return None,
                 None => _ = self.displaced.pop(),
             }
         }
@@ -330,7 +344,8 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
         identities.add(WorkerId { bank, serial }, profile, Default::default());
         queues.note_change();
         queues.rematch(&identities, &Directory::default());
-        while let Some(task) = queues.pop_displaced() {
+        let ((cancelled, mut deferred), mut budget) = (Default::default(), Budget::new(usize::MAX));
+        while let Some(task) = queues.pop_displaced(&cancelled, &mut budget, &mut deferred) {
             queues.push(task);
         }
         assert_eq!((queues.common().len(), queues.len()), (common, 2));

@@ -10,8 +10,9 @@ use allback_protocol::{JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
+use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
-use super::deferred::{Budget, Deferred};
+use super::deferred::{Budget, Deferred, DeferredWork};
 use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
 use super::spill::Spill;
 use super::task::Task;
@@ -21,6 +22,9 @@ use super::throttle::Throttle;
 const SUM_BYTES: usize = 64;
 /// Beside a throttled job, the tasks of each other one are counted only so far.
 const PLENTY: usize = 1 << 14;
+
+/// A spill is sifted if one in so many of its tasks is cancelled. That moves all the others.
+const SIFTED_PART: usize = 16;
 
 /// A [`Queue`] that knows how much memory each job takes in it, and can keep the worst tasks on disk.
 ///
@@ -119,13 +123,24 @@ impl ReadyQueue {
         self.take(|queue| queue.pop_next_of(job))
     }
 
-    /// Takes a task of a queue that is being emptied into others.
+    /// Takes a task of a queue that is being emptied into others. If there is none and some of `budget` is
+    /// left, the queue has nothing more.
     ///
-    /// It reads one run at a time. In order of rank, each would stay on disk until the end, beside its copy.
-    pub(super) fn pop_to_move(&mut self) -> Option<Task> {
-        if self.queue.is_empty() {
-            let &job = self.spills.keys().next()?;
-            self.read(job, |spill, take| spill.read_best_run(take));
+    /// It reads one blob at a time. In order of rank, each would stay on disk until the end, beside its copy.
+    pub(super) fn pop_to_move(
+        &mut self,
+        cancelled: &Cancelled,
+        budget: &mut Budget,
+        deferred: &mut DeferredWork,
+    ) -> Option<Task> {
+        while self.queue.is_empty() && !budget.is_spent() {
+            let spill = self.spills.first_entry()?;
+            let job = *spill.key();
+            if spill.get().len() == 0 {
+                deferred.add(spill.remove().into_deferred());
+            } else {
+                self.read(job, |spill, take| spill.sift_best_blob(cancelled, budget, take));
+            }
         }
         let task = self.queue.pop_next()?;
         self.sizes.remove(task.memory_size());
@@ -207,8 +222,27 @@ impl ReadyQueue {
     /// Ends those members of `scopes` that can be dropped on disk, without being read.
     pub(super) fn drop_runs_of(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<Deferred> {
         let left = self.spills.values_mut().flat_map(|spill| spill.drop_runs_of(&scopes)).collect();
-        self.spills.retain(|_, spill| spill.len() > 0);
+        self.spills.retain(|_, spill| spill.has_credit());
         left
+    }
+
+    /// Gives up the spills in which many members of small scopes, and at least `fewest`, are cancelled.
+    /// Their other tasks are [to move](ReadyQueue::pop_to_move) back.
+    pub(super) fn take_spills_to_sift(
+        &mut self,
+        cancelled: &Cancelled,
+        fewest: usize,
+    ) -> Option<ReadyQueue> {
+        let is_due = |_: &_, spill: &mut Spill| {
+            spill.len() >= fewest
+                && spill.cancelled_members(cancelled) >= fewest.max(spill.len() / SIFTED_PART)
+        };
+        let spills: BTreeMap<_, _> = self.spills.extract_if(.., is_due).collect();
+        (!spills.is_empty()).then(|| ReadyQueue {
+            spills,
+            refill: self.refill,
+            ..ReadyQueue::default()
+        })
     }
 
     /// If other members of `scopes` are on disk, reads a run that may have some, and says so.
@@ -249,7 +283,7 @@ impl ReadyQueue {
             self.sizes.add(task.memory_size());
             self.queue.push(&task.label(), task);
         });
-        if spill.get().len() == 0 {
+        if !spill.get().has_credit() {
             spill.remove();
         }
     }
@@ -268,6 +302,11 @@ mod tests {
         let task =
             Task { priority, depth, ..Task::first(job, Kind(8), Vec::new(), &[7; 20], born) };
         ready_queue.push(&task.label(), task);
+    }
+
+    fn pop_to_move(ready_queue: &mut ReadyQueue) -> Option<Task> {
+        let (cancelled, mut deferred) = Default::default();
+        ready_queue.pop_to_move(&cancelled, &mut Budget::new(usize::MAX), &mut deferred)
     }
 
     fn through_a_snapshot(ready_queue: &ReadyQueue) -> ReadyQueue {
@@ -403,10 +442,10 @@ mod tests {
         let on_disk = |it: &ReadyQueue| it.spills().map(|(_, it)| it.blobs.bytes()).sum::<u64>();
         let before = on_disk(&ready_queue);
         for left in (0..50_000).rev() {
-            ready_queue.pop_to_move().unwrap().discard(&mut ledger);
+            pop_to_move(&mut ready_queue).unwrap().discard(&mut ledger);
             assert!(on_disk(&ready_queue) <= before * (left + 5000) / 50_000, "{left} are left");
         }
-        assert!(ready_queue.pop_to_move().is_none());
+        assert!(pop_to_move(&mut ready_queue).is_none());
     }
 
     #[test]

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
+use super::cancelled::Cancelled;
 use super::deferred::{Budget, Deferred};
 use super::task::Task;
 use super::task_sums::TaskSums;
@@ -28,6 +29,10 @@ const OWN_RUN_PART: usize = 8;
 /// The runs of one blob are numbered from a multiple of this.
 const RUNS_PER_BLOB: u64 = OWN_RUN_PART as u64 + 1;
 
+/// Sifting a blob takes about as long as dropping so many tasks, and one more for so many of its stretches.
+const SIFTING_UNITS: usize = 1024;
+const STRETCHES_PER_UNIT: usize = 4;
+
 /// A priority and a depth. Of one job's tasks, that with the highest runs first.
 pub(super) type Rank = (i32, u32);
 
@@ -41,7 +46,8 @@ pub(super) struct Spill {
     tasks: usize,
     /// The size of those tasks. The rest of the blobs has been read.
     unread_bytes: u64,
-    /// The credit in the runs of each scope that has its own, and in all other runs.
+    /// The credit in the runs of each scope that has its own, and in all other runs. That of the tasks
+    /// which were [sifted out](Spill::sift_best_blob) stays here.
     sums: BTreeMap<Option<ScopeId>, TaskSums>,
 }
 
@@ -61,9 +67,28 @@ struct TaskRun {
     has_members: bool,
 }
 
+/// Tasks that follow each other in a run, and are in the same scope.
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    scope: Option<ScopeId>,
+    bytes: usize,
+}
+
+impl TaskRun {
+    /// If so, the list of its stretches follows it in its blob.
+    fn is_mixed(&self) -> bool {
+        self.has_members && self.scope.is_none()
+    }
+}
+
 impl Spill {
     pub fn len(&self) -> usize {
         self.tasks
+    }
+
+    /// It may have some though it has no tasks, after it has been sifted.
+    pub fn has_credit(&self) -> bool {
+        !self.sums.is_empty()
     }
 
     pub fn runs(&self) -> usize {
@@ -99,11 +124,21 @@ impl Spill {
             let members = tasks.iter().filter(|task| task.is_scoped).count();
             let (offset, count) = (bytes.len(), tasks.len());
             let sums = self.sums.entry(scope).or_default();
+            let mut stretches = Vec::<Stretch>::new();
             for task in tasks.into_iter().rev() {
+                let start = bytes.len();
                 codec::append(&mut bytes, &task);
+                let (scope, len) = (task.scope(), bytes.len() - start);
+                match stretches.last_mut().filter(|last| last.scope == scope) {
+                    Some(last) => last.bytes += len,
+                    None => stretches.push(Stretch { scope, bytes: len }),
+                }
                 sums.add(task);
             }
             let unread_bytes = (bytes.len() - offset) as u64;
+            if members > 0 && scope.is_none() {
+                codec::append(&mut bytes, &stretches);
+            }
             (self.tasks, self.unread_bytes) =
                 (self.tasks + count, self.unread_bytes + unread_bytes);
             runs.push(move |blob| {
@@ -148,9 +183,29 @@ impl Spill {
         }
     }
 
-    /// Gives `take` all of the blob that has the best task.
-    pub fn read_best_run(&mut self, take: impl FnMut(Task)) {
-        self.read_whole(self.runs.last_key_value().map(|(&(_, serial), _)| serial), take);
+    /// Gives `take` the blob that has the best task, but passes over the members of small scopes that are cancelled.
+    ///
+    /// Their shares of jobs and tables are known only once all other tasks have been taken out of the sums.
+    /// So this is for a spill that is being emptied, and is [ended](Spill::into_deferred) after its last blob.
+    pub fn sift_best_blob(
+        &mut self,
+        cancelled: &Cancelled,
+        budget: &mut Budget,
+        mut take: impl FnMut(Task),
+    ) {
+        let best = self.runs.last_key_value().map(|(&(_, serial), _)| serial);
+        for (serial, run) in self.take_runs_beside(best) {
+            if run.is_mixed() {
+                self.sift(run, cancelled, budget, &mut take);
+            } else {
+                self.read(serial, run, &mut take, |_| true);
+            }
+        }
+    }
+
+    /// How many of the tasks that share their runs with those of other scopes are in cancelled ones.
+    pub fn cancelled_members(&self, cancelled: &Cancelled) -> usize {
+        self.sums.get(&None).map_or(0, |it| it.members_of(cancelled.accounts()))
     }
 
     /// Whether any task that shares its run with those of other scopes is in one of `scopes`.
@@ -160,9 +215,8 @@ impl Spill {
 
     /// Gives `take` all of the oldest blob that has such members of any scope.
     pub fn read_members(&mut self, take: impl FnMut(Task)) {
-        let with_members =
-            self.runs.iter().filter(|(_, run)| run.has_members && run.scope.is_none());
-        self.read_whole(with_members.map(|(&(_, serial), _)| serial).min(), take);
+        let mixed = self.runs.iter().filter(|(_, run)| run.is_mixed());
+        self.read_whole(mixed.map(|(&(_, serial), _)| serial).min(), take);
     }
 
     /// If most of the blobs has been read, gives `take` what is left of the one that wastes most.
@@ -203,11 +257,57 @@ impl Spill {
 
     /// Reads the run with this number, and the others in its blob.
     fn read_whole(&mut self, serial: Option<u64>, mut take: impl FnMut(Task)) {
-        let Some(blob) = serial.map(|serial| serial / RUNS_PER_BLOB) else { return };
-        let runs = self.runs.extract_if(.., |&(_, serial), _| serial / RUNS_PER_BLOB == blob);
-        for ((_, serial), run) in runs.collect::<Vec<_>>() {
+        for (serial, run) in self.take_runs_beside(serial) {
             self.read(serial, run, &mut take, |_| true);
         }
+    }
+
+    /// Takes out the run with this number, and the others in its blob.
+    fn take_runs_beside(&mut self, serial: Option<u64>) -> Vec<(u64, TaskRun)> {
+        let Some(blob) = serial.map(|serial| serial / RUNS_PER_BLOB) else { return Vec::new() };
+        let runs = self.runs.extract_if(.., |&(_, serial), _| serial / RUNS_PER_BLOB == blob);
+        runs.map(|((_, serial), run)| (serial, run)).collect()
+    }
+
+    /// Reads those stretches of a mixed run that are not in cancelled scopes.
+    fn sift(
+        &mut self,
+        run: TaskRun,
+        cancelled: &Cancelled,
+        budget: &mut Budget,
+        mut take: impl FnMut(Task),
+    ) {
+        let (blob, mut end) =
+            (self.blobs.consult(run.blob), run.offset + run.unread_bytes as usize);
+        blob.read_ahead(end..end + 2 * STRIDE_BYTES);
+        let (stretches, _): (Vec<Stretch>, _) = blob.decode_at(end);
+        budget.spend(SIFTING_UNITS + stretches.len() / STRETCHES_PER_UNIT, 0);
+        let mut wanted = Vec::new();
+        // From the end, since the beginning may have been read already.
+        for Stretch { scope, bytes } in stretches.into_iter().rev() {
+            let start = run.offset.max(end.saturating_sub(bytes));
+            if start < end && !scope.is_some_and(|scope| cancelled.contains(&scope)) {
+                wanted.push(start..end);
+            }
+            end = start;
+        }
+        if let Some((last, first)) = wanted.first().zip(wanted.last()) {
+            blob.read_ahead(first.start..last.end);
+        }
+        let sums = self.sums.get_mut(&run.scope).expect("every run has been added up");
+        for part in wanted {
+            for task in codec::decode_each(&blob.read(part)) {
+                let task = task.expect("it was encoded here");
+                sums.remove(&task);
+                take(task);
+            }
+        }
+        if sums.is_empty() {
+            self.sums.remove(&run.scope);
+        }
+        self.tasks -= run.tasks;
+        self.unread_bytes -= run.unread_bytes;
+        self.blobs.remove(run.blob);
     }
 
     /// Reads a run up to the first task that is not due, and files what is left of it.

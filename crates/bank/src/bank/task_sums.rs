@@ -1,5 +1,7 @@
 //! The credit of many tasks that are kept encoded, so that they can be dropped without being read.
 
+use std::collections::BTreeSet;
+
 use allback_credit::Bundle;
 use allback_protocol::ScopeId;
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,16 @@ impl TaskSums {
 
     pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
         self.scopes.credit().any(|(scope, ..)| scopes(scope))
+    }
+
+    /// How many of the tasks are in one of `scopes`. Either they or the sums may be millions.
+    pub fn members_of(&self, scopes: &BTreeSet<ScopeId>) -> usize {
+        let members: u64 = if scopes.len() < self.scopes.len() {
+            scopes.iter().map(|&scope| self.scopes.shares_of(scope)).sum()
+        } else {
+            self.scopes.shares().filter(|(scope, _)| scopes.contains(scope)).map(|it| it.1).sum()
+        };
+        members as usize
     }
 
     pub fn are_all_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {

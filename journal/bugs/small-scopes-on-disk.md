@@ -1,0 +1,16 @@
+# The members of many small scopes were read from disk only to be dropped
+
+**How it showed.** A scope around 15,000 small ones was cancelled, with a few other tasks among their members on disk. No task ran for 33 s with 6 million members, and for 112 s with 20 million, on a busy machine.
+
+**Found by** a tester of the core.
+
+**Cause.** Small scopes share their runs and their sums, which could be dropped unread only if all were cancelled. Otherwise the members came back into memory as the job's next tasks, a few hundred in each entry, ahead of those that were still wanted.
+
+**Fix.** Once a sixteenth of a job's tasks on disk are such members, and an entry's worth, the others move out, as they do when the types of workers change. A shared run is followed by a list of its stretches, each
+of one scope, so the cancelled ones are passed over. What is left in the sums at the end is their credit, and is given back. Until then their scopes, job and tables all stay open.
+
+**Test.** `members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_among_them`, in `limit_stories.rs`.
+
+**Cost.** Files of tasks have another encoding, and up to about 8 bytes more for each member of a small scope. While the others move, they are handed out a file at a time, best file first, and not strictly by priority.
+
+**What is left.** The lists are still read. If no two neighbours are in one scope, that is a look-up for each task: a bank needed 5 s of a busy core for 500,000 scopes with 10 million members of random priorities, against 1.4 s for 20 million in 50,000 scopes of one priority.
