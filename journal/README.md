@@ -315,4 +315,5 @@ Each says what happened, what found it, and what fixed it.
 - [Millions of open scopes delayed the verdict after a cancellation](bugs/many-scopes-delayed-a-cancel.md).
 - [A wide task's scopes were opened only to be dropped](bugs/scopes-opened-to-be-dropped.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
+- [The waits of a cancelled scope still crossed a slow link](bugs/waits-of-a-cancelled-scope.md).
 - [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).

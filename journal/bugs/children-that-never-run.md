@@ -9,7 +9,7 @@ No task ran for 14 s while they crossed a link of 10 MB/s, and for 6 to 11 s whi
 
 **Fix.**
 - A run remembers its last million tags, and drops a repeat itself. It forgets them when it flushes, pauses, or undoes a scope.
-- A cancel takes its tasks back out of the channels' queues, and no more are put there. That of a job takes its waits too. Those of a scope must travel: without them the scope could close before its graph has heard of it, and the simulator's jobs hung.
+- A cancel takes its tasks back out of the channels' queues, and no more are put there. That of a job takes its waits too. Those of a scope [came later](waits-of-a-cancelled-scope.md).
 - A batch of 256 or more children that carry the same tables has its credit added up, and is dropped unread.
 
 **Tests.** `goals::a_tag_that_a_run_repeats_goes_to_the_bank_once`, `the_children_of_a_cancelled_job_or_scope_do_not_cross_a_slow_link` in the simulator, `the_children_of_a_wide_task_are_dropped_unread` in `limit_stories.rs`, and `the_waits_of_a_cancelled_job_do_not_cross_the_link` in `two_bank_stories.rs`.

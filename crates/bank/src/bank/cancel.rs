@@ -95,7 +95,7 @@ impl Bank {
             self.deferred.add(tasks.drop_runs_of(|scope| self.cancelled.contains(&scope)));
         }
         self.queues.displace_to_sift(&self.cancelled, self.rules.work_per_entry as usize);
-        let unsent = self.channels.take_cancelled(&self.cancelled, budget);
+        let unsent = self.channels.take_cancelled(&self.cancelled, budget, &mut self.deferred);
         self.drop_tasks(unsent);
         if budget.is_spent() {
             return;

@@ -22,14 +22,14 @@ use serde_bytes::ByteBuf;
 
 use super::backlog::Backlog;
 use super::cancelled::Cancelled;
-use super::deferred::Budget;
+use super::deferred::{Budget, DeferredWork};
 use super::directory::Directory;
 use super::epochs::EpochNews;
 use super::job_queues::JobQueues;
 use super::pace::Pace;
 use super::remote_call::RemoteCall;
 use super::removal::RemovalMessage;
-use super::shared::GraphMessage;
+use super::shared::{GraphMessage, Step};
 use super::task::Task;
 use super::task_report::TaskReport;
 
@@ -84,9 +84,13 @@ impl Item {
         }
     }
 
-    /// The scope whose cancellation has it dropped on arrival.
+    /// The scope whose cancellation makes it needless.
     fn scope(&self) -> Option<ScopeId> {
-        if let Item::Task(_, task) = self { task.scope() } else { None }
+        match self {
+            Item::Task(_, task) => task.scope(),
+            Item::Shared(message) => message.task_of_wait()?.scope(),
+            _ => None,
+        }
     }
 
     pub fn credit_held(&self) -> Vec<Credit> {
@@ -217,7 +221,7 @@ impl Channels {
         }
     }
 
-    /// Takes back cancelled tasks, and waits of cancelled jobs, that have not set out yet, for as long as `budget` lasts. A slow link would
+    /// Takes back cancelled tasks and waits that have not set out yet, for as long as `budget` lasts. A slow link would
     /// take minutes over them, and their job or scope would have to wait for that.
     ///
     /// Nothing stays queued behind a mark, so to a recount this is as if they had never been sent.
@@ -225,11 +229,12 @@ impl Channels {
         &mut self,
         cancelled: &Cancelled,
         budget: &mut Budget,
+        deferred: &mut DeferredWork,
     ) -> Vec<Task> {
         let mut tasks = Vec::new();
         for channel in self.by_bank.values_mut() {
             let sift = |items: &[u8], budget: &mut Budget| {
-                let mut left = Vec::new();
+                let (mut left, mut kept_open) = (Vec::new(), None);
                 budget.spend(0, items.len());
                 for item in codec::decode_each(items) {
                     budget.spend(1, 0);
@@ -243,10 +248,24 @@ impl Channels {
                         Item::Shared(message)
                             if message
                                 .task_of_wait()
-                                .is_some_and(|it| cancelled.contains(&it.job())) =>
+                                .is_some_and(|it| cancelled.covers(&it.label())) =>
                         {
                             message.shares().for_each(|share| self.balance.lower(share.credit()));
-                            tasks.extend(message.into_task_of_wait());
+                            let is_for_graph = matches!(*message, GraphMessage::ForGraph(_));
+                            let mut task = message.into_task_of_wait().expect("it is a wait");
+                            // The scope has been lifted, and must not close before its graph has heard of that.
+                            if is_for_graph
+                                && !cancelled.contains(&task.job())
+                                && std::mem::replace(&mut kept_open, task.scope()) != task.scope()
+                            {
+                                deferred.give_back(task.tables.drain(1..));
+                                task.payload = Box::default();
+                                task.shares().for_each(|share| self.balance.raise(share.credit()));
+                                let idle = GraphMessage::ForGraph(Step::Idle { task });
+                                codec::append(&mut left, &Item::Shared(idle.into()));
+                            } else {
+                                tasks.push(task);
+                            }
                         }
                         item => codec::append(&mut left, &item),
                     }

@@ -626,3 +626,55 @@ fn the_waits_of_a_cancelled_job_do_not_cross_the_link() {
     talk(&mut first, &mut second);
     assert_eq!(first.jobs.verdict(job), Some(&Verdict::Cancelled));
 }
+
+#[test]
+fn nor_do_those_of_a_cancelled_scope() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    let tasks = &second.identities.live[&identity(&second)].tasks;
+    let finished = tasks.ids();
+    let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
+    let spawn = |place, payload| Spawn { label, place, tables: Default::default(), payload };
+    let (key, large) = (|n: u32| GoalKey::of(&n.to_le_bytes()), vec![0; 100_000]);
+    let waits = (0..300).map(|n| spawn(Place::Wait(key(n), Role::Plain, 1), &large[..]));
+    let others = [Place::After(Members(301)), Place::Anywhere].map(|place| spawn(place, &[]));
+    let sent = others.into_iter().chain(waits).collect();
+    commit(&mut second, Commit { finished, sent, ..Commit::default() });
+    while second.is_behind() {
+        second.apply(&[]);
+    }
+    assert!(second.channels.bytes() > 30_000_000);
+
+    let tasks = &second.identities.live[&identity(&second)].tasks;
+    let finished = tasks.ids();
+    let scope = tasks.get(&finished[0]).unwrap().scope().unwrap();
+    let reports = vec![Report { cancels: Some(0), ..Report::empty(scope) }];
+    commit(&mut second, Commit { finished, reports, ..Commit::default() });
+    while second.is_behind() {
+        second.apply(&[]);
+    }
+    assert!(second.channels.bytes() < 5_000_000, "{} bytes wait", second.channels.bytes());
+    assert!(second.is_in_balance());
+    assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(true, 0)]));
+}
+
+/// Runs tasks that do nothing until the job has a verdict. Gives that, and for each continuation whether its scope
+/// was cancelled and how many results it got.
+fn finish(first: &mut Bank, second: &mut Bank, job: JobId) -> (Verdict, Vec<(bool, usize)>) {
+    let mut told = Vec::new();
+    for _ in 0..1000 {
+        talk(first, second);
+        if let Some(verdict) = first.jobs.verdict(job) {
+            return (verdict.clone(), told);
+        }
+        apply(first, Command::Owe { to: second.id, tasks: 1 });
+        let tasks = &second.identities.live[&identity(second)].tasks;
+        let finished = tasks.ids();
+        for task in tasks.values().filter(|task| task.kind.has_results()) {
+            let Continuation { closing, results, .. } = codec::decode(&task.payload).unwrap();
+            told.push((closing.was_cancelled, results.len()));
+        }
+        commit(second, Commit { finished, ..Commit::default() });
+    }
+    panic!("the job never ends");
+}

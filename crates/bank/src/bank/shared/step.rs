@@ -16,7 +16,8 @@ pub(in crate::bank) enum Step {
     Wait { key: GoalKey, role: Role, times: u32, task: Task },
     /// The scope is a node of the graph from now on, and this is what follows it.
     Lift { scope: ScopeId, continuation: Task },
-    /// The task's scope is lifted by a [shortcut](super::shortcuts). The task only keeps it open meanwhile.
+    /// The task's scope is lifted by a [shortcut](super::shortcuts), or by a wait that was then cancelled. The task
+    /// only keeps it open meanwhile.
     Idle { task: Task },
     /// A goal's own task was handed out, and is back without having run.
     Unstarted { task: Task },
