@@ -17,6 +17,7 @@ use bytes::Bytes;
 
 use super::scopes::Opening;
 use super::task::Task;
+use super::task_report::TaskReport;
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -677,4 +678,46 @@ fn finish(first: &mut Bank, second: &mut Bank, job: JobId) -> (Verdict, Vec<(boo
         commit(second, Commit { finished, ..Commit::default() });
     }
     panic!("the job never ends");
+}
+
+#[test]
+fn results_that_are_too_large_fail_the_job_unless_they_have_overtaken_a_cancellation() {
+    for is_cancelled in [true, false] {
+        let [mut first, mut second] = two_banks();
+        let job = start(&mut first, &mut second, "job");
+        let tasks = &second.identities.live[&identity(&second)].tasks;
+        let finished = tasks.ids();
+        let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
+        let waits = (0..5).map(|n| Place::Wait(GoalKey::of(&[n]), Role::Plain, 1));
+        let places = [Place::After(Members(6)), Place::Anywhere].into_iter().chain(waits);
+        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let sent = places.map(spawn).collect();
+        commit(&mut second, Commit { finished, sent, ..Commit::default() });
+        talk(&mut first, &mut second);
+
+        let output =
+            Output { tables: Default::default(), payload: vec![0; 1_000_000], bound: None };
+        let result = |scope| Report { outputs: vec![output.clone()], ..Report::empty(scope) };
+        if is_cancelled {
+            let tasks = &second.identities.live[&identity(&second)].tasks;
+            let finished = tasks.ids();
+            let scope = tasks.get(&finished[0]).unwrap().scope().unwrap();
+            let reports = vec![Report { cancels: Some(1), ..result(scope) }];
+            commit(&mut second, Commit { finished, reports, ..Commit::default() });
+        }
+        // The goals end at the first bank, which hears nothing from the second meanwhile.
+        while let Some(mut goal) = first.queues.pop_next_of(job) {
+            let part = TaskReport::empty(goal.leave_scope().unwrap());
+            first.send_home(TaskReport { outputs: vec![output.clone()], ..part });
+            goal.discard(&mut first.ledger);
+        }
+        (0..10).for_each(|_| _ = first.apply(&[]));
+        let (verdict, told) = finish(&mut first, &mut second, job);
+        if is_cancelled {
+            assert_eq!((verdict, told), (Verdict::Done, vec![(true, 1)]));
+        } else {
+            assert!(verdict.reason().unwrap().ends_with(&Limit::ScopeResults.to_string()));
+            assert_eq!(told, []);
+        }
+    }
 }

@@ -41,6 +41,9 @@ pub(super) struct WaitNode {
     pub closing: Closing,
     /// Whether a premise has failed, so that it ends without results.
     pub is_refuted: bool,
+    /// Whether it was stopped since its results are too large. The job fails once its parts have closed,
+    /// unless it turns out that a member had cancelled one of them.
+    pub is_over_limit: bool,
     /// The priority and depth at which a goal is [ready](super::ready), until its first part closes.
     pub rank: Option<(i32, u32)>,
     pub need: Interest,
@@ -113,8 +116,20 @@ pub(super) enum Way {
 impl WaitNode {
     pub fn new(owner: Owner, task: Option<Task>, need: Interest) -> WaitNode {
         let (open_parts, results, closing, is_refuted, rank, visit, first) = Default::default();
-        let task = task.map(Box::new);
-        WaitNode { owner, task, open_parts, results, closing, is_refuted, rank, need, visit, first }
+        let (task, is_over_limit) = (task.map(Box::new), false);
+        WaitNode {
+            owner,
+            task,
+            open_parts,
+            results,
+            closing,
+            is_refuted,
+            is_over_limit,
+            rank,
+            need,
+            visit,
+            first,
+        }
     }
 
     pub fn first(&self, way: Way) -> Option<EdgeId> {
