@@ -287,6 +287,7 @@ Each says what happened, what found it, and what fixed it.
 - [A bank that was added while another was down made keyed jobs hang](bugs/work-for-a-bank-in-doubt.md).
 - [Results that came after a cancellation failed the job](bugs/late-results-failed-a-job.md).
 - [Answers that overtook a cancellation failed the job](bugs/answers-overtook-a-cancellation.md).
+- [A goal kept the proofs of all the ways that ended together](bugs/goals-kept-every-proof.md).
 - [A premise that failed after a cancellation erased its results](bugs/cancellation-reached-the-graph-late.md).
 - [Offers piled up while the first bank was down, and failed their job](bugs/offers-piled-up.md).
 - [Waits piled up while the home of an outer scope was down, and failed their job](bugs/waits-piled-up.md).

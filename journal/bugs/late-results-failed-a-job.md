@@ -10,5 +10,4 @@
 
 **Test.** `results_that_come_after_a_cancellation_are_kept_only_if_they_fit` and `late_results_of_a_part_give_way_to_those_of_a_wait`, in the bank.
 
-**Cost.** New fields in commits and snapshots. A scope's report of up to 4 MiB crosses between banks in one piece. Late results that did fit in a goal still count toward the limit of each of its waiters,
-which is a known issue: every wait must get the same results, and to drop them all could lose what a goal's own task has emitted. Results that come before any cancellation count, as the limit says.
+**Cost.** New fields in commits and snapshots. A scope's report of up to 4 MiB crosses between banks in one piece. Late results that did fit in a goal [still counted](goals-kept-every-proof.md) toward the limit of each of its waiters. Results that come before any cancellation count, as the limit says.

@@ -131,6 +131,7 @@ impl Bank {
             let cancels = report.cancels;
             let mut report = TaskReport::accept(report, job, pool, ledger);
             let late = cancels.and_then(|len| report.split_off(len, ledger));
+            let late = late.map(|late| TaskReport { is_second: true, ..late });
             reports.extend([report].into_iter().chain(late));
         }
         for table in commit.kept {
@@ -181,7 +182,7 @@ impl Bank {
         for mut report in reports {
             // A task does not cancel a scope that is known to be cancelled. It would overrule a premise that has failed.
             if self.cancelled.contains(&report.share.account()) {
-                report.ending.take_if(|ending| *ending == Ending::Cancelled);
+                report.is_second |= report.ending.take_if(|it| *it == Ending::Cancelled).is_some();
             }
             self.send_home(report);
         }

@@ -28,6 +28,9 @@ pub(crate) struct TaskReport {
     pub failure: Option<Failure>,
     /// For a scope, or for a job whose tasks a bank has begun to drop.
     pub ending: Option<Ending>,
+    /// Whether it is from tasks that ended after a cancellation of their scope on their own worker, or from one
+    /// that would have cancelled it if its bank had not known better.
+    pub is_second: bool,
     /// If it is not to be filed on arrival, because its run may yet turn out not to count.
     pub early: Option<Early>,
 }
@@ -68,6 +71,7 @@ impl TaskReport {
             has_overflowed: false,
             failure: None,
             ending: None,
+            is_second: false,
             early: None,
         }
     }

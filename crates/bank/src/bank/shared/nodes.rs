@@ -44,6 +44,8 @@ pub(super) struct WaitNode {
     /// Whether it was stopped since its results are too large. The job fails once its parts have closed,
     /// unless it turns out that a member had cancelled one of them.
     pub is_over_limit: bool,
+    /// Whether it has the results of a task that has cancelled it.
+    pub has_canceller: bool,
     /// The priority and depth at which a goal is [ready](super::ready), until its first part closes.
     pub rank: Option<(i32, u32)>,
     pub need: Interest,
@@ -116,7 +118,7 @@ pub(super) enum Way {
 impl WaitNode {
     pub fn new(owner: Owner, task: Option<Task>, need: Interest) -> WaitNode {
         let (open_parts, results, closing, is_refuted, rank, visit, first) = Default::default();
-        let (task, is_over_limit) = (task.map(Box::new), false);
+        let (task, is_over_limit, has_canceller) = (task.map(Box::new), false, false);
         WaitNode {
             owner,
             task,
@@ -125,6 +127,7 @@ impl WaitNode {
             closing,
             is_refuted,
             is_over_limit,
+            has_canceller,
             rank,
             need,
             visit,

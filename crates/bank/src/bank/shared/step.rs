@@ -23,9 +23,9 @@ pub(in crate::bank) enum Step {
     Unstarted { task: Task },
     /// In place of a `Lift` whose continuation was cancelled on its way.
     Orphan { scope: ScopeId, job: Share },
-    /// A member has cancelled the task's part, which had these results with that member's own. The task
-    /// only keeps it open meanwhile.
-    Cancelled { task: Task, results: Box<Results> },
+    /// A member has cancelled the task's part, which had the first results before, and got the second with
+    /// that. The task only keeps it open meanwhile.
+    Cancelled { task: Task, results: Box<[Results; 2]> },
     /// All the credit of a node's part is back.
     Closed { part: ScopeId, job: Share, results: Results },
 }
@@ -58,23 +58,23 @@ impl Step {
     /// The size of the user's values in it.
     pub fn bytes(&self) -> usize {
         match self {
-            Step::Cancelled { results, .. } => results.bytes(),
+            Step::Cancelled { results, .. } => results.iter().map(Results::bytes).sum(),
             Step::Closed { results, .. } => results.bytes(),
             _ => self.task().map_or(0, |task| task.memory_size().1),
         }
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
-        let (job, results) = match self {
+        let (job, results): (_, &[Results]) = match self {
             Step::Wait { .. } | Step::Lift { .. } | Step::Idle { .. } | Step::Unstarted { .. } => {
-                (None, None)
+                (None, &[])
             }
-            Step::Orphan { job, .. } => (Some(job), None),
-            Step::Cancelled { results, .. } => (None, Some(&**results)),
-            Step::Closed { job, results, .. } => (Some(job), Some(results)),
+            Step::Orphan { job, .. } => (Some(job), &[]),
+            Step::Cancelled { results, .. } => (None, &**results),
+            Step::Closed { job, results, .. } => (Some(job), std::slice::from_ref(results)),
         };
         let of_task = self.task().into_iter().flat_map(Task::shares);
-        of_task.chain(job).chain(results.into_iter().flat_map(Results::shares))
+        of_task.chain(job).chain(results.iter().flat_map(Results::shares))
     }
 
     /// Gives back all of its shares but that of the job.
@@ -88,7 +88,7 @@ impl Step {
                 task.job
             }
             Step::Cancelled { task, results } => {
-                results.discard(ledger);
+                results.into_iter().for_each(|results| results.discard(ledger));
                 Step::Idle { task }.into_job(ledger)
             }
             Step::Orphan { job, .. } => job,
