@@ -116,3 +116,19 @@ fn a_borrower_soon_hears_that_the_scope_of_its_loan_is_cancelled() {
     }
     assert!(orphans > 0);
 }
+
+#[test]
+fn a_cancellation_catches_up_with_a_branch_that_opens_scopes_at_one_bank_after_another() {
+    const DEPTH: u64 = 1500;
+    let mut world = three_banks();
+    let mut branch = world.task([]);
+    for key in 0..DEPTH {
+        let then = world.task([]);
+        branch = world.task([Step::scope(then, 1), Step::spawn_at(Place::Key(key), branch)]);
+    }
+    let (then, canceller) = (world.task([]), world.task([Step::Work(ms(100)), Step::Cancel]));
+    let root = world.task([Step::scope(then, 2), Step::spawn(canceller), Step::spawn(branch)]);
+    world.submit(Mission::new(root));
+    let report = world.settle();
+    assert!(report.done == 1 && report.runs < DEPTH / 4, "{report:#?}");
+}
