@@ -26,7 +26,7 @@ A verdict needs all credit back, and reading a billion tasks only to drop them w
 write-off [reads no shares at all](removing-banks.md#a-running-balance-after-all). A task that comes back is taken out of the sums, and they must end at exactly zero.
 
 A scope that has an eighth of a volume's tasks gets a run of its own in it, and sums of its own, so it is dropped in the same way. A search may have millions of small scopes, so those share
-a run and its sums. If all of them are cancelled, such runs are dropped unread too. If a sixteenth are, the [others are sifted out](bugs/small-scopes-on-disk.md), and what is left of the sums
+a run and its sums. If all of them are cancelled, such runs are dropped unread too. If a quarter are, the [others are sifted out](bugs/small-scopes-on-disk.md), and what is left of the sums
 is given back. Otherwise the runs are read again, oldest first, until the sums no longer name the scope.
 
 ## A disk that fills

@@ -6,10 +6,11 @@
 
 **Cause.** Small scopes share their runs and their sums, which could be dropped unread only if all were cancelled. Otherwise the members came back into memory as the job's next tasks, a few hundred in each entry, ahead of those that were still wanted.
 
-**Fix.** Once a sixteenth of a job's tasks on disk are such members, and an entry's worth, the others move out, as they do when the types of workers change. A shared run is followed by a list of its stretches, each
+**Fix.** Once a quarter of a job's tasks on disk are such members, and an entry's worth, the others move out, as they do when the types of workers change. A shared run is followed by a list of its stretches, each
 of one scope, so the cancelled ones are passed over. What is left in the sums at the end is their credit, and is given back. Until then their scopes, job and tables all stay open.
+For fewer it would not pay to move the others. They are read as before, but an entry's worth at a time.
 
-**Test.** `members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_among_them`, in `limit_stories.rs`.
+**Tests.** `cancelled_members_that_are_next_on_disk_come_back_as_fast_as_they_can_be_dropped` in `ready_queue.rs`, and `members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_among_them`, in `limit_stories.rs`.
 
 **Cost.** Files of tasks have another encoding, and up to about 8 bytes more for each member of a small scope. While the others move, they are handed out a file at a time, best file first, and not strictly by priority.
 

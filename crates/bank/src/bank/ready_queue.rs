@@ -24,7 +24,9 @@ const SUM_BYTES: usize = 64;
 const PLENTY: usize = 1 << 14;
 
 /// A spill is sifted if one in so many of its tasks is cancelled. That moves all the others.
-const SIFTED_PART: usize = 16;
+const SIFTED_PART: usize = 4;
+/// So many times what is read back at a time is about as much as one entry may drop.
+const REFILLS_PER_ENTRY: usize = 32;
 
 /// A [`Queue`] that knows how much memory each job takes in it, and can keep the worst tasks on disk.
 ///
@@ -182,8 +184,9 @@ impl ReadyQueue {
     ) -> Vec<Task> {
         let tasks = self.queue.take_of_scopes(scopes, most);
         tasks.iter().for_each(|task| self.sizes.remove(task.memory_size()));
+        // Those that come in their place may well be cancelled too, and no other task runs until they are gone.
         for job in self.spills.keys().copied().collect::<Vec<_>>() {
-            self.keep_best_in_memory(job);
+            self.keep_best_in_memory(job, REFILLS_PER_ENTRY * self.refill);
         }
         tasks
     }
@@ -264,14 +267,14 @@ impl ReadyQueue {
         let task = pop(&mut self.queue)?;
         self.sizes.remove(task.memory_size());
         if !self.spills.is_empty() {
-            self.keep_best_in_memory(task.job());
+            self.keep_best_in_memory(task.job(), self.refill);
         }
         Some(task)
     }
 
-    fn keep_best_in_memory(&mut self, job: JobId) {
+    fn keep_best_in_memory(&mut self, job: JobId, units: usize) {
         if self.spills.get(&job).is_some_and(|spill| spill.best() > self.queue.best_of(job)) {
-            let mut budget = Budget::new(self.refill);
+            let mut budget = Budget::new(units);
             self.read(job, |spill, take| spill.read_best(&mut budget, take));
         }
     }
@@ -425,6 +428,24 @@ mod tests {
         members.into_iter().chain(rest).for_each(|task| task.discard(&mut ledger));
         scopes.into_iter().chain([job]).for_each(|share| ledger.give_back(share));
         assert_eq!(ledger.settle().len(), 41);
+    }
+
+    #[test]
+    fn cancelled_members_that_are_next_on_disk_come_back_as_fast_as_they_can_be_dropped() {
+        let (mut ledger, mut ready_queue) =
+            (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());
+        let (mut job, born) = (ledger.open(), WorkerId { bank: BankId::FIRST, serial: 0 });
+        for _ in 0..20_000 {
+            let mut task = Task::first(ledger.split(&mut job), Kind(8), Vec::new(), &[], born);
+            _ = task.enter_scope(ledger.open());
+            ready_queue.push(&task.label(), task);
+        }
+        (0..30).for_each(|_| ready_queue.spill(job.account(), Budget::new(2000)));
+        for _ in 0..50 {
+            let members = ready_queue.take_of_scopes(|_| true, 1000);
+            members.into_iter().for_each(|task| task.discard(&mut ledger));
+        }
+        assert_eq!(ready_queue.len(), 0);
     }
 
     #[test]
