@@ -140,6 +140,47 @@ impl Task for Frontier {
     }
 }
 
+/// Emits a proof, which a continuation reads as a type whose field has been renamed.
+#[derive(Serialize, Deserialize)]
+enum Renamed {
+    Ask,
+    Prove,
+    Read,
+}
+
+impl Task for Renamed {
+    const NAME: &str = "renamed";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        #[derive(Serialize)]
+        #[serde(tag = "kind")]
+        enum Old {
+            Searched { proof: Option<u64> },
+        }
+        #[derive(Deserialize)]
+        #[serde(tag = "kind")]
+        enum New {
+            Searched { witness: Option<u64> },
+        }
+        match self {
+            Renamed::Ask => cx.scope(&Renamed::Read, |cx| cx.spawn(&Renamed::Prove))?,
+            Renamed::Prove => cx.emit(&Old::Searched { proof: Some(1) })?,
+            Renamed::Read => {
+                for New::Searched { witness } in cx.results()? {
+                    cx.add("unproved", witness.is_none().into());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 fn main() -> std::process::ExitCode {
-    Worker::new().task::<Late>().task::<Clause>().task::<Moves>().task::<Frontier>().main()
+    Worker::new()
+        .task::<Late>()
+        .task::<Clause>()
+        .task::<Moves>()
+        .task::<Frontier>()
+        .task::<Renamed>()
+        .main()
 }

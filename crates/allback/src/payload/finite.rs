@@ -120,11 +120,20 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
         deserialize_unit() deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
-        deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_string() deserialize_byte_buf()
         deserialize_option() deserialize_seq() deserialize_map() deserialize_tuple(len: usize)
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, len: usize)
         deserialize_struct(name: Name, fields: Names) deserialize_enum(name: Name, variants: Names)
+    }
+
+    /// CBOR's decoder lends only what fits in its buffer of 4 KiB. Any visitor takes what is given to it instead.
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
+        self.deserialize_string(visitor)
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
+        self.deserialize_byte_buf(visitor)
     }
 
     /// Nothing inside is read, and so nothing in it is a field that the type lacks.

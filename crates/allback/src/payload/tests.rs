@@ -680,3 +680,12 @@ fn many_infinities_are_read_from_serdes_copy_by_a_type_that_holds_them() {
     assert!(read::<Found<Vec<serde_json::Value>>>(&long).is_err());
     assert!(read::<Flat<serde_json::Value>>(&flat).is_err());
 }
+
+#[test]
+fn a_long_text_is_read_by_a_type_that_only_borrows_it() {
+    let long = "x".repeat(5000);
+    let keyed = json!({ &long: true });
+    assert_eq!(read::<serde_json::Value>(&keyed).unwrap(), keyed);
+    let bytes = serde_bytes::ByteArray::new([7; 5000]);
+    assert_eq!(read::<serde_bytes::ByteArray<5000>>(&bytes).unwrap(), bytes);
+}

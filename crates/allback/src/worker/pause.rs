@@ -24,7 +24,7 @@ impl Context {
     ///
     /// Return what this returns. The task keeps its slot, and is not finished until `then` has
     /// returned, which may wait again. For tasks that mostly wait, this is many times cheaper than
-    /// blocking.
+    /// blocking. It is an error to call this among the `members` of [`Context::scope`].
     ///
     /// ```
     /// # fn run(cx: &mut allback::Context) -> Result<(), allback::TaskError> {
@@ -40,7 +40,7 @@ impl Context {
         then: impl FnOnce(&mut Context) -> Result<(), TaskError> + Send + 'static,
     ) -> Result<(), TaskError> {
         let until = Instant::now().checked_add(delay).ok_or("the delay is too long")?;
-        let lent = self.lend();
+        let lent = self.lend()?;
         self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))))
     }
 
@@ -52,7 +52,7 @@ impl Context {
     ) -> Result<(), TaskError> {
         // A machine that is out of threads is not the task's fault.
         start_futures().inspect_err(|_| self.excuse())?;
-        let lent = self.lend();
+        let lent = self.lend()?;
         self.ask_to_pause(Pause::For(Box::pin(async move {
             let outcome = tokio::spawn(future).await;
             Box::new(move |cx: &mut Context| {
@@ -70,14 +70,17 @@ impl Context {
         }
     }
 
-    fn lend(&mut self) -> Lent {
+    fn lend(&mut self) -> Result<Lent, TaskError> {
+        if self.spending.open_scopes > 0 {
+            // The scope would close before the rest of the task had spawned its members.
+            return Err("a scope is filled in one go: wait before it or after it".into());
+        }
         // This counts the youngest children toward what the run has spent.
         self.children();
-        let Context { name, was_hindered, mut spending, .. } = *self;
-        spending.open_scopes = 0;
+        let Context { name, was_hindered, spending, .. } = *self;
         let gathered = self.gathered.take().map(Box::new);
         let reader = self.reader.has_mapped().then(|| Box::new(std::mem::take(&mut self.reader)));
-        Lent { name, was_hindered, reader, spending, gathered }
+        Ok(Lent { name, was_hindered, reader, spending, gathered })
     }
 }
 

@@ -107,3 +107,15 @@ fn a_task_that_was_hindered_before_it_paused_is_not_blamed() {
     let job = up.client().submit("job", &task).unwrap();
     assert_eq!(job.wait_timeout(Duration::from_secs(2)).unwrap().verdict, None);
 }
+
+#[test]
+fn a_task_cannot_wait_while_it_fills_a_scope() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 1 --banks 1");
+    let client = up.client();
+    for (name, wait) in [("delay", Do::After as fn(_, _) -> Do), ("future", Do::Await)] {
+        let members = wait(1, Do::Spawn(Do::Count.into()).into());
+        let job = client.submit(name, &Do::InScope(members.into())).unwrap();
+        assert!(failure(&job).contains("wait before it or after it"));
+    }
+}

@@ -82,6 +82,7 @@ pub enum Do {
     /// Spawns this on the worker of the key.
     Keyed(u64, Box<Do>),
     Spawn(Box<Do>),
+    InScope(Box<Do>),
     Flush(u64),
     Count,
     /// Waits this many milliseconds without a thread, then does this as part of the same task.
@@ -146,6 +147,7 @@ impl Task for Do {
             Do::Away(task) => cx.spawn_at(Place::Away(0), &*task)?,
             Do::Keyed(key, task) => cx.spawn_at(Place::Key(key), &*task)?,
             Do::Spawn(task) => cx.spawn(&*task)?,
+            Do::InScope(step) => cx.scope(&Do::Count, |cx| step.run(cx))?,
             Do::Flush(name) => cx.flush(name)?,
             Do::Count => cx.add("tasks", 1),
             Do::After(ms, rest) => cx.after_delay(Duration::from_millis(ms), |cx| rest.run(cx))?,
