@@ -30,6 +30,9 @@ struct Absence {
 const GRACE: Time = Time::from_secs(10);
 /// A replacement may join this long before the worker that it replaces is fenced.
 const HEAD_START: Time = Time::from_secs(5);
+/// Records may name any disks, since a client is believed about its own tables. Once so many are absent, a
+/// record adds none. That is more than a cluster has, and keeps the bequest small enough for an entry.
+const MAX_ABSENCES: usize = 16 << 10;
 
 impl Absences {
     /// Carries on the graces that an earlier leader had begun.
@@ -78,7 +81,8 @@ impl Absences {
     /// Whether an absent disk, which a record names, is still within its grace.
     pub fn is_expected_back(&mut self, disk: DiskId) -> bool {
         self.unnamed.remove(&disk);
-        self.disks.entry(disk).or_default().waited < GRACE
+        let has_room = self.disks.len() < MAX_ABSENCES || self.disks.contains_key(&disk);
+        has_room && self.disks.entry(disk).or_default().waited < GRACE
     }
 
     /// Forgets the disks that a whole sweep of the catalog had no use for.
@@ -92,4 +96,13 @@ impl Absences {
     pub fn len(&self) -> usize {
         self.disks.len()
     }
+}
+
+#[test]
+fn records_of_made_up_disks_leave_a_bequest_that_fits_in_an_entry() {
+    let mut absences = Absences::default();
+    assert!(absences.is_expected_back(DiskId(0)));
+    (1..100_000).for_each(|disk| _ = absences.is_expected_back(DiskId(disk)));
+    assert!(allback_protocol::codec::encode(&absences.bequest()).len() < 256 << 10);
+    assert!(absences.is_expected_back(DiskId(0)));
 }

@@ -115,6 +115,8 @@ pub const MAX_HELLO_BYTES: usize = 1 << 20;
 pub const MAX_LABEL_BYTES: usize = 512;
 /// The largest frame that a bank reads from a watcher, and from a client before its hello.
 pub const MAX_QUESTION_BYTES: usize = 64 << 10;
+/// The largest frame of a client or an operator that is no commit. It can take fifty times as much when decoded.
+pub const MAX_CALLER_MESSAGE_BYTES: usize = 2 << 20;
 /// The most that the links of one watcher's, client's or operator's credential may take at a replica.
 pub const MAX_CALLER_BYTES: usize = 512 << 20;
 /// What a link counts toward that, besides the frames that it holds.

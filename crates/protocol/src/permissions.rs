@@ -1,7 +1,9 @@
 //! What each role may say to a bank.
 
+use crate::codec;
 use crate::commit::{Commit, Request};
 use crate::credential::Role;
+use crate::limits::MAX_CALLER_MESSAGE_BYTES;
 use crate::message::{Caller, ToBank};
 use crate::tables::ToCatalog;
 
@@ -15,6 +17,15 @@ impl Role {
             Caller::Joining(profile) => self.is_trusted() || profile.offers_nothing(),
             Caller::Returning { .. } => true,
         }
+    }
+
+    /// Whether it may send a frame of this size. That is told without decoding it.
+    pub fn may_send_frame(self, frame: &[u8]) -> bool {
+        let is_commit = || {
+            let empty = codec::encode(&ToBank::Commit { seq: 0, commit: &[] });
+            frame.first() == empty.first()
+        };
+        self.is_trusted() || frame.len() <= MAX_CALLER_MESSAGE_BYTES || is_commit()
     }
 
     /// Whether it may send `message`, provided that its hello has called for such messages.

@@ -36,7 +36,7 @@ pub(crate) enum Breach {
 pub(crate) fn read_commit(role: Role, bytes: &[u8]) -> Result<Commit<'_>, Breach> {
     let commit: Commit = codec::decode(bytes)?;
     let references: usize = commit.requests.iter().map(Request::references).sum();
-    let handles = commit.kept.len() + commit.held_back.len();
+    let handles = (commit.kept.len() + commit.held_back.len()).max(commit.dropped.len());
     if !role.may_commit(&commit) {
         Err(Breach::NotAllowed(role))
     } else if references > MAX_REQUESTED_REFERENCES

@@ -241,3 +241,72 @@ fn a_link_is_named_if_both_of_its_banks_have_long_missed_the_other() {
     assert_eq!(shown(&mut story, 2, &back), [link]);
     assert_eq!(shown(&mut story, 3, &[]), [], "the other is merely down");
 }
+
+#[test]
+fn a_client_that_drops_more_tables_than_any_could_is_fenced() {
+    let mut story = Story::new();
+    story.call(1, Role::Client, Caller::Joining(client(1)));
+    let dropped = vec![TableId::new(BankId::FIRST, 0); 1 << 20];
+    story.commit(1, Role::Client, 1, Commit { dropped, ..asking(vec![]) });
+    assert!(story.server.bank().identities.live.is_empty());
+}
+
+#[test]
+fn a_clients_large_frame_is_decoded_only_if_it_is_a_commit() {
+    let mut story = Story::new();
+    story.call(1, Role::Client, Caller::Joining(client(1)));
+    let padded = [&codec::encode(&ToBank::Ping), &vec![0; 8 << 20][..]].concat();
+    let event = LinkEvent::Frame(LinkId::Accepted(1), padded.into());
+    story.server.handle_link_of(Role::Client, event, story.now);
+    assert!(!story.server.state.links.is_open(LinkId::Accepted(1)));
+}
+
+#[test]
+fn clients_large_commits_wait_for_the_log_at_their_senders() {
+    let mut story = Story::new();
+    for link in 1..=21 {
+        story.call(link, Role::Client, Caller::Joining(client(link)));
+        (1..link).for_each(|link| story.send(link, Role::Client, &ToBank::Ping));
+    }
+    let empty = codec::encode(&asking(vec![]));
+    let commit = [&empty, &vec![0; 8 << 20][..]].concat();
+    for link in 1..=20 {
+        story.send(link, Role::Client, &ToBank::Commit { seq: 1, commit: &commit });
+    }
+    story.send(21, Role::Client, &ToBank::Commit { seq: 1, commit: &empty });
+    let commits = |story: &Story| {
+        Vec::from_iter(story.server.bank().identities.live.values().map(|it| it.commits))
+    };
+    story.run(22);
+    let first = commits(&story);
+    assert!((1..10).contains(&first[..20].iter().sum::<u64>()) && first[20] == 1, "{first:?}");
+
+    story.call(22, Role::Client, Caller::Joining(client(20)));
+    story.send(22, Role::Client, &ToBank::Commit { seq: 1, commit: &commit });
+    story.run(1);
+    assert_eq!(commits(&story)[19], 1);
+}
+
+#[test]
+fn all_watchers_share_one_allowance_of_answers_and_take_turns() {
+    let mut story = Story::new();
+    story.call(0, Role::Client, Caller::Reader);
+    let (cluster, bank) = (story.server.bank().cluster, BankId::FIRST);
+    for link in 1..=20 {
+        let hello = Hello { cluster, bank, position: 0, caller: Caller::Reader };
+        story.send(link, Role::Watcher, &ToBank::Hello(hello));
+    }
+    story.run(2);
+    for (link, id) in (1..=20).flat_map(|link| (0..2000).map(move |id| (link, id))) {
+        story.send(link, Role::Watcher, &ToBank::Query { id, query: Query::Position });
+    }
+    story.send(0, Role::Client, &ToBank::Query { id: 0, query: Query::Position });
+    let mut answered = Vec::new();
+    for _ in 0..10 {
+        let answers = story.run(1).into_iter().filter(|it| matches!(it.1, FromBank::Answer { .. }));
+        let links = Vec::from_iter(answers.map(|it| it.0));
+        assert!(links.len() < 35_000, "{} answers at once", links.len());
+        answered.extend(links);
+    }
+    assert_eq!(answered.len(), 40_001);
+}

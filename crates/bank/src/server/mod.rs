@@ -391,6 +391,9 @@ impl Server {
 
     fn handle_frame(&mut self, link: LinkId, role: credential::Role, frame: &[u8], now: Time) {
         let state = &mut self.state;
+        if !role.may_send_frame(frame) {
+            return state.links.refuse(link, format_args!("a frame too large for the role {role}"));
+        }
         match (state.links.hear(link, now), codec::decode(frame), &mut self.leader) {
             (None, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
                 let reason = Refusal::NotAllowed(role).to_string();

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::codec;
+use allback_protocol::limits::LINK_BYTES;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Lane, PerLane, Query};
 use allback_protocol::pace::Pace;
@@ -20,6 +21,10 @@ const MAX_IN_FLIGHT: usize = 3;
 /// An entry this large takes no more commands. It may hold 30,000 tasks, and the leader serves
 /// nobody while it applies them.
 const ENTRY_BYTES: usize = 512 << 10;
+/// While clients' commits of so many bytes are gathering, no more large ones are taken from them.
+const MAX_UNTRUSTED_BYTES: usize = 64 << 20;
+/// A commit that is no larger always is, since each link may hold that much anyway.
+const SMALL_COMMIT_BYTES: usize = LINK_BYTES;
 /// For each commit or batch in an entry besides the first, the next entry waits this long. So a caller
 /// that is alone, and may be waiting for each answer before it goes on, never waits.
 const LINGER: Duration = Duration::from_millis(2);
@@ -49,6 +54,8 @@ struct NextEntry {
     commands: Vec<u8>,
     /// How many of those are commits or batches.
     callers: u32,
+    /// How many of their bytes are in the commits of clients and operators.
+    untrusted_bytes: usize,
     waiters: Vec<Waiter>,
 }
 
@@ -71,6 +78,18 @@ impl Proposals {
         codec::append(&mut next_entry.commands, command);
         next_entry.callers +=
             u32::from(matches!(command, Command::Commit { .. } | Command::Batch { .. }));
+        if let Command::Commit { role, commit, .. } = command
+            && !role.is_trusted()
+        {
+            next_entry.untrusted_bytes += commit.len();
+        }
+    }
+
+    /// Whether a client's commit can be taken now. One client may have thousands of identities.
+    pub fn has_room_for_untrusted(&self, commit: &[u8]) -> bool {
+        commit.len() <= SMALL_COMMIT_BYTES
+            || self.gathering.iter().map(|it| it.untrusted_bytes).sum::<usize>()
+                < MAX_UNTRUSTED_BYTES
     }
 
     pub fn wait(&mut self, waiter: Waiter) {

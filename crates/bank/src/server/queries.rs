@@ -19,7 +19,9 @@ use crate::bank::explain::QUICK_ITEMS;
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
 const TICK_BYTES: usize = 16 << 20;
-/// What an answer counts toward that at least: a short one may have taken long to find.
+/// So do all readers of one role, since one credential may have thousands of links.
+const ROLE_TICK_BYTES: usize = 4 * TICK_BYTES;
+/// What an answer counts toward those at least: a short one may have taken long to find.
 const LEAST_ANSWER_BYTES: usize = 4 << 10;
 /// More queries than this cannot be from well-behaved readers.
 const MAX_WAITING: usize = 100_000;
@@ -46,7 +48,10 @@ impl Leader {
             if !state.links.is_open(link) {
                 return false;
             }
-            if self.readers.answered_bytes.get(&link).is_some_and(|&bytes| bytes >= TICK_BYTES) {
+            let role = state.links.role(link);
+            if self.readers.answered_bytes.get(&link) >= Some(&TICK_BYTES)
+                || self.readers.answered_to_role.get(&role) >= Some(&ROLE_TICK_BYTES)
+            {
                 return true;
             }
             if let &Query::Explain(account) = query {
@@ -69,7 +74,9 @@ impl Leader {
                 return true;
             };
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
-            *self.readers.answered_bytes.entry(link).or_default() += bytes.max(LEAST_ANSWER_BYTES);
+            let bytes = bytes.max(LEAST_ANSWER_BYTES);
+            *self.readers.answered_bytes.entry(link).or_default() += bytes;
+            *self.readers.answered_to_role.entry(role).or_default() += bytes;
             false
         });
         if !had_turns.is_empty() {
@@ -81,7 +88,14 @@ impl Leader {
     /// Once a tick: lets those readers go on that had been given their part.
     pub fn answer_held_back(&mut self, state: &mut ServerState, now: Time) {
         let answered = std::mem::take(&mut self.readers.answered_bytes);
+        let to_roles = std::mem::take(&mut self.readers.answered_to_role);
+        let was_crowded = to_roles.into_values().any(|bytes| bytes >= ROLE_TICK_BYTES);
+        if was_crowded {
+            // Those who got nothing go first.
+            self.readers.waiting.sort_by_key(|(link, ..)| answered.contains_key(link));
+        }
         if std::mem::take(&mut self.readers.explained_items) >= QUICK_ITEMS
+            || was_crowded
             || answered.into_values().any(|bytes| bytes >= TICK_BYTES)
             || !self.readers.withdrawn.is_empty()
         {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use allback_protocol::credential::Role;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::Query;
 use allback_protocol::tables::{Disk, DiskId};
@@ -19,6 +20,8 @@ pub(super) struct Readers {
     pub in_check: Option<Vec<(LinkId, u64)>>,
     /// How much each reader has been sent since the last tick.
     pub answered_bytes: BTreeMap<LinkId, usize>,
+    /// The same for all readers of each role.
+    pub answered_to_role: BTreeMap<Role, usize>,
     /// How much of the state has been read for explanations since the last tick.
     pub explained_items: usize,
     /// The queries whose answers are no longer wanted. To look for each at once would take quadratic time.

@@ -87,8 +87,12 @@ impl Leader {
             }
             ToBank::Commit { seq, commit } => {
                 if seq == identity.commits + 1 && seq > line.proposed {
-                    line.proposed = seq;
                     let role = state.links.role(link);
+                    if !role.is_trusted() && !self.proposals.has_room_for_untrusted(commit) {
+                        // It calls again, and sends the same commit.
+                        return state.links.close(link);
+                    }
+                    line.proposed = seq;
                     let breach = (!role.is_trusted()).then(|| read_commit(role, commit).err());
                     self.proposals.push(&match breach.flatten() {
                         Some(breach) => Command::Refuse { worker, reason: breach.to_string() },
