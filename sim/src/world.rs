@@ -223,6 +223,11 @@ impl World {
         self.shared.checker().state.bank(BankId(bank)).bytes()
     }
 
+    /// How many loans a bank counts as taken back from borrowers that had gone.
+    pub fn loans_gone(&self, bank: u16) -> u64 {
+        self.shared.checker().state.bank(BankId(bank)).totals().loans_taken_back.gone
+    }
+
     /// The machines of a bank: its first seats, then its spares.
     pub fn replicas(&self, bank: u16) -> std::ops::Range<Machine> {
         let start = |bank| self.shape.banks[..bank].iter().map(|n| n + self.shape.spares).sum();

@@ -27,6 +27,19 @@ fn a_loan_that_comes_after_its_table_was_freed_is_refused() {
 }
 
 #[test]
+fn a_claim_that_lapses_counts_as_a_loan_taken_back() {
+    let mut world = cluster(2);
+    let child = world.task([Step::Work(ms(6000))]);
+    let root = world.task([WARM_UP, away(child)]);
+    let (owner, _) = begin(&mut world, Mission::new(root));
+    world.run_until(|world| world.report().speculative_runs == 1);
+    world.inject(Fault::PowerOff(owner));
+    world.run(ms(6000));
+    assert_eq!(world.loans_gone(0), 1);
+    world.settle();
+}
+
+#[test]
 fn a_loan_is_run_once_whenever_it_is_repeated() {
     let mut world = cluster(2);
     let child = world.task([Step::Map]);

@@ -252,6 +252,7 @@ pub struct Totals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TakeBacks {
     /// The borrower was fenced, was draining, or was not heard by its bank, when its return was late or its claim came.
+    /// Or it had given up on its claim.
     pub gone: u64,
     /// Nothing came from the borrower for a second. Datagrams are lost, or one of the two reads none.
     pub silent: u64,

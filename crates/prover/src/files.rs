@@ -22,6 +22,18 @@ impl Channel {
     }
 }
 
+/// A prover's ends of its standard input and output.
+pub(crate) struct Line {
+    pub input: Channel,
+    pub output: Channel,
+}
+
+impl Line {
+    pub fn has(&self, file: &OpenFile) -> bool {
+        file.channel == self.input || file.channel == self.output
+    }
+}
+
 pub(crate) struct OpenFile {
     pub number: u64,
     pub channel: Channel,

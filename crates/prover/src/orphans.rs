@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::{fs, io, iter};
 
 use crate::family;
-use crate::files::{Channel, OpenFile, open_files};
+use crate::files::{Line, OpenFile, open_files};
 
 /// How often it looks for new ones at most. On a busy machine there may always be some.
 const LOOKS: usize = 3;
@@ -37,7 +37,7 @@ impl Orphans {
     }
 
     /// A new one that has the prover's `line`, or can write to a pipe that the prover's family reads.
-    pub fn speaker(&mut self, prover: u32, line: &Channel) -> Option<Orphan> {
+    pub fn speaker(&mut self, prover: u32, line: &Line) -> Option<Orphan> {
         let files = |pid| open_files(pid).unwrap_or_default();
         // One that forks and ends while it is looked at leaves another.
         for _ in 0..LOOKS {
@@ -47,9 +47,8 @@ impl Orphans {
             }
             let read = family::of(prover).into_iter().flat_map(files).filter(|it| !it.is_written);
             let read: Vec<_> = read.map(|it| it.channel).collect();
-            let is_output = |it: &OpenFile| {
-                it.channel == *line || (it.is_written && read.contains(&it.channel))
-            };
+            let is_output =
+                |it: &OpenFile| line.has(it) || (it.is_written && read.contains(&it.channel));
             for pid in new.iter().filter(|&&pid| pid != prover).flat_map(|&pid| family::of(pid)) {
                 // In this order, or it could close its output and fall asleep between the two.
                 let orphan = Orphan {

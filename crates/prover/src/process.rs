@@ -26,7 +26,7 @@ use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::files::{Channel, open_files};
+use crate::files::{Channel, Line, open_files};
 use crate::leash::{Groups, Leash};
 use crate::message::{self, Message, Problem, Types};
 use crate::orphans::{Orphan, Orphans};
@@ -73,9 +73,11 @@ pub(crate) struct Launch {
 /// Dropping it kills the prover, and whatever that has started.
 pub(crate) struct Process {
     child: Child,
-    /// Its standard input and output. A socket has timeouts, and tells whether a prover that ended
+    /// Its standard input. A socket has timeouts, and tells whether a prover that ended
     /// had read everything; pipes do neither.
-    socket: BufReader<UnixStream>,
+    input: UnixStream,
+    /// It is another socket, or it would cease to block when the prover has its input do so.
+    output: BufReader<UnixStream>,
     _leash: Leash,
     groups: Groups,
     orphans: Orphans,
@@ -90,8 +92,7 @@ pub(crate) struct Process {
     pub says_begin: bool,
     /// Whether it has had a task, and has not been seen at rest since.
     may_speak: bool,
-    /// Its own end of the socket.
-    line: Channel,
+    line: Line,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -235,7 +236,8 @@ impl Process {
             // SAFETY: kill touches no memory.
             unsafe { libc::kill(pid as i32, libc::SIGKILL) };
         }
-        _ = self.socket.get_ref().shutdown(Shutdown::Both);
+        _ = self.input.shutdown(Shutdown::Both);
+        _ = self.output.get_ref().shutdown(Shutdown::Both);
         (self.orphan, self.kept, self.lent) = (Some(orphan.pid), Vec::new(), Vec::new());
     }
 
@@ -258,7 +260,7 @@ impl Process {
 
     /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
     fn prompt(&mut self) {
-        self.is_prompted = self.is_prompted || self.socket.get_mut().write_all(TASK.0).is_ok();
+        self.is_prompted = self.is_prompted || self.input.write_all(TASK.0).is_ok();
     }
 
     /// Waits a while for it to read all that it was sent, or to close its input. Errs if it has spoken.
@@ -278,8 +280,8 @@ impl Process {
 
     fn ensure_silence(&self) -> Result<(), Error> {
         let (mut heard, flags) = ([0; 200], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-        let late = match self.socket.buffer() {
-            [] => recv(self.socket.get_ref(), &mut heard, flags)
+        let late = match self.output.buffer() {
+            [] => recv(self.output.get_ref(), &mut heard, flags)
                 .map_or(&[][..], |(len, _)| &heard[..len]),
             buffered => buffered,
         };
@@ -292,10 +294,16 @@ impl Process {
     fn has_read_all(&self) -> bool {
         let mut unread: libc::c_int = 0;
         // SAFETY: this request writes one int, to that local.
-        unsafe { libc::ioctl(self.socket.get_ref().as_raw_fd(), libc::TIOCOUTQ, &mut unread) };
+        unsafe { libc::ioctl(self.input.as_raw_fd(), libc::TIOCOUTQ, &mut unread) };
         // Linux counts the memory of what is unread, which is hundreds of bytes. It leaves 1 of
         // those until it has announced the read.
         unread <= 1
+    }
+
+    /// Whether it has yet to read something, or has closed its input without doing so.
+    fn has_left_unread(&self) -> bool {
+        // In this order: Linux notes that error before it drops what is unread.
+        !self.has_read_all() || self.input.take_error().is_ok_and(|error| error.is_some())
     }
 
     /// Writes one line, or as much of it as can be written before the prover has been heard.
@@ -312,7 +320,7 @@ impl Process {
         while !self.unsent.is_empty() {
             self.look(is_cancelled)?;
             let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-            match send(self.socket.get_ref(), self.unsent.as_slices().0, flags) {
+            match send(&self.input, self.unsent.as_slices().0, flags) {
                 Ok(sent) => {
                     self.unsent.drain(..sent);
                     taken_at = Instant::now();
@@ -383,18 +391,23 @@ impl Process {
     }
 
     fn spawn(launch: &Launch, task: Option<(&Context, &str)>) -> io::Result<Process> {
-        let (ours, theirs) = UnixStream::pair()?;
-        ours.set_read_timeout(Some(POLL))?;
-        ours.set_write_timeout(Some(POLL))?;
+        let (input, their_input) = UnixStream::pair()?;
+        let (output, their_output) = UnixStream::pair()?;
+        output.set_read_timeout(Some(POLL))?;
+        input.set_write_timeout(Some(POLL))?;
         let stirrings = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let changes = epoll::EventFlags::IN | epoll::EventFlags::OUT | epoll::EventFlags::ET;
-        epoll::add(&stirrings, &ours, epoll::EventData::new_u64(0), changes)?;
+        for (socket, event) in [(&input, epoll::EventFlags::OUT), (&output, epoll::EventFlags::IN)]
+        {
+            let changes = event | epoll::EventFlags::ET;
+            epoll::add(&stirrings, socket, epoll::EventData::new_u64(0), changes)?;
+        }
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
-        let line = Channel::of_own(&theirs)?;
+        let line =
+            Line { input: Channel::of_own(&their_input)?, output: Channel::of_own(&their_output)? };
         let mut prover = Command::new(&launch.command[0]);
         prover.args(&launch.command[1..]).stderr(their_stderr);
-        prover.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        prover.stdin(OwnedFd::from(their_input)).stdout(OwnedFd::from(their_output));
         if let Some(folder) = &launch.folder {
             prover.current_dir(folder).env("ALLBACK_SHIPPED", "true");
         }
@@ -422,10 +435,11 @@ impl Process {
             }
         };
         leash.tie(child.id());
-        let (socket, looked_at) = (BufReader::new(ours), Instant::now());
+        let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,
-            socket,
+            input,
+            output,
             unsent: VecDeque::new(),
             _leash: leash,
             groups: Groups::default(),
@@ -460,8 +474,8 @@ impl Process {
         loop {
             self.look(is_cancelled)?;
             self.send_unsent(is_cancelled)?;
-            match attempt(&mut self.socket).map_err(|error| error.kind()) {
-                Ok(0) => return Err(self.ended(false)),
+            match attempt(&mut self.output).map_err(|error| error.kind()) {
+                Ok(0) => return Err(self.ended(!self.has_spoken && self.has_left_unread())),
                 Ok(bytes) => return Ok(bytes),
                 Err(ErrorKind::Interrupted) => {}
                 // Its own children may hold the socket open.
@@ -483,7 +497,7 @@ impl Process {
             && rest::has_lost_a_stage(self.child.id(), &self.line)
             && self.ensure_silence().is_ok()
         {
-            _ = self.socket.get_ref().shutdown(Shutdown::Write);
+            _ = self.input.shutdown(Shutdown::Write);
         }
     }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use libc::c_long;
 
 use crate::family;
-use crate::files::{Channel, OpenFile, open_files};
+use crate::files::{Channel, Line, OpenFile, open_files};
 use crate::orphans::{Orphan, Orphans};
 
 /// The calls that wait for input from their first argument.
@@ -45,7 +45,7 @@ pub(crate) enum State {
 }
 
 /// Looks at the prover whose standard input and output are `line`.
-pub(crate) fn state(prover: u32, line: &Channel, orphans: &mut Orphans) -> State {
+pub(crate) fn state(prover: u32, line: &Line, orphans: &mut Orphans) -> State {
     let first = look(prover, line);
     // Between the two looks, so that an orphan cannot wake a filter and end unseen.
     if let Some(orphan) = orphans.speaker(prover, line) {
@@ -57,7 +57,7 @@ pub(crate) fn state(prover: u32, line: &Channel, orphans: &mut Orphans) -> State
 /// Whether a stage of the prover's pipeline has ended, and the others only wait for the worker.
 ///
 /// A filter before that stage learns of its end only when it next writes, and the shell waits for the filter.
-pub(crate) fn has_lost_a_stage(prover: u32, line: &Channel) -> bool {
+pub(crate) fn has_lost_a_stage(prover: u32, line: &Line) -> bool {
     let family: Vec<_> = family::of(prover).into_iter().flat_map(open_files).collect();
     let is_read =
         |pipe: &Channel| family.iter().flatten().any(|it| !it.is_written && it.channel == *pipe);
@@ -71,7 +71,7 @@ pub(crate) fn has_lost_a_stage(prover: u32, line: &Channel) -> bool {
     family.iter().any(writes_in_vain) && confirm(look(prover, line), prover, line) == State::AtRest
 }
 
-fn confirm(first: io::Result<(State, Vec<Thread>)>, prover: u32, line: &Channel) -> State {
+fn confirm(first: io::Result<(State, Vec<Thread>)>, prover: u32, line: &Line) -> State {
     match first {
         // Threads are looked at in turn, so that shows one moment only if none has run since.
         Ok((state, seen)) if look(prover, line).is_ok_and(|again| again.1 == seen) => state,
@@ -104,7 +104,7 @@ enum Sleep {
     Other,
 }
 
-fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
+fn look(prover: u32, line: &Line) -> io::Result<(State, Vec<Thread>)> {
     let (mut others, mut threads, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
     for pid in family::of(prover) {
         others.push((pid, open_files(pid)?));
@@ -117,7 +117,7 @@ fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
         sleep => *sleep == Sleep::Family,
     };
     while let Some(at) = others.iter().position(|(_, files)| {
-        files.iter().any(|it| it.channel == *line) || threads.iter().any(|it| can_wake(files, it))
+        files.iter().any(|it| line.has(it)) || threads.iter().any(|it| can_wake(files, it))
     }) {
         let (pid, files) = others.remove(at);
         for folder in family::threads(pid) {
@@ -130,10 +130,10 @@ fn look(prover: u32, line: &Channel) -> io::Result<(State, Vec<Thread>)> {
     let rests = |thread: &Thread| match &thread.sleep {
         // Not so a wrapper such as `timeout`, which only waits for its child.
         Sleep::Read(_) if thread.has_alarm => false,
-        Sleep::Read(from) => from == line || (from.is_pipe() && written.contains(from)),
+        Sleep::Read(from) => *from == line.input || (from.is_pipe() && written.contains(from)),
         sleep => matches!(sleep, Sleep::Lock | Sleep::Family),
     };
-    let state = if any(Sleep::Read(line.clone())) && threads.iter().all(rests) {
+    let state = if any(Sleep::Read(line.input.clone())) && threads.iter().all(rests) {
         State::AtRest
     } else if any(Sleep::Awake) || (inputs.iter().any(is_unread) && !any(Sleep::Poll)) {
         State::Busy

@@ -692,3 +692,21 @@ fn a_prover_maps_more_small_tables_than_its_worker_may_open_files() {
     let status = job.wait_timeout(Duration::from_secs(60)).unwrap();
     assert_eq!(status.counters.get("sum"), Some(&(300 * 301 / 2)), "{status:?}");
 }
+
+#[test]
+fn a_provers_output_blocks_though_it_has_made_its_input_non_blocking() {
+    const POLLER: &str = r#"
+import os, select
+os.set_blocking(0, False)
+os.write(1, b"allback 1 poll\n")
+line = b""
+while not line.endswith(b"\n"):
+    select.select([0], [], [])
+    line += os.read(0, 100)
+os.write(1, b"begin\nadd blocks %d\ndone\n" % os.get_blocking(1))
+select.select([], [], [])
+"#;
+    let turn = Turn::take();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", POLLER]);
+    assert_eq!(done(&submit(&up.client(), "poll", "0")).counters["blocks"], 1);
+}
