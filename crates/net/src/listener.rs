@@ -2,8 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -61,6 +64,9 @@ impl Listener {
                 },
                 accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => {
                     match accepted {
+                        Ok((stream, _)) if is_among_the_last(&stream) => {
+                            self.warn("cannot accept a connection", io::Error::from(Errno::MFILE).into());
+                        }
                         Ok((stream, peer)) => self.answer(stream, peer),
                         Err(error) => {
                             // Probably out of file descriptors, which trying at once cannot cure.
@@ -106,6 +112,15 @@ impl Listener {
 
 /// Bounds the memory that strangers can take up.
 const MAX_HANDSHAKES: usize = 1024;
+/// So many descriptors, or an eighth of all if that is fewer, are not for callers.
+const SPARE_DESCRIPTORS: u64 = 256;
+
+/// Whether it has one of the spare descriptors. A replica that cannot open its next file must end.
+fn is_among_the_last(stream: &TcpStream) -> bool {
+    let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    // Linux always gives out the lowest number that is free.
+    stream.as_raw_fd() as u64 >= most - SPARE_DESCRIPTORS.min(most / 8)
+}
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

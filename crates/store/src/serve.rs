@@ -8,6 +8,7 @@ use std::time::Duration;
 use allback_net::{Connection, Listener, Outgoing, Service};
 use allback_protocol::TableId;
 use allback_protocol::codec::{decode, encode};
+use allback_protocol::credential::Role;
 use allback_protocol::tables::Digest;
 use futures_util::FutureExt;
 use tokio::sync::Semaphore;
@@ -22,7 +23,11 @@ use crate::{arrival, upkeep};
 
 /// Readers take turns, in order, to be sent their chunks. Hundreds of connections that all sent at
 /// once would overrun the link's queue, and the lease would be lost with their packets.
-pub(crate) struct Turns(Semaphore);
+pub(crate) struct Turns {
+    of_workers: Semaphore,
+    /// Or else a client that reads nothing on hundreds of connections would keep every task waiting.
+    of_clients: Semaphore,
+}
 
 const TURNS: usize = 8;
 const CHUNKS_PER_TURN: usize = 16;
@@ -35,7 +40,13 @@ const MAX_IDLE: usize = 128;
 
 impl Default for Turns {
     fn default() -> Turns {
-        Turns(Semaphore::new(TURNS))
+        Turns { of_workers: Semaphore::new(TURNS), of_clients: Semaphore::new(TURNS) }
+    }
+}
+
+impl Turns {
+    fn of(&self, role: Role) -> &Semaphore {
+        if role.is_trusted() { &self.of_workers } else { &self.of_clients }
     }
 }
 
@@ -148,14 +159,14 @@ async fn send_chunks(
     source: &Source,
     mut ask: Ask,
 ) -> Result<(), Failure> {
+    let turns = node.turns.of(connection.credential().role);
     let ((from, to), chunks) = (connection.split(), source.manifest.chunks());
     let transfer = node.uplink.begin(Rank::of(source.manifest.len()));
     loop {
         let end = ask.chunks.end.min(chunks);
         for first in (ask.chunks.start..end).step_by(CHUNKS_PER_TURN) {
             // A table of one chunk is gone sooner than a turn would come.
-            let turn =
-                async { Ok(if chunks > 1 { node.turns.0.acquire().await.ok() } else { None }) };
+            let turn = async { Ok(if chunks > 1 { turns.acquire().await.ok() } else { None }) };
             let turn = busy(to, turn).await?;
             let some = first..end.min(first + CHUNKS_PER_TURN);
             let mut sending = pin!(send_range(to, source, &transfer, some));
@@ -202,4 +213,18 @@ async fn send_parts(
         timeout(CLIENT_SILENCE, to.send(&parts)).await??;
     }
     Ok(())
+}
+
+#[test]
+fn clients_cannot_take_the_turns_of_workers() {
+    let turns = Turns::default();
+    let roles = [Role::Client, Role::Operator, Role::Watcher];
+    let all = |role| {
+        std::iter::from_fn({
+            let turns = turns.of(role);
+            move || turns.try_acquire().ok()
+        })
+    };
+    let _held = Vec::from_iter(roles.into_iter().flat_map(all));
+    assert_eq!(turns.of(Role::Worker).available_permits(), TURNS);
 }

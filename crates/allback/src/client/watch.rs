@@ -239,6 +239,13 @@ async fn falls_silent(bank: Queries) {
 async fn follow(bank: Queries, pages: mpsc::Sender<Vec<Event>>) {
     let mut last = None;
     while let Some(page) = next_events(&bank, last.as_ref(), true).await {
+        let missed = last.map_or(0, |last: Event| page[0].seq.saturating_sub(last.seq + 1));
+        if missed > 0 {
+            let bank = page[0].bank;
+            tracing::warn!(
+                "{missed} events are missing: bank {bank} forgot them before they were read"
+            );
+        }
         last = page.last().cloned();
         let _ = pages.send(page);
     }

@@ -310,3 +310,15 @@ fn all_watchers_share_one_allowance_of_answers_and_take_turns() {
     }
     assert_eq!(answered.len(), 40_001);
 }
+
+#[test]
+fn a_home_that_does_not_exist_vouches_for_no_bytes() {
+    use allback_protocol::tables::{Answer, FromCatalog, ToCatalog};
+
+    let (mut story, home) = (Story::new(), BankId(77));
+    story.call(1, Role::Worker, Caller::Joining(worker(1)));
+    let table = TableId::new(home, 0);
+    story.send(1, Role::Worker, &ToBank::ForCatalog { home, message: ToCatalog::Checksum(table) });
+    let denial = FromCatalog::Answer(table, Answer::Checksum(None));
+    assert!(story.run(1).iter().any(|it| matches!(&it.1, FromBank::Catalog(it) if *it == denial)));
+}

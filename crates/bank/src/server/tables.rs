@@ -3,7 +3,7 @@
 use allback_catalog::Action;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
-use allback_protocol::tables::{FromCatalog, ToCatalog};
+use allback_protocol::tables::{Answer, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, WorkerId};
 
 use super::ServerState;
@@ -60,6 +60,12 @@ impl Leader {
             self.serve_placer(state, now);
         } else if let Some(peer) = self.peers.get_mut(&home) {
             peer.dialer.send(&ToBank::FromWorker(from, message), now);
+        } else if let ToCatalog::Checksum(table) = message
+            && state.bank.directory.get(home).is_none()
+        {
+            // A disk takes a client's bytes if their home is silent, and no such home would ever free them.
+            let answer = FromCatalog::Answer(table, Answer::Checksum(None));
+            self.pass_to_worker(state, from, answer, now);
         }
     }
 

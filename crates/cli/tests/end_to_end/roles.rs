@@ -295,6 +295,21 @@ fn a_client_cannot_take_all_of_a_workers_connections_for_tables() {
     assert!(is_served());
 }
 
+#[test]
+fn strangers_leave_a_replica_some_descriptors() {
+    let turn = Turn::take();
+    let (address, dir) = (free_address(), turn.path("replica"));
+    run(allback(&format!("bank create --json --bank 0 --peers {address} --dir")).arg(&dir)).json();
+    let limited = format!("ulimit -n 200 && exec '{ALLBACK}' bank --listen {address} --dir \"$0\"");
+    let replica = Process::start(Command::new("sh").args(["-c", &limited]).arg(&dir));
+    eventually("it listens", || std::net::TcpStream::connect(&address).is_ok());
+    let _held = Vec::from_iter((0..300).map(|_| std::net::TcpStream::connect(&address).unwrap()));
+    let open = || fs::read_dir(format!("/proc/{}/fd", replica.pid())).unwrap().count();
+    eventually("it has taken most of them", || open() > 150);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert!(open() < 190);
+}
+
 /// Asks for the manifest of an unsaved table, of no cluster and disk 0. Gives the link once it is refused.
 async fn ask_for_a_table(address: &str, security: &Security) -> Result<Connection, NetError> {
     let mut connection = allback_net::connect(address, Service::Tables, security).await?;
