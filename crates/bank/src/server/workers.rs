@@ -82,17 +82,20 @@ impl Leader {
         attendance.silent_for = Duration::ZERO;
         match message {
             ToBank::Ping => {}
+            // It calls again, and sends the same commit.
+            ToBank::Commit { commit, .. }
+                if !state.links.role(link).is_trusted()
+                    && !self.proposals.has_room_for_untrusted(commit) =>
+            {
+                state.links.close(link)
+            }
             ToBank::Commit { commit, .. } if commit.len() > MAX_COMMIT_BYTES => {
                 self.proposals.push(&Command::Oversized { worker, bytes: commit.len() });
             }
             ToBank::Commit { seq, commit } => {
                 if seq == identity.commits + 1 && seq > line.proposed {
-                    let role = state.links.role(link);
-                    if !role.is_trusted() && !self.proposals.has_room_for_untrusted(commit) {
-                        // It calls again, and sends the same commit.
-                        return state.links.close(link);
-                    }
                     line.proposed = seq;
+                    let role = state.links.role(link);
                     let breach = (!role.is_trusted()).then(|| read_commit(role, commit).err());
                     self.proposals.push(&match breach.flatten() {
                         Some(breach) => Command::Refuse { worker, reason: breach.to_string() },
