@@ -13,3 +13,14 @@ A tester of the fix found that copies on disk still took them all, and 5 of 6 su
 **Tests.** `reading::copies_on_disk_leave_a_worker_some_descriptors`, and `cache::a_copy_needs_no_descriptor_when_few_are_left_and_still_counts` in `crates/store`.
 
 **Cost.** Only then: each worker fetches such a table for itself, and writes it to a temporary file for a prover.
+
+## Those copies then stayed in memory, beyond the budget
+
+**Found by** the same tester: a task that mapped those 300 tables under a budget of 10 MB had most of them in memory.
+
+**Fix.** They go to disk like any others. A mapping needs no descriptor, so the file is closed once it is filled. It has no name, so nobody can open it then, and it needs neither stamp nor lease.
+It is locked and checked as before, but a chunk is read from it by a `write` of the mapping to a file in memory, so that an error of the disk fails that call and not the process.
+
+**Test.** `reading::a_worker_that_maps_more_tables_than_it_may_open_files_keeps_to_its_budget`.
+
+**Cost.** Two mappings for each such copy, and one more copying of each chunk that is checked. With under an eighth of its descriptors left, which no tables bring about, a worker still keeps copies in memory.

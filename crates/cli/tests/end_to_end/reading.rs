@@ -250,6 +250,27 @@ fn copies_on_disk_leave_a_worker_some_descriptors() {
 }
 
 #[test]
+fn a_worker_that_maps_more_tables_than_it_may_open_files_keeps_to_its_budget() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());
+    // SAFETY: this is a plain system call.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(&mut reader, || {
+            libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 256, rlim_max: 256 });
+            Ok(())
+        })
+    };
+    let _reader = Process::start(reader.env("ALLBACK_MEMORY_BUDGET", "0"));
+    let tables = put(&client, 300, 300_000);
+    let status = done(&client.submit("job", &Reader::Hold(tables.clone())).unwrap());
+    assert_eq!(status.counters["wrong"], 0);
+    let on_disk =
+        || total(&client, |bank| bank.workers.iter().map(|it| it.usage.overflow_bytes).sum());
+    eventually("most are cached on disk", || on_disk() > 280 * 300_000);
+}
+
+#[test]
 fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");

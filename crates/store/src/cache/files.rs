@@ -7,6 +7,8 @@
 //! A file in memory is sealed, so that not even root can change it. A file on disk cannot be sealed.
 //! Its holders take a **lease** instead, so that the kernel holds up whoever opens it for writing
 //! until they have let go.
+//!
+//! A process that is short of descriptors keeps only the mapping of a file on disk. Nobody can open that, so it needs no guard.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -42,7 +44,7 @@ pub(super) struct OnDisk(Aside<MappedFile>);
 struct MappedFile {
     _explained: Explained,
     memory: MmapRaw,
-    file: File,
+    file: Option<File>,
     witness: Mutex<Witness>,
     /// Held while it is being locked in memory and checked.
     locking: Mutex<()>,
@@ -101,7 +103,7 @@ impl Backing {
         check_stamp(&file.metadata()?, offer.room.len, digest)?;
         match is_sealed {
             true => Ok(Backing::Sealed(MmapOptions::new().map_raw_read_only(&file)?, file)),
-            false => OnDisk::map(file).map(Backing::Disk),
+            false => OnDisk::map(file, true).map(Backing::Disk),
         }
     }
 
@@ -116,7 +118,7 @@ impl Backing {
         match self {
             Backing::Private(_) => None,
             Backing::Sealed(_, file) => Some(file),
-            Backing::Disk(disk) => Some(disk.file()),
+            Backing::Disk(disk) => disk.file(),
         }
     }
 
@@ -126,22 +128,22 @@ impl Backing {
 }
 
 impl OnDisk {
-    fn map(file: File) -> io::Result<OnDisk> {
+    fn map(file: File, keeps_file: bool) -> io::Result<OnDisk> {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
         let witness = Mutex::new(Witness::new(&file)?);
         let _explained = Explained::new(&memory);
-        let (locking, is_locked) = Default::default();
+        let (file, (locking, is_locked)) = (keeps_file.then_some(file), Default::default());
         Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, witness, locking, is_locked })))
     }
 
-    fn file(&self) -> &File {
-        &self.0.file
+    fn file(&self) -> Option<&File> {
+        self.0.file.as_ref()
     }
 
     /// Reads and checks one chunk.
     pub fn read(&self, manifest: &Manifest, index: usize) -> io::Result<Vec<u8>> {
         let mut chunk = vec![0; manifest.range(index).len()];
-        self.file().read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)?;
+        self.0.read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)?;
         manifest.matches(index, &chunk).then_some(chunk).ok_or_else(damaged)
     }
 
@@ -155,8 +157,7 @@ impl OnDisk {
         is_spoilt: &AtomicBool,
     ) {
         let mut witness = self.0.witness.lock();
-        let Some(manifest) = self.judge(of.0, is_spoilt, || witness.manifest(self.file(), of))
-        else {
+        let Some(manifest) = self.judge(of.0, is_spoilt, || witness.manifest(&*self.0, of)) else {
             return;
         };
         drop(witness);
@@ -181,7 +182,7 @@ impl OnDisk {
                 return false;
             }
             let mut witness = self.0.witness.lock();
-            self.judge(of.0, is_spoilt, || witness.check_locked(self.file(), of));
+            self.judge(of.0, is_spoilt, || witness.check_locked(&*self.0, of));
         }
         true
     }
@@ -193,17 +194,19 @@ impl OnDisk {
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
     pub fn guard(&self, manifest: &Arc<Manifest>, digest: Digest) -> io::Result<()> {
+        let check_new = || self.0.witness.lock().check_new(&*self.0, manifest);
+        let Some(file) = self.file() else { return check_new() };
         // The writer takes a moment to close, above all while a child process is being started.
         let is_held_up = || {
-            let is_held_up = os::take_lease(self.file()).is_err();
+            let is_held_up = os::take_lease(file).is_err();
             std::thread::sleep(Duration::from_millis(if is_held_up { 2 } else { 0 }));
             is_held_up
         };
         if (0..1000).all(|_| is_held_up()) {
             return Err(damaged());
         }
-        stamp(self.file(), digest)?;
-        self.0.witness.lock().check_new(self.file(), manifest)?;
+        stamp(file, digest)?;
+        check_new()?;
         self.check(digest)
     }
 
@@ -213,11 +216,11 @@ impl OnDisk {
         let mut witness = self.0.witness.lock();
         // A reader in another process opens it anew, and its failure must not be charged to its task.
         let opened = match seen {
-            Sight::Mapped(_) => os::reader(self.file()).err(),
+            Sight::Mapped(_) => self.file().and_then(|file| os::reader(file).err()),
             Sight::All => None,
         };
         let failure = opened.filter(|error| error.raw_os_error() == Some(libc::EIO));
-        let check = || witness.check(self.file(), (table, digest), seen);
+        let check = || witness.check(&*self.0, (table, digest), seen);
         self.judge(table, is_spoilt, || failure.map_or_else(check, Err));
     }
 
@@ -233,19 +236,42 @@ impl OnDisk {
             tracing::warn!("dropping the copy of table {table} that is cached on disk: {error}");
             is_spoilt.store(true, Relaxed);
             // Without its stamp, no other worker adopts it.
-            _ = self.file().set_modified(SystemTime::now());
+            _ = self.file().map(|file| file.set_modified(SystemTime::now()));
         }
         outcome.ok()
     }
 
     /// Fails if anyone has written to it since it was stamped.
     pub fn check(&self, digest: Digest) -> io::Result<()> {
-        check_stamp(&self.file().metadata()?, self.0.memory.len() as u64, digest)
+        let Some(file) = self.file() else { return Ok(()) };
+        check_stamp(&file.metadata()?, self.0.memory.len() as u64, digest)
     }
 
     /// Whether nobody is waiting to write to it. A file system without leases always says no.
     pub fn has_lease(&self) -> bool {
-        os::has_lease(self.file())
+        self.file().is_some_and(os::has_lease)
+    }
+}
+
+impl FileExt for MappedFile {
+    fn read_at(&self, out: &mut [u8], offset: u64) -> io::Result<usize> {
+        if let Some(file) = &self.file {
+            return file.read_at(out, offset);
+        }
+        // The kernel copies from the mapping for us, so that an error of the disk fails a call and not the process.
+        let (scratch, start) = (os::memory_file("chunk")?, self.memory.len().min(offset as usize));
+        let len = out.len().min(self.memory.len() - start);
+        // SAFETY: the range is inside the mapping, and is only read.
+        match unsafe {
+            libc::write(scratch.as_raw_fd(), self.memory.as_ptr().add(start).cast(), len)
+        } {
+            ..0 => Err(io::Error::last_os_error()),
+            _ => scratch.read_at(out, 0),
+        }
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        Err(ErrorKind::Unsupported.into())
     }
 }
 
@@ -281,8 +307,8 @@ impl Overflow {
         Ok(space(&self.0)?.1)
     }
 
-    /// A file with room for `len` bytes, and its writer.
-    pub fn create(&self, len: u64) -> io::Result<(Backing, File)> {
+    /// A file with room for `len` bytes, and its writer. Unless it `keeps_file`, only the writer takes a descriptor.
+    pub fn create(&self, len: u64, keeps_file: bool) -> io::Result<(Backing, File)> {
         if self.free()? < len {
             return Err(io::Error::new(ErrorKind::StorageFull, "the disk is nearly full"));
         }
@@ -292,7 +318,7 @@ impl Overflow {
             _ => writer.set_len(len)?,
         }
         writer.set_permissions(Permissions::from_mode(0o400))?;
-        Ok((Backing::Disk(OnDisk::map(os::reader(&writer)?)?), writer))
+        Ok((Backing::Disk(OnDisk::map(os::reader(&writer)?, keeps_file)?), writer))
     }
 }
 

@@ -328,9 +328,18 @@ impl Cache {
 
     /// Whether one more copy may be a file, and still leave descriptors for links and saved copies.
     fn has_descriptor(&self) -> bool {
+        self.has_more_descriptors_than(self.descriptors / 4)
+    }
+
+    /// Whether a file may be open for as long as it takes to fill it.
+    fn can_lend_descriptor(&self) -> bool {
+        self.has_more_descriptors_than(self.descriptors / 8)
+    }
+
+    fn has_more_descriptors_than(&self, spare: u64) -> bool {
         // A copy on disk opens two and keeps the second, so the lowest that is free would never rise.
         let [_first, second] = [(); 2].map(|()| std::fs::File::open("/"));
-        second.is_ok_and(|it| (it.as_raw_fd() as u64) < self.descriptors - self.descriptors / 4)
+        second.is_ok_and(|it| (it.as_raw_fd() as u64) < self.descriptors - spare)
     }
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
@@ -457,9 +466,9 @@ impl Cache {
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         // A disk may change a page under its reader, and a client has no run that could be voided for that. A copy
-        // there also takes a descriptor. So such a copy stays in memory beyond the budget, but with all others of
+        // there also takes a descriptor while it is filled. So such a copy stays in memory beyond the budget, but with all others of
         // its kind it takes only half of what is left, unless a client's disk is in trouble.
-        let spare = (self.name.is_none() || !self.has_descriptor()).then(self.spare_memory);
+        let spare = (self.name.is_none() || !self.can_lend_descriptor()).then(self.spare_memory);
         let has_no_other_way =
             self.name.is_none() && trouble.is_some() && spare.is_some_and(|it| len <= it);
         let trouble = trouble.filter(|_| !has_no_other_way);
@@ -695,10 +704,10 @@ impl Cache {
     /// Makes the file for a room that has been reserved.
     async fn furnish(&self, room: Arc<Room>) -> Claim {
         let (Room { table, len, tier, .. }, overflow) = (*room, self.overflow.clone());
-        let making = self.making.clone();
-        let create = move || overflow.create(len).inspect(|_| drop(making));
+        let (making, has_descriptor) = (self.making.clone(), self.has_descriptor());
+        let create = move || overflow.create(len, has_descriptor).inspect(|_| drop(making));
         let made = match tier {
-            Tier::Memory if !self.has_descriptor() => Backing::private(len).map(|it| (it, None)),
+            Tier::Memory if !has_descriptor => Backing::private(len).map(|it| (it, None)),
             Tier::Memory => Backing::sealed(table, len).map(|backing| (backing, None)),
             Tier::Disk => on_disk(DISK_PATIENCE, create)
                 .await

@@ -53,7 +53,7 @@ impl Witness {
     }
 
     /// Checks all of a `file` that has just been filled.
-    pub fn check_new(&mut self, file: &File, manifest: &Arc<Manifest>) -> io::Result<()> {
+    pub fn check_new(&mut self, file: &impl FileExt, manifest: &Arc<Manifest>) -> io::Result<()> {
         self.manifest = Some(manifest.clone());
         (0..manifest.chunks()).try_for_each(|index| self.check_chunk(file, manifest, index))?;
         self.outgrows_memory = !self.dropped(self.chunks()).is_empty();
@@ -63,7 +63,7 @@ impl Witness {
     /// The hashes of the chunks of `table`. To work those out checks all of the `file`.
     pub fn manifest(
         &mut self,
-        file: &File,
+        file: &impl FileExt,
         (table, digest): (TableId, Digest),
     ) -> io::Result<Arc<Manifest>> {
         if self.manifest.is_none() {
@@ -76,7 +76,7 @@ impl Witness {
     }
 
     /// Fails unless all pages of a `file` that is locked in memory are those of the table.
-    pub fn check_locked(&mut self, file: &File, of: (TableId, Digest)) -> io::Result<()> {
+    pub fn check_locked(&mut self, file: &impl FileExt, of: (TableId, Digest)) -> io::Result<()> {
         let due = match (&self.manifest, self.is_exact) {
             (None, _) => Vec::new(),
             (Some(_), true) => self.dropped(self.chunks()),
@@ -89,7 +89,12 @@ impl Witness {
     }
 
     /// Fails if what a reader has `seen` may not have been the bytes of the table.
-    pub fn check(&mut self, file: &File, of: (TableId, Digest), seen: Sight) -> io::Result<()> {
+    pub fn check(
+        &mut self,
+        file: &impl FileExt,
+        of: (TableId, Digest),
+        seen: Sight,
+    ) -> io::Result<()> {
         let Some(manifest) = self.manifest.clone() else {
             return self.manifest(file, of).map(drop);
         };
@@ -114,12 +119,17 @@ impl Witness {
         swept_in.try_for_each(|index| compare(&manifest, index, &self.bytes(file, index)?))
     }
 
-    fn check_chunk(&self, file: &File, manifest: &Manifest, index: usize) -> io::Result<()> {
+    fn check_chunk(
+        &self,
+        file: &impl FileExt,
+        manifest: &Manifest,
+        index: usize,
+    ) -> io::Result<()> {
         compare(manifest, index, &self.read(file, index)?)
     }
 
     /// Has the kernel read a chunk through the witness, which maps the very pages that it reads.
-    fn read(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
+    fn read(&self, file: &impl FileExt, index: usize) -> io::Result<Vec<u8>> {
         // That must not be what waits for the disk, since no thread could map memory meanwhile.
         let mut chunk = self.bytes(file, index)?;
         if let Ok(memory) = File::open("/proc/self/mem") {
@@ -131,7 +141,7 @@ impl Witness {
     }
 
     /// Not through the mapping, where an error of the disk would end the process.
-    fn bytes(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
+    fn bytes(&self, file: &impl FileExt, index: usize) -> io::Result<Vec<u8>> {
         let mut chunk = vec![0; self.range(index).len()];
         file.read_exact_at(&mut chunk, self.range(index).start as u64).map(|()| chunk)
     }
