@@ -54,7 +54,7 @@ closing seals its returns at once, and such batches run up no debt with the pace
 ## Outside objects
 
 An object is a table whose bytes are its location, with a task among its contents. A second type of reference would have
-needed its own pins, results, nesting and bindings. The cost is three tiny files. The clean-ups of one log entry make one
+needed its own pins, results, nesting and bindings. The cost is three tiny files. The clean-ups of one log entry and one type make one
 nameless job: a job each would let 100,000 frees take 100,000 turns against each user's one.
 
 ## Measured

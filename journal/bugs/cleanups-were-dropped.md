@@ -12,3 +12,11 @@ moves to a job of its own, and is given up only if that is cancelled too. Clean-
 **Tests.** The three about clean-ups in `limit_stories.rs`.
 
 **Cost.** That new limit, where over 2 GiB of clean-ups that fell due in large batches could wait on disk before. A waiting clean-up takes about 80 bytes more.
+
+## The children of other clean-ups
+
+What a clean-up had spawned was still dropped with the job. Now only clean-ups of one type share a job, so code that runs away harms no other code's clean-ups. The test is `cleanups_that_fall_due_together_share_a_job_only…`.
+It costs a job for each type that an entry frees.
+
+**Still open** among clean-ups of one type: `known/tables/clean_up_without_end.sh`. A commit does not say whose child a task is, so a bank cannot drop one clean-up's descendants alone. A job for each clean-up would
+[starve the users' jobs](../scopes.md), and to keep each until its job has ended, so as to run it again, would keep its tables for as long as any neighbour waits.

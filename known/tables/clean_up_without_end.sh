@@ -1,10 +1,11 @@
-# Two clean-ups fall due together. The descendants of one outgrow the bank, and the other's child is dropped with them.
+# Two clean-ups of one type fall due together. The descendants of one outgrow the bank, and the other's child is dropped with them.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root wild tame child last
-while read -r _ type _; do
+echo allback 1 root clean wild child last
+while read -r _ type rest; do
+    [ \$type != clean ] || case \$rest in *wild*) type=wild ;; *) type=tame ;; esac
     case \$type in
-    root) for it in wild tame; do echo "object \$it \$it : 0" && read -r _; done ;;
+    root) for it in wild tame; do echo "object \$it clean : \"\$it\"" && read -r _; done ;;
     wild) [ -e "$top/tame" ] || sleep 1; for _ in \$(seq 50); do printf 'spawn wild : "%0100000d"\n' 0; done ;;
     tame) touch "$top/tame" && echo 'spawn child : 0' ;;
     child) until [ -e "$top/go" ]; do sleep 0.2; done && echo 'spawn last : 0' ;;

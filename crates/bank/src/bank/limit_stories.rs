@@ -653,6 +653,22 @@ fn cleanups_outlive_the_children_of_another_that_outgrow_the_bank() {
 }
 
 #[test]
+fn cleanups_that_fall_due_together_share_a_job_only_with_those_of_their_kind() {
+    let mut story = Story::new(Rules::default());
+    let object = |kind| {
+        let cleanup = Some(Cleanup { kind, tables: Default::default(), payload: Vec::new() });
+        Request::OpenTableWith(Contents { references: Vec::new(), cleanup, job: None })
+    };
+    let table = |reply| if let Reply::Table(table, _) = reply { table } else { panic!() };
+    let other = Kind(KIND.0 + 1);
+    let dropped =
+        story.ask([KIND, other, KIND, other].map(object)).into_iter().map(table).collect();
+    let before = story.bank.ledger.next_account();
+    story.commit(Commit { dropped, ..Commit::default() });
+    assert_eq!(story.bank.ledger.next_account().serial(), before.serial() + 2);
+}
+
+#[test]
 fn a_cleanup_whose_own_run_outgrows_the_bank_is_not_tried_for_ever() {
     let mut story = Story::new(Rules::default());
     let [Reply::Table(table, _)] = story.ask([object()])[..] else { panic!() };

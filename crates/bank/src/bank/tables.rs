@@ -1,5 +1,7 @@
 //! Opens and frees tables, and deals with the shares that are inside them.
 
+use std::collections::BTreeMap;
+
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
 use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESERVED_IDS};
@@ -8,7 +10,7 @@ use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
 
-use allback_protocol::task::Place;
+use allback_protocol::task::{Kind, Place};
 use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
 use super::Bank;
@@ -18,6 +20,9 @@ use super::contents::{Cleanup, Contents, References};
 use super::remote_call::{Purpose, RemoteCall, TableWork};
 use super::task::Task;
 use super::task_report::TaskReport;
+
+/// The jobs of the clean-ups that fall due in one entry.
+pub(super) type CleanupJobs = BTreeMap<Kind, Share>;
 
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
@@ -195,8 +200,9 @@ impl Bank {
 
     /// A table is freed: returns the shares inside it, and starts its clean-up task.
     ///
-    /// The clean-ups of one entry make one `job`, which takes turns with the users' jobs.
-    pub(super) fn release(&mut self, table: TableId, job: &mut Option<Share>) {
+    /// The clean-ups of one entry and one kind make one of the `jobs`, which takes turns with the users' jobs.
+    /// A job is dropped as a whole if it outgrows a bank, and that must not harm the clean-ups of other code.
+    pub(super) fn release(&mut self, table: TableId, jobs: &mut CleanupJobs) {
         let Some(Contents { references, cleanup, born, .. }) = self.contents.remove(table) else {
             return;
         };
@@ -206,7 +212,7 @@ impl Bank {
             self.ledger.give_back(share);
         }
         if let Some(Cleanup { kind, tables, payload }) = cleanup {
-            let job = job.get_or_insert_with(|| self.ledger.open());
+            let job = jobs.entry(kind).or_insert_with(|| self.ledger.open());
             let mut task = Task::first(self.ledger.split(job), kind, tables, &payload, born);
             task.history.get_or_insert_default().is_cleanup = true;
             self.totals.tasks_logged += 1;
