@@ -355,6 +355,15 @@ fn stays_in_memory(bytes: *const [u8], path: &Path) -> bool {
 
 #[tokio::test]
 async fn no_page_of_a_mapped_copy_is_read_from_the_disk_again() {
+    // An ordinary user's process may lock only a few megabytes, which the other tests would use up.
+    const ALONE: &str = "ALLBACK_TEST_IS_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.arg("no_page_of_a_mapped_copy_is_read_from_the_disk_again").env(ALONE, "1");
+        let outcome = alone.output().unwrap();
+        let said = String::from_utf8_lossy(&outcome.stdout);
+        return assert!(outcome.status.success() && said.contains("1 passed"), "{said}");
+    }
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
