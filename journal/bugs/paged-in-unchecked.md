@@ -42,6 +42,20 @@ Their tests are `a_worker_that_may_not_lock_memory_keeps_to_its_budget`, `a_lock
 `known/tables/disk_wrong_under_a_huge_table.sh` shows it. A file system of our own, through FUSE, would be there too. We did not build one: most containers lack the device, and it needs a process that outlives the workers. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
 Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
 
+**Root behind `up --tls`** was bound by `ulimit -l` like any user, since its workers are in a user namespace. `up`, and each Slurm allocation, now lift that limit just before a worker enters it.
+That needs `CAP_SYS_RESOURCE`, which root has on a plain machine and lacks in most containers. Our test machine lacks it too, so `a_process_behind_the_shield_may_lock…` has only seen the soft limit rise.
+
+**Why the rest cannot be mended** for a worker that may not lock. A task may map more than the budget (T11), so some of its pages are outside it. Such a page is one of three things.
+
+| The page is | Then |
+|---|---|
+| a checked copy in memory, sealed or private | The budget is broken on every sound disk. That was the fallback which we undid. |
+| a file's page that is pinned | That is what the limit forbids. `io_uring` and RDMA count against it too. A pipe's pages do not, but a user has only 64 MiB of those, and the limit is the administrator's to set. |
+| a file's page that may be dropped | It comes back unchecked. The witness can tell that it was dropped, but not whether it came back meanwhile, or with what. If such a run counts, it may be wrong. If none does, a task that outlasts the page cache never ends, on a sound disk. |
+
+To void such a run once and then fall back to a copy only mixes the first and the last: a sound machine that is busy with files would restart its workers, and then break the budget.
+So bytes, budget and progress can all be had only with the right to lock, or on a file system that has checksums. `known/tables/disk_wrong_without_locks.sh` shows it.
+
 **Tests.** `cache::no_page_of_a_mapped_copy…`, `a_partial_read_of_a_copy_on_disk…`, `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
 
 **Cost.** What is mapped is reclaimed only once its worker has seen that memory is short. A client may hold more than its memory budget. A `read` of a copy on disk hashes 256 KiB at least. A run that maps one of 100 MB, which no other has locked, went from 1.4 to 7.5 ms (one run each of 300 tasks, the second of a development build).

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use allback::credential::Role;
 use rustix::fs::{Mode, OFlags, fstat};
 use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// A worker needs the first, and whoever can send it code has the powers of the others.
 const SHOWN: [Role; 3] = [Role::Worker, Role::Client, Role::Watcher];
@@ -74,6 +75,7 @@ impl Shield {
         let covers = self.covers()?;
         let users = self.users.clone();
         let enter = move || {
+            allow_locking();
             // SAFETY: these calls read only the C string that they are given.
             unsafe {
                 if let Some(users) = &users {
@@ -152,6 +154,14 @@ fn open_folder(path: impl rustix::path::Arg) -> Result<OwnedFd, Errno> {
     rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }
 
+/// Workers lock the tables that they map from a disk, so that it cannot change them. In a user namespace even root
+/// is bound by the limit on that, and cannot raise it any more. An ordinary user keeps the limit that it was given.
+fn allow_locking() {
+    let maximum = getrlimit(Resource::Memlock).maximum;
+    let raise = |to| setrlimit(Resource::Memlock, Rlimit { current: to, maximum: to });
+    _ = raise(None).or_else(|_| raise(maximum));
+}
+
 fn create(path: &CStr) -> io::Result<File> {
     Ok(rustix::fs::open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR)?
         .into())
@@ -189,4 +199,17 @@ fn user_namespace() -> io::Result<File> {
 
 fn check(outcome: libc::c_int) -> io::Result<()> {
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[test]
+fn a_process_behind_the_shield_may_lock_as_much_as_it_could_have_outside() {
+    let folder = tempfile::tempdir().unwrap();
+    let Some(shield) = Shield::new(vec![folder.path().into()]) else { return };
+    let (mut outside, mut inside) = (Command::new("sh"), Command::new("sh"));
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Memlock) };
+    // SAFETY: this is a plain system call.
+    unsafe { inside.pre_exec(move || Ok(setrlimit(Resource::Memlock, none)?)) };
+    shield.apply(inside.args(["-c", "ulimit -l"])).unwrap();
+    outside.args(["-c", "ulimit -l unlimited; ulimit -H -l"]);
+    assert_eq!(inside.output().unwrap().stdout, outside.output().unwrap().stdout);
 }
