@@ -11,3 +11,16 @@
 **Test.** `a_table_of_which_a_copy_has_come_back_is_waited_for_until_it_is_written_off_again` and `a_table_that_has_come_back_stays_so_through_later_decisions_and_a_hand_over`.
 
 **Cost.** The membership has a new field, and a hand-over a new message.
+
+## A damaged copy then undid the write-off
+
+**Found by** a tester of that fix. After the write-off of a table whose copies were all damaged, a restart of one of its workers had readers wait for ever again.
+
+**Cause.** What is set aside was only in memory, so the next audit listed the damaged file as a copy.
+
+**Fix.** A worker that finds wrong bytes leaves an empty file `damaged-TABLE` in its folder, and begins with such a copy set aside. It is tried again as before, and counts once all of it has proved sound.
+An error of the disk is not noted, since a restart after its repair must bring every copy back at once. So a copy that is unreadable, and not wrong, still ends a write-off when its worker restarts.
+
+**Test.** `a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound`.
+
+**Cost.** A copy that was replaced just before a crash may be checked once more before it is served. Older releases ignore the new files.

@@ -3,6 +3,7 @@
 //! ```text
 //! lock                     held for as long as a worker uses the folder
 //! disk-ID.v2  cluster-ID   empty: a name cannot be half written
+//! damaged-0.17             empty: that copy was found to have wrong bytes
 //! tables/0.17              a saved copy: the table's bytes, then its manifest
 //! tables/0.17.draft-N      a copy that is not saved yet
 //! tables/pack-N            many small copies
@@ -30,7 +31,7 @@ use crate::StoreError;
 use crate::direct::Direct;
 use crate::drive::{Drive, check_room};
 use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
-use crate::pack::{damage, read_manifest};
+use crate::pack::{damage, is_damage, read_manifest};
 use crate::packs::{Location, Packs};
 use crate::proof;
 use crate::standing::{Expected, Standing};
@@ -82,6 +83,8 @@ pub(crate) struct SavedCopy {
 
 /// Raise this whenever the layout of a copy or a pack changes. Otherwise all would be taken for damaged.
 const VERSION: u32 = 2;
+
+const DAMAGED: &str = "damaged-";
 
 /// A table of this size has a file of its own. Making and deleting that costs little beside its bytes.
 pub(crate) const OWN_FILE_BYTES: u64 = 1 << 20;
@@ -190,7 +193,7 @@ impl Folder {
         room.folder.check_digest(table, manifest.digest(table))?;
         bytes.extend(manifest.trailer(table));
         room.folder.packs.save(table, bytes).await?;
-        room.folder.standing.lock().clear(table);
+        room.folder.clear_aside(table);
         Ok(())
     }
 
@@ -234,7 +237,7 @@ impl Folder {
         for first in (0..chunks).step_by(CHUNKS_PER_READ) {
             copy.read_all(first..chunks.min(first + CHUNKS_PER_READ)).await?;
         }
-        if self.standing.lock().clear(table) {
+        if self.clear_aside(table) {
             tracing::info!("the copy of table {table} is sound after all");
         }
         Ok(())
@@ -265,7 +268,7 @@ impl Folder {
         self.packs.free(&tables);
         // A file stays aside until it has gone, which on a dead disk is never.
         let packed = tables.extract_if(.., |table| !self.has_file(*table));
-        packed.for_each(|table| _ = self.standing.lock().clear(table));
+        packed.for_each(|table| _ = self.clear_aside(table));
         // Once a disk that hangs has recovered, the next audit has these freed again.
         if self.drive.check().is_ok() {
             self.drive.clone().delete_each(&tables, move |table| self.delete(table));
@@ -360,7 +363,36 @@ impl Folder {
             dedicated: OnceCell::new(),
             _lock: lock,
         };
+        folder.recall_damage()?;
         Ok((folder, cluster))
+    }
+
+    /// Sets aside again what an earlier process found damaged. To report such a copy would undo its table's write-off.
+    /// One that was replaced just before a crash is soon found to be sound.
+    fn recall_damage(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.root)?.flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            match name.strip_prefix(DAMAGED).and_then(TableId::parse) {
+                Some(table) if self.has_bytes(table) => _ = self.standing.lock().set_aside(table),
+                Some(_) => _ = fs::remove_file(entry.path()),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The copy has proved sound, or has been replaced or deleted. Says whether it was set aside.
+    fn clear_aside(&self, table: TableId) -> bool {
+        let was_aside = self.standing.lock().clear(table);
+        if was_aside {
+            let marker = self.damage_marker(table);
+            self.drive.detach(|| drop(fs::remove_file(marker)));
+        }
+        was_aside
+    }
+
+    fn damage_marker(&self, table: TableId) -> PathBuf {
+        self.root.join(format!("{DAMAGED}{table}"))
     }
 
     fn path(&self, table: TableId) -> PathBuf {
@@ -375,7 +407,7 @@ impl Folder {
             _ => {
                 let size = self.saved.lock().remove(&table);
                 self.saved_bytes.fetch_sub(size.unwrap_or(0), Relaxed);
-                self.standing.lock().clear(table);
+                self.clear_aside(table);
             }
         }
     }
@@ -384,10 +416,14 @@ impl Folder {
     fn judge(&self, table: TableId, packed: Option<Location>, error: io::Error) -> io::Error {
         if !self.has_bytes(table) {
             // It may have been freed while it was being set aside.
-            self.standing.lock().clear(table);
+            self.clear_aside(table);
             return error;
         } else if is_want_of_means(&error) || self.packs.find(table) != packed {
             return error;
+        }
+        // An error of the disk is not noted: a restart may well follow its repair, and must bring all copies back.
+        if is_damage(&error) {
+            _ = File::create(self.damage_marker(table));
         }
         if self.standing.lock().set_aside(table) {
             tracing::warn!("setting the copy of table {table} aside until it is replaced: {error}");
@@ -441,7 +477,7 @@ impl PartialCopy {
         folder.saved_bytes.fetch_sub(replaced.unwrap_or(0), Relaxed);
         // Other bytes of the same table may have been small enough for a pack.
         folder.packs.free(&[self.table]);
-        folder.standing.lock().clear(self.table);
+        folder.clear_aside(self.table);
         Ok(())
     }
 }
@@ -569,6 +605,27 @@ fn find_marker(root: &Path, prefix: &str) -> io::Result<Option<u64>> {
 /// From the operating system's randomness: thousands of workers may start in the same instant.
 fn random_id() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+}
+
+#[tokio::test]
+async fn a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound() {
+    let (dir, bytes) = (tempfile::tempdir().unwrap(), vec![7; 1000]);
+    let table = TableId::new(allback_protocol::BankId::FIRST, 17);
+    let save = |byte| {
+        let copy = [vec![byte; bytes.len()], Manifest::of(&bytes).trailer(table)].concat();
+        fs::write(dir.path().join("tables/0.17"), copy).unwrap();
+    };
+    // A lock on the folder would outlive it for a moment, on the drive's threads.
+    let open = || Arc::new(Folder::scan(dir.path(), 0, tempfile::tempfile().unwrap()).unwrap().0);
+    fs::create_dir(dir.path().join("tables")).unwrap();
+    File::create(dir.path().join("cluster-1")).unwrap();
+    save(8);
+    assert!(open().verify(table).await.is_err());
+    let folder = open();
+    assert_eq!((folder.tables(), folder.aside()), (vec![], vec![table]));
+    save(7);
+    folder.verify(table).await.unwrap();
+    assert_eq!(folder.tables(), [table]);
 }
 
 #[test]

@@ -194,7 +194,7 @@ pub(crate) fn damage(what: &str) -> io::Error {
 }
 
 /// Whether `error` shows that the bytes are wrong. One from the disk does not: the next read may succeed.
-fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
