@@ -199,6 +199,7 @@ Each says what happened, what found it, and what fixed it.
 - [A notebook's task got other values than the notebook had](bugs/notebook-values.md).
 - [A module's state was taken for a cache, and stayed behind](bugs/notebook-state-stayed-behind.md).
 - [A notebook's seed stayed behind](bugs/notebook-seeds.md).
+- [What a notebook had changed before `import allback` stayed behind](bugs/changed-before-the-import.md).
 - [Python's `results()` gave references that were void](bugs/results-read-ahead.md).
 - [`explain` said that a running job had closed](bugs/explain-said-closed.md).
 - [A task that killed its process group ended the restarts](bugs/guard-killed-with-its-group.md).

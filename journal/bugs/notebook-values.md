@@ -65,7 +65,7 @@ A `submit` that is repeated after such a change is refused as another job, as it
 
 **What is left.**
 
-- Of a module that was imported before `allback`, Python keeps nothing that says how it began. Its literals are compared with the text. To send all its values would give workers the notebook's paths and counts of cores.
+- Of a module that was imported before `allback`, Python keeps nothing that says how it began. That is [now noted](changed-before-the-import.md).
 - A value that could not travel stayed behind with a warning if some module's code wrote to it. That is [now an error](notebook-state-stayed-behind.md).
 - A random generator's state stayed behind. It [travels now](notebook-seeds.md), if it has been seeded.
 - Of a module that is imported after another was changed, only plain data travels. Objects that it has made of the change are made anew without that.

@@ -1,20 +1,17 @@
-# A notebook changes a module before it imports allback, which cannot tell what the module began with.
+# A notebook changes a module of Python's own, of which the worker has its own too.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-echo "N = 1 + 1" >rules.py
 said=$(python -c '
-import rules
+import allback, string
 
-rules.N = 1000
-
-import allback
+string.digits = "01"
 
 @allback.task
 def solve(cx):
-    return rules.N
+    return len(string.digits)
 
 with allback.LocalCluster(1) as cluster:
     print("the job gave", *cluster.run(solve).results)
 ') || exit 2
 echo "$said"
-[ "$said" != "the job gave 2" ]
+[ "$said" != "the job gave 10" ]

@@ -207,10 +207,14 @@ def note_imports() -> None:
                 _holders[id(module)].doubt(left)
         return reloaded
 
+    has_changes = False
     for name in list(sys.modules):
         if _is_watched(name) and not _is_running(sys.modules[name]):
             with _harmless(name):
                 _note_early(name)
+                if has_changes:
+                    _doubt_what_follows([name])
+                has_changes |= any(None in it.settled.values() for it in _noted[name])
     _unsettled.clear()
     if _noted and _has_others_running(""):
         with suppress(Exception):
@@ -505,7 +509,11 @@ def _settle() -> None:
     _unsettled.clear()
     for holder in (it for module in new[:-1] for it in _noted.get(module, ())):
         holder.settled = holder.digests(to_keep=True)
-    # A module may have made anything out of what the notebook had changed in another.
+    _doubt_what_follows(new)
+
+
+def _doubt_what_follows(new: list[str]) -> None:
+    """These modules may have made anything out of what the notebook had changed in another."""
     with suppress(AllbackError):
         used = {it.module for it in _sources.closure(new)} if _noted.keys() - new else set()
         earlier = _changes(used - {*new}, settled_by=used)
@@ -544,7 +552,40 @@ def _calls_users_code(module: str, text: bytes) -> bool:
 
 
 def _note_early(name: str) -> None:
-    """Of a module that was imported before this package, only the text says how it began."""
+    """Of a module that was imported before this package. `_allback_early` may have seen how it began."""
+    module, witness = sys.modules[name], sys.modules.get("_allback_early")
+    began = getattr(witness, "began", {}).get(id(vars(module).get("__loader__")))
+    if not witness or not began:
+        return _note_by_text(name)
+    now = witness.Survey(module, sys.maxsize).found
+
+    def is_imported(place: Place, value: object) -> bool:
+        key = id(_find(module, place[1:-1])), place[-1]
+        if key not in now:
+            return _is_code(value)
+        return key in began[0] and began[0][key][0] == id(value)
+
+    _note(name, is_imported)
+    by_identity = {id(it.it): it for it in _noted[name]}
+    for then, digests in zip(began, ("imported", "settled"), strict=True):
+        for key in {*then, *now} if then else ():
+            holder = by_identity.get(key[0])
+            # A survey also has what a holder leaves out, such as a package's modules.
+            counts = holder and (key[1] in holder.made or key not in now)
+            if counts and _differs(then.get(key), now.get(key)):
+                getattr(holder, digests)[key[1]] = None
+    return None
+
+
+def _differs(then: tuple[int, int] | None, now: tuple[int, int] | None) -> bool:
+    """Each is an identity and a sum. A holder answers for its own attributes."""
+    if not then or not now:
+        return then != now
+    return then[0] != now[0] if now[0] in _holders else then[1] != now[1]
+
+
+def _note_by_text(name: str) -> None:
+    """Otherwise only its literals say how it began."""
     tree, variables = ast.Module([], []), vars(sys.modules[name])
     with suppress(AllbackError, SyntaxError, ValueError, RecursionError):
         source = _sources.of(name)

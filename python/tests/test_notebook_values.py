@@ -478,6 +478,42 @@ def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):  # noqa: F
 
 
 @pytest.mark.parametrize(
+    "case",
+    [
+        *("a variable", "new and gone", "an alias", "an array", "a class", "a method", "an object"),
+        *("a sentinel", "a table of code", "a closure", "another module", "a later import"),
+        *("a reload", "interned terms", "a log", "a cache", "a pool that the import has begun"),
+    ],
+)
+def test_what_was_changed_before_allback_was_imported_travels(bare, case):  # noqa: F811
+    # No literal says how these begin.
+    rules = RULES.replace("= {}", "= dict()")
+    put({"rules.py": rules, "later.py": "import rules\nTWICE = 2 * rules.N"})
+    put({"plugin.py": "import rules\ndef rule(): return 3\nrules.ALL.append(rule)"})
+    change, answer = CHANGES[case]
+    change = "importlib.reload(rules)" if case == "a reload" else change
+    code = f"import importlib, os, rules\n{change}\nimport allback\nclient = allback.Client()\n"
+    code += f"def answer(): return {answer.replace('rules.M, ', '')}{END}"
+    assert output("-c", code, env=join_env(bare)) == "True"
+
+
+@pytest.mark.parametrize(
+    "first",
+    ["import work", "import both", "import both, rules; rules.LOG.warning(''); ~rules.Flag.A"],
+)
+def test_what_imports_have_done_before_allback_ships_no_job(first):
+    put({"tools/__init__.py": "", "tools/part.py": ""})
+    first = f"import tools; import tools.part; {first}"
+    plugin = "import rules\nrules.add(1)\nrules.Rule.DEPTH = 3"
+    put({"rules.py": RULES, "plugin.py": plugin, "both.py": "import rules, plugin"})
+    put({"work.py": "import rules, both, tools\n" + task("return len(rules.ALL)")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = f"{first}\nimport allback, work\n"
+        code += "print(*allback.Client(ship=False).run(work.solve).results)"
+        assert output("-c", code, env=join_env(cluster)) == "1"
+
+
+@pytest.mark.parametrize(
     "first", ["import rules; rules.N = 1000", "import work; rules = work.rules"]
 )
 def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F811
