@@ -169,6 +169,8 @@ def after_import(message, *arguments, usual=_frozen_importlib._verbose_message, 
 def _may_have_prompt():
     file = getattr(sys.modules.get("__main__"), "__file__", "<stdin>")
     is_script = file != "<stdin>" or getattr(sys, "argv", [])[:1] == ["-m"]
+    # A child of `multiprocessing` is started by `-c`.
+    is_script = is_script or any("from multiprocessing." in it for it in sys.orig_argv)
     return not is_script or hasattr(sys, "ps1") or sys.flags.interactive
 
 
