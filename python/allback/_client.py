@@ -106,8 +106,11 @@ class Client(Tables):
                 name += "-shipped"
                 job = self._start(submit, task, args, kwargs, may_repeat=False)
             status = job.wait()
-            results = list(job.results())
-            best = {name: offer for name in status.bounds if (offer := job.best(name))}
+            # A fence voids the references that have been read, and only the job still has their tables.
+            fences = None
+            while fences != (fences := self._native.fences()):
+                results = list(job.results())
+                best = {name: offer for name in status.bounds if (offer := job.best(name))}
         except (JobFailed, JobCancelled):
             with suppress(Refused):
                 # Closing the client may have done so.

@@ -189,6 +189,10 @@ impl Client {
         self.call(py, move |client| client.references(&table.0)).map(table::wrap)
     }
 
+    fn fences(&self, py: Python) -> PyResult<u64> {
+        self.call(py, |client| Ok(client.fences()))
+    }
+
     fn likeness(&self, py: Python, table: TableRef) -> PyResult<Option<[u8; 16]>> {
         self.call(py, move |client| client.likeness(&table.0))
     }

@@ -145,6 +145,28 @@ def test_results_that_are_read_after_a_fence_have_live_references(tmp_path):
     assert ran.stdout.strip() == "2", ran.stderr
 
 
+def test_a_run_that_is_fenced_as_it_reads_its_results_returns_live_references(tmp_path):
+    (tmp_path / "work.py").write_text(
+        "import allback\ndef read(): pass\nclass Pause:\n    def __reduce__(self): return pause, ()\n"
+        "def pause(): read()\n@allback.task\ndef make(cx):\n"
+        "    for it in cx.put(b'first'), Pause(), cx.put(b'last'): cx.emit(it)\n"
+    )
+    (tmp_path / "main.py").write_text("""if True:
+        import allback, os, time, work
+        def read():
+            work.read = lambda: None
+            os.system(f"kill -STOP {os.getpid()}; sleep 4; kill -CONT {os.getpid()}")
+            try:
+                while True: cluster.pin("own", own); time.sleep(0.1)
+            except allback.Fenced: pass
+        with allback.LocalCluster(1) as cluster:
+            work.read, own = read, cluster.put(b"own")
+            print(bytes(cluster.map(cluster.run(work.make).results[0])))
+    """)
+    ran = run("main.py", timeout=120)
+    assert ran.stdout.strip() == "b'first'", ran.stderr
+
+
 def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path, monkeypatch):
     monkeypatch.setenv("ALLBACK_DRAIN_TIMEOUT", "0s")
     with allback.LocalCluster(4, modules=["tasks"]) as cluster:

@@ -242,6 +242,12 @@ impl Client {
         *succession = None;
     }
 
+    /// How often this client has lost its references, as far as it has learnt.
+    #[doc(hidden)]
+    pub fn fences(&self) -> u64 {
+        self.0.succession.lock().as_ref().map_or(0, Succession::fences)
+    }
+
     /// A hash of all that a table holds, by which a caller can put tables in the same order in every process.
     #[doc(hidden)]
     pub fn likeness(&self, table: &TableRef) -> Result<Option<[u8; 16]>, Error> {

@@ -1,6 +1,8 @@
 //! A client's identity at the first bank, which holds the shares of its table references.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
@@ -20,6 +22,8 @@ const GOODBYE: Duration = Duration::from_secs(1);
 pub(super) struct Succession {
     /// Emptied when the client leaves.
     current: Arc<Mutex<Option<Arc<Identity>>>>,
+    /// How many identities have ended.
+    fences: Arc<AtomicU64>,
     /// Disconnects once it has left.
     left: Receiver<()>,
 }
@@ -37,7 +41,8 @@ impl Succession {
         let mut identity = node.new_identity(&post, None, 0, 0);
         let (current, (leaving, left)) =
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
-        let succession = Succession { current: current.clone(), left };
+        let fences = Arc::new(AtomicU64::new(0));
+        let succession = Succession { current: current.clone(), fences: fences.clone(), left };
         let first_bank = client.first_bank.clone();
         client.background.runtime.spawn(async move {
             loop {
@@ -57,11 +62,16 @@ impl Succession {
                 }
                 let mut current = current.lock();
                 let Some(current) = current.as_mut() else { return drop(leaving) };
+                fences.fetch_add(1, Relaxed);
                 *current = node.new_identity(&post, None, 0, 0);
                 std::mem::replace(&mut identity, current.clone()).end();
             }
         });
         Ok(succession)
+    }
+
+    pub fn fences(&self) -> u64 {
+        self.fences.load(Relaxed)
     }
 
     pub fn identity(&self) -> Arc<Identity> {
