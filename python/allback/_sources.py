@@ -382,6 +382,41 @@ def pin(texts: dict[Path, bytes]) -> None:
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
+def pin_in_children() -> None:
+    """In a worker: a child that `multiprocessing` starts anew would import each file as it is by then."""
+    from multiprocessing import spawn
+
+    usual = spawn.get_preparation_data
+
+    class Pin:
+        def __reduce__(self) -> tuple[Any, ...]:
+            own = (
+                it for it in _versioned or () if it.suffix == ".py" and not _is_installed("", it)
+            )
+            anew = {_read[it].path for it in _versioned or () if _read[it].module in rewritten}
+            kept = (
+                it for it in own if it not in anew and os.path.realpath(it) not in (_written or ())
+            )
+            return _pin_child, ({it: _read[it].text for it in kept}, {*_imported})
+
+    # The child unpickles this before it imports anything of the user's.
+    spawn.get_preparation_data = lambda name: usual(name) | {"allback": Pin()}
+
+
+def _pin_child(texts: dict[Path, bytes], imported: set[Path]) -> None:
+    _texts.update(texts)
+    from_disk = SourceFileLoader.get_code
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        if (path := Path(loader.path).absolute()) not in texts:
+            return from_disk(loader, name)
+        # One that the worker has yet to import is refused if it has changed, as it would be there.
+        anew = None if path in imported else _text_for_task(path)
+        return loader.source_to_code(anew or texts[path], loader.path)
+
+    SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+
+
 def is_users(variables: dict[str, Any]) -> bool:
     """Whether they are those of a module of the user's. Nothing is read."""
     file, installed = variables.get("__file__"), (*_folders_at_import, f"{OWN}{os.sep}")

@@ -58,6 +58,7 @@ def main(modules: list[str]) -> NoReturn:
     # One that is named here and has no task is versioned by the arguments that refer to it.
     named = [Path(it).stem if os.sep in it or it.endswith(".py") else it for it in modules]
     _sources.begin_tasks({task._module for task in TASKS.values()}, named)
+    _sources.pin_in_children()
     variables.append((OWN_TEXTS, str(keep_texts())))
     try:
         _native.work(types, run, restart)

@@ -76,6 +76,26 @@ def test_an_installed_task_does_not_run_the_workers_other_code(monkeypatch, tmp_
         assert client(cluster, code, cwd="new") == "True"
 
 
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_tasks_child_does_not_run_a_later_edit(method):
+    script = f"""
+        import allback, multiprocessing, os, rules
+        def value(): return "old", rules.N
+        def late():
+            import lazy
+        @allback.task
+        def solve(cx):
+            os.system("sed -i s/old/new/ main.py rules.py lazy.py")
+            with multiprocessing.get_context({method!r}).Pool(1) as pool:
+                try: pool.apply(late)
+                except allback.AllbackError: return pool.apply(value)
+        if __name__ == "__main__":
+            with allback.LocalCluster(1) as cluster: print(*cluster.run(solve).results)
+    """
+    put({"main.py": script, "rules.py": "N = 'old'", "lazy.py": "N = 'old'"})
+    assert output("main.py") == "('old', 'old')"
+
+
 def test_a_worker_that_restarts_itself_has_its_files_as_they_were():
     work = """
         import allback, time
