@@ -186,6 +186,7 @@ Each says what happened, what found it, and what fixed it.
 - [A worker that could not start a process for a moment failed a shipped job](bugs/shipped-prover-could-not-start.md).
 - [A shipped Python task that had returned in time was replaced](bugs/shipped-run-in-time-was-replaced.md).
 - [A Python worker restarted itself into an edited file](bugs/python-restarted-into-an-edit.md).
+- [A Python task put other bytes than it had given](bugs/python-put-other-bytes.md).
 - [A task's `multiprocessing` child ran a later edit](bugs/spawned-child-ran-an-edit.md).
 - [Python's `run` deleted a job whose tables it had lost](bugs/run-deleted-what-it-had-lost.md).
 - [Some results of a job that was done could not be read](bugs/results-that-could-not-be-read.md).

@@ -305,7 +305,9 @@ class Conversation:
         if isinstance(given, os.PathLike):
             # The task may want to catch this, and the worker would end it.
             open(given, "rb").close()
+            # A folder such as `/dev/fd` is another one to the worker.
             path = Path(given).absolute()
+            path = path.parent.resolve() / path.name
             if "\n" in str(path):
                 return self.put(path.read_bytes(), inner)
             return self._table(f"put file {_tables(inner)}", os.fsencode(path))

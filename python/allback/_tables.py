@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import os
+import threading
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
@@ -29,6 +30,8 @@ class TableWriter(io.RawIOBase):
 
     def __init__(self, native: Writer) -> None:
         self._native = native
+        # As in a file, two threads' calls must not be mixed.
+        self._lock = threading.RLock()
 
     def writable(self) -> bool:
         return True
@@ -38,8 +41,9 @@ class TableWriter(io.RawIOBase):
         if not view.nbytes:
             return 0
         view = view.cast("B") if view.c_contiguous else memoryview(view.tobytes())
-        for start in range(0, len(view), _PIECE_BYTES):
-            self._native.write(view[start : start + _PIECE_BYTES].tobytes())
+        with self._lock:
+            for start in range(0, len(view), _PIECE_BYTES):
+                self._native.write(view[start : start + _PIECE_BYTES].tobytes())
         return len(view)
 
 

@@ -10,6 +10,7 @@ import pickle
 import resource
 import signal
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -267,6 +268,21 @@ def nest_scopes(cx, scopes):
     with ExitStack() as stack:
         for _ in range(scopes):
             stack.enter_context(cx.scope(echo))
+
+
+def write_from_threads(cx):
+    """How many of the records are whole."""
+    size, writer = 4 << 20, cx.writer()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(writer.write, [bytes([n]) * size for n in range(8)]))
+    data = cx.map(cx.put(writer))
+    return sum(data[n] == data[n + size - 1] for n in range(0, len(data), size))
+
+
+def put_a_descriptor(cx):
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"right")
+        return bytes(cx.map(cx.put(Path(f"/dev/fd/{file.fileno()}"))))
 
 
 def put_side_by_side(cx):

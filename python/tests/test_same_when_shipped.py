@@ -35,6 +35,14 @@ def client(request):
     return request.getfixturevalue(request.param)
 
 
+def test_each_write_to_a_table_stays_whole(client):
+    assert client.run(call, tasks.write_from_threads).results == [8]
+
+
+def test_a_descriptors_path_is_the_tasks_own(client):
+    assert client.run(call, tasks.put_a_descriptor).results == [b"right"]
+
+
 @pytest.mark.parametrize("how", ["threads of the block", "coroutines of the block"])
 def test_what_a_block_starts_spawns_into_its_scope(client, how):
     assert sorted(client.run(call, tasks.spawn_from_threads, how).results) == [2, 10]
