@@ -390,14 +390,14 @@ def pin_in_children() -> None:
 
     class Pin:
         def __reduce__(self) -> tuple[Any, ...]:
-            own = (
-                it for it in _versioned or () if it.suffix == ".py" and not _is_installed("", it)
-            )
-            anew = {_read[it].path for it in _versioned or () if _read[it].module in rewritten}
-            kept = (
-                it for it in own if it not in anew and os.path.realpath(it) not in (_written or ())
-            )
-            return _pin_child, ({it: _read[it].text for it in kept}, {*_imported})
+            sources = (_read[it] for it in _versioned or () if it.suffix == ".py")
+            texts = {
+                it.path: it.text
+                for it in sources
+                if not (it.is_installed or it.module in rewritten)
+                if os.path.realpath(it.path) not in (_written or ())
+            }
+            return _pin_child, (texts, {it for it in texts if it in _imported})
 
     # The child unpickles this before it imports anything of the user's.
     spawn.get_preparation_data = lambda name: usual(name) | {"allback": Pin()}
