@@ -121,6 +121,8 @@ No reading shows that a function is pure, so `_memos.py` has since been [taken o
 All three now travel, as cases of `test_notebook_values.py` show.
 
 **Terms that remember their hash** were not found in their sets, since a text's hash differs in each process, and Python cannot be started with the notebook's secret. An attribute that is exactly the `hash` of another, or of a tuple of the others,
-is now made anew in the worker. Any other formula still arrives as it is: nothing tells it from a hash that is the same everywhere, such as a Zobrist key, so a refusal would meet sound notebooks. `functools.singledispatch` cannot be pickled.
+is now made anew in the worker. Any other formula still arrives as it is: nothing tells it from a hash that is the same everywhere, such as a Zobrist key, so a refusal would meet sound notebooks.
+
+**A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It is now made anew with its registry: the cases "dispatch by type" and "a dispatcher".
 
 **A class lost its `__slots__` and its qualified name,** as that tester found too, so the notebook could not read its instances among the results. It is now made with both: `test_a_notebook_can_read_results_of_its_own_classes`.

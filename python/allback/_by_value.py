@@ -20,13 +20,14 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain, permutations
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, Generic, NoReturn
+from typing import Any, Generic, NoReturn, cast
 
 from . import _sources
 from ._pickling import PROTOCOL
 from .errors import AllbackError
 
 CACHE = type(functools.cache(len))
+DISPATCH = cast(FunctionType, functools.singledispatch(len)).__code__
 METHODS = FunctionType, staticmethod, classmethod, property, CACHE
 # Unpickling these runs none of the code that they contain.
 INERT = list, tuple, dict, set, frozenset, *METHODS
@@ -91,6 +92,15 @@ class Mender:
         if type(value) is functools.cached_property:
             # It has a lock.
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if is_dispatcher(value) and (_is_typed_in(value) or not _has_its_name(value)):
+            return (
+                functools.singledispatch,
+                (value.__wrapped__,),
+                {**value.registry},
+                None,
+                None,
+                register,
+            )
         if type(value) in WEAK_TABLES:
             return reduce_weak_table(value)
         if type(value) is CACHE and (_is_typed_in(value) or not _has_its_name(value)):
@@ -180,6 +190,16 @@ def finish(subclasses: list[type]) -> None:
         vars(type)["__bases__"].__set__(cls, cls.__bases__)
     while _hooks:
         _hooks.pop()()
+
+
+def is_dispatcher(value: object) -> bool:
+    """Whether it is a function under `functools.singledispatch`."""
+    return type(value) is FunctionType and value.__code__ is DISPATCH
+
+
+def register(dispatcher: Any, registry: dict[type, object]) -> None:
+    for cls, function in registry.items():
+        dispatcher.register(cls, function)
 
 
 def reduce_weak_table(table: Any) -> tuple[Any, ...]:

@@ -37,9 +37,11 @@ from ._by_value import (
     OWN_WAYS,
     SCALARS,
     WEAK_TABLES,
+    is_dispatcher,
     is_in_own_file,
     may_intern,
     reduce_weak_table,
+    register,
 )
 from ._pickling import PROTOCOL
 from .errors import AllbackError
@@ -366,7 +368,9 @@ def apply(changes: list[Change], entries: Iterable[Entry] = ()) -> None:
             holder, name = holder.__closure__[name], "cell_contents"
         # Its class has already had its say.
         base: Any = type if isinstance(holder, type) else object
-        if values:
+        if values and name == "registry" and is_dispatcher(holder):
+            register(holder, cast(Any, values[0]))
+        elif values:
             base.__setattr__(holder, name, *values)
         else:
             with suppress(AttributeError):
@@ -729,6 +733,8 @@ def _attributes(holder: Any) -> dict[Any, Any]:
         is_part = type(value) is ModuleType and value.__name__.endswith(f".{name}")
         if type(value) is FunctionType or not (is_special or is_part):
             found[name] = value
+    if is_dispatcher(holder):
+        found["registry"] = {**holder.registry}
     if type(holder) is FunctionType:
         found |= {name: getattr(holder, name) for name in DEFAULTS}
         cells: tuple[CellType, ...] = holder.__closure__ or ()

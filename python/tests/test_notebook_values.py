@@ -91,6 +91,20 @@ class Goal:
 factorial, GOALS = functools.cache(math.factorial), [Goal()]
 def answer(): return Goal().size
 """,
+    "dispatch by type": """
+@functools.singledispatch
+def size(it): return size([it.part]) if hasattr(it, "part") else UNIT
+UNIT = 2
+class Not:
+    def __init__(self, part): self.part = part
+    def weight(self): return size(self)
+class Atom: pass
+@size.register
+def _(it: list): return sum(map(size, it))
+@size.register(Atom)
+def _(it): return 7
+def answer(): return [size([1, Atom(), Not(Atom())]), Not(1).weight(), size.__name__]
+""",
     "attributes of a cache": """
 @functools.cache
 def cost(n): return n * getattr(cost, "weight", 1)
@@ -388,6 +402,8 @@ RULES = """
         def __eq__(self, other): return self is other
         def __hash__(self): return hash(self.name)
     SORTS = [Sort("p")]
+    @functools.singledispatch
+    def kind(it): return "any"
 """
 CHANGES = {
     "a variable": ("rules.N = 1000", "rules.N, rules.STEPS['up'](1)"),
@@ -401,6 +417,7 @@ CHANGES = {
     "an object": ("rules.CONFIG.n = 5", "rules.CONFIG.n, rules.CONFIG.pid == os.getpid()"),
     "a sentinel": ("rules.MODE = rules.FAST", "rules.MODE is rules.FAST"),
     "a table of code": ("rules.STEPS['down'] = lambda n: -n", "[*rules.STEPS]"),
+    "a dispatcher": ("rules.kind.register(int, lambda _: 'int')", "rules.kind(1), rules.kind('')"),
     "a closure": ("rules.count()", "rules.count()"),
     "another module": ("import plugin", "[it() for it in rules.ALL]"),
     "a later import": ("rules.N = 1000; import later", "later.TWICE"),
