@@ -121,7 +121,9 @@ No reading shows that a function is pure, so `_memos.py` has since been [taken o
 All three now travel, as cases of `test_notebook_values.py` show.
 
 **Terms that remember their hash** were not found in their sets, since a text's hash differs in each process, and Python cannot be started with the notebook's secret. An attribute that is exactly the `hash` of another, or of a tuple of the others,
-is now made anew in the worker. Any other formula still arrives as it is: nothing tells it from a hash that is the same everywhere, such as a Zobrist key, so a refusal would meet sound notebooks.
+is now made anew in the worker. So it is for a module's class. Any other formula is refused at the call, if a method both calls `hash` and sets an attribute, and the object has more than numbers: `test_no_term_arrives_with_a_stale_hash`.
+A Zobrist key passes. The cost is that a notebook is refused even if its tasks never compare such a term with a new one.
+Arguments and results are pickled as Python does it, and keep the stale hash: a look at each object would slow every `spawn`, and sound jobs whose terms never meet would fail. See `known/programs/argument_remembers_its_hash.sh`.
 
 **A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It is now made anew with its registry: the cases "dispatch by type" and "a dispatcher".
 

@@ -14,11 +14,13 @@ import enum
 import functools
 import gc
 import inspect
+import os
 import sys
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain, permutations
+from numbers import Number
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Generic, NoReturn, cast
 
@@ -86,7 +88,6 @@ class Mender:
         # Each with the empty one that stands for it. cloudpickle would make one for each function.
         self._cells: dict[int, tuple[CellType, CellType]] = {}
         self._base_to_copy: Callable[[type], Any] = functools.cache(_base_to_copy)
-        self._may_intern: Callable[[type], bool] = functools.cache(may_intern)
 
     def reduce(self, value: Any) -> Any:
         if type(value) is functools.cached_property:
@@ -106,7 +107,9 @@ class Mender:
         if type(value) is CACHE and (_is_typed_in(value) or not _has_its_name(value)):
             return _cached, (value.__wrapped__, value.cache_parameters()), _given_to(value)
         usual = self._reduce(value)
-        if usual is NotImplemented and (_is_typed_in(type(value)) or self._may_intern(type(value))):
+        if usual is NotImplemented and (
+            _is_typed_in(type(value)) or self._base_to_copy(type(value))
+        ):
             return self._instance(value)
         if usual is NotImplemented or len(usual) < 6:
             return usual
@@ -241,10 +244,27 @@ def _has_its_name(function: Any) -> bool:
 
 def _base_to_copy(cls: type) -> Any:
     """Its `_plain_base`, unless unpickling its instances as usual runs none of its code."""
-    if may_intern(cls):
+    if may_intern(cls) or (_may_keep_a_hash(cls) and _is_made_plainly(cls)):
         return object
+    if not _is_typed_in(cls):
+        return None
     has_a_say = any(vars(it).keys() & UNPICKLING for it in cls.__mro__ if _is_typed_in(it))
     return _plain_base(cls, _is_typed_in) if has_a_say else None
+
+
+def _is_made_plainly(cls: type) -> bool:
+    return cls.__new__ is object.__new__ and _plain_base(cls, _is_users) is object
+
+
+def _may_keep_a_hash(cls: type) -> bool:
+    """Whether a method of the user's both calls `hash` and sets an attribute."""
+    methods = (it for base in cls.__mro__ if _is_users(base) for it in vars(base).values())
+    for code in (it.__code__ for it in methods if type(it) is FunctionType):
+        if "hash" in code.co_names:
+            stores = (it.opname == "STORE_ATTR" for it in dis.get_instructions(code))
+            if "__setattr__" in code.co_names or any(stores):
+                return True
+    return False
 
 
 def _plain_base(cls: type, is_own: Callable[[type], bool]) -> Any:
@@ -269,7 +289,21 @@ def _remembered_hash(instance: object, attributes: dict[str, Any]) -> dict[str, 
         with suppress(Exception):
             if hash(hashed) == own:
                 return dict.fromkeys(kept, _Step(hash, hashed))
+    is_random = os.environ.get("PYTHONHASHSEED", "random") == "random"
+    if is_random and not _is_numbers(tuple(others)) and _may_keep_a_hash(type(instance)):
+        raise AllbackError(
+            f"`{type(instance).__qualname__}.{kept[0]}` keeps a hash, and a worker has other hashes for "
+            "texts, so sets would not find it there. Give the class a `__reduce__` that makes it "
+            "anew, or set one PYTHONHASHSEED everywhere"
+        )
     return {}
+
+
+def _is_numbers(value: object) -> bool:
+    """Their hashes are the same in every process."""
+    if type(value) is tuple or type(value) is list or type(value) is frozenset:
+        return all(map(_is_numbers, value))
+    return value is None or isinstance(value, Number) or type(value).__name__ == "ndarray"
 
 
 def _is_constant(value: object, depth: int = 2) -> bool:

@@ -318,6 +318,31 @@ def answer(): return [rules.cost(Term()), Term().size]
     assert client(bare, code + END) == "True"
 
 
+@pytest.mark.parametrize("is_in_file", [True, False])
+@pytest.mark.parametrize(
+    ("formula", "name", "more", "expected"),
+    [
+        ("hash(name)", "'p'", "", "True"),
+        ("hash(name) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
+        ("hash(name) ^ 1", "(1, 2)", "", "True"),
+        ("hash(name) ^ 1", "'p'", "def __reduce__(self): return Term, (self.name,)", "True"),
+        ("int.from_bytes(name.encode() * 7)", "'p'", "", "True"),
+    ],
+)
+def test_no_term_arrives_with_a_stale_hash(bare, formula, name, more, expected, is_in_file):  # noqa: F811
+    term = f"""
+class Term:
+    def __init__(self, name): self.name, self.h = name, {formula}
+    def __hash__(self): return self.h
+    def __eq__(self, other): return self.name == other.name
+    {more}
+"""
+    put({"rules.py": term})
+    code = "from rules import Term" if is_in_file else term
+    code += f"\nAXIOMS = {{Term({name})}}\ndef answer(): return Term({name}) in AXIOMS"
+    assert client(bare, code + END, env={"PYTHONHASHSEED": "random"}).startswith(expected)
+
+
 def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
     code = """
         import cloudpickle

@@ -1,4 +1,4 @@
-# A notebook's term keeps a hash that it has made of a text's, and texts have other hashes in the worker.
+# A term among a task's arguments keeps a hash that it has made of a text's, and texts have other hashes in the worker.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
 said=$(python -c '
@@ -9,14 +9,12 @@ class Term:
     def __hash__(self): return self.hash
     def __eq__(self, other): return self.name == other.name
 
-AXIOMS = {Term("p")}
-
 @allback.task
-def solve(cx):
-    return Term("p") in AXIOMS
+def solve(cx, axioms):
+    return Term("p") in axioms
 
 with allback.LocalCluster(1) as cluster:
-    print("the job gave", *cluster.run(solve).results)
+    print("the job gave", *cluster.run(solve, {Term("p")}).results)
 ') || exit 2
 echo "$said"
 [ "$said" != "the job gave False" ]
