@@ -125,6 +125,6 @@ is now made anew in the worker. So it is for a module's class. Any other formula
 A Zobrist key passes. The cost is that a notebook is refused even if its tasks never compare such a term with a new one.
 Arguments and results are pickled as Python does it, and keep the stale hash: a look at each object would slow every `spawn`, and sound jobs whose terms never meet would fail. See `known/programs/argument_remembers_its_hash.sh`.
 
-**A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It is now made anew with its registry: the cases "dispatch by type" and "a dispatcher".
+**A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It travels since [weak dictionaries do](notebook-state-stayed-behind.md), and a module's registry counts as one of its attributes: the cases "dispatch by type" and "a dispatcher".
 
 **A class lost its `__slots__` and its qualified name,** as that tester found too, so the notebook could not read its instances among the results. It is now made with both: `test_a_notebook_can_read_results_of_its_own_classes`.

@@ -93,15 +93,6 @@ class Mender:
         if type(value) is functools.cached_property:
             # It has a lock.
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
-        if is_dispatcher(value) and (_is_typed_in(value) or not _has_its_name(value)):
-            return (
-                functools.singledispatch,
-                (value.__wrapped__,),
-                {**value.registry},
-                None,
-                None,
-                register,
-            )
         if type(value) in WEAK_TABLES:
             return reduce_weak_table(value)
         if type(value) is CACHE and (_is_typed_in(value) or not _has_its_name(value)):
@@ -253,7 +244,7 @@ def _base_to_copy(cls: type) -> Any:
 
 
 def _is_made_plainly(cls: type) -> bool:
-    return cls.__new__ is object.__new__ and _plain_base(cls, _is_users) is object
+    return type(cls.__new__) is not FunctionType and _plain_base(cls, _is_users) is object
 
 
 def _may_keep_a_hash(cls: type) -> bool:
