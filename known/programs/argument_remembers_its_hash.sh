@@ -1,7 +1,7 @@
 # A term among a task's arguments keeps a hash that it has made of a text's, and texts have other hashes in the worker.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-said=$(python -c '
+cat >main.py <<'END'
 import allback
 
 class Term:
@@ -13,8 +13,10 @@ class Term:
 def solve(cx, axioms):
     return Term("p") in axioms
 
-with allback.LocalCluster(1) as cluster:
-    print("the job gave", *cluster.run(solve, {Term("p")}).results)
-') || exit 2
+if __name__ == "__main__":
+    with allback.LocalCluster(1) as cluster:
+        print("the job gave", *cluster.run(solve, {Term("p")}).results)
+END
+said=$(python main.py) || exit 2
 echo "$said"
 [ "$said" != "the job gave False" ]
