@@ -19,6 +19,7 @@ import tempfile
 import threading
 import time
 import weakref
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
@@ -85,6 +86,29 @@ def modules_with_tasks() -> list[str]:
     return [name.removesuffix(".__init__") for name in names]
 
 
+class Watch(weakref.ref[Any]):
+    """A weak reference to something of the table with this number."""
+
+    __slots__ = ("number",)
+    number: int
+
+
+def _watch(it: object, number: int, dead: deque[Watch]) -> Watch:
+    # It may die on any thread and in the middle of any line, so the worker is told later.
+    watch = Watch(it, dead.append)
+    watch.number = number
+    return watch
+
+
+def _reap(watches: dict[int, Watch], dead: deque[Watch]) -> Iterator[int]:
+    """Takes the dead out of `watches`, and gives their numbers."""
+    while dead:
+        watch = dead.popleft()
+        if watches.get(watch.number) is watch:
+            del watches[watch.number]
+            yield watch.number
+
+
 class Worker:
     """The line to the worker, and what outlasts a task."""
 
@@ -98,7 +122,8 @@ class Worker:
         self.conversation = Conversation(None)
         self.kept: dict[Any, Any] = {}
         # The references that are alive, by their numbers in this task's conversation.
-        self.tables: dict[int, weakref.ref[TableRef]] = {}
+        self.tables: dict[int, Watch] = {}
+        self.dead_tables: deque[Watch] = deque()
         self._collect_at = 0.0
 
     def serve(self, name: str, arguments: bytes, count: int) -> None:
@@ -125,12 +150,14 @@ class Worker:
             began = time.monotonic()
             gc.collect()
             self._collect_at = began + min(10, 100 * (time.monotonic() - began))
+        self.dead_tables.clear()
         self.tables = {n: table for n, table in self.tables.items() if table() is not None}
 
     def renumber(self, first: int) -> None:
         """Those that were kept come after the new task's own."""
         self.tables = dict(enumerate(self.tables.values(), first))
         for number, reference in self.tables.items():
+            reference.number = number
             if (table := reference()) is not None:
                 table.number = number
 
@@ -205,7 +232,7 @@ class TableRef:
 
     def __init__(self, worker: Worker, number: int) -> None:
         self._worker, self.number = worker, number
-        worker.tables[number] = weakref.ref(self)
+        worker.tables[number] = _watch(self, number, worker.dead_tables)
 
     @cached_property
     def _about(self) -> list[str]:
@@ -243,9 +270,15 @@ class Conversation:
 
     def __init__(self, worker: Worker | None) -> None:
         self._to = worker
-        self._mapped: dict[int, mmap.mmap | bytes] = {}
+        self._copied: dict[int, bytes] = {}
+        self._mapped: dict[int, Watch] = {}
+        self._unmapped: deque[Watch] = deque()
+        # It stays without a view until room may be needed, since a loop may map one table again and again.
+        self._last_mapped: mmap.mmap | None = None
         # The line that takes the time out of its latest `limit`.
         self.without_time_limit = b""
+        # That line names its tables, so they must not be dropped.
+        self._instead: Call | None = None
         # A thread that outlives its task must not get a line in after `done`.
         self._lock = threading.RLock()
 
@@ -257,7 +290,9 @@ class Conversation:
 
     def end(self) -> None:
         with self._lock:
+            self._copied.clear()
             self._mapped.clear()
+            self._last_mapped = self._instead = None
             self._to = None
 
     def ask(self, words: str, text: bytes | None = None, data: bytes = b"") -> list[str]:
@@ -271,7 +306,7 @@ class Conversation:
         words, arguments = self._call("", instead, _place(instead))
         with self._lock:
             self._say(_line(f"limit {float(seconds)}{words}", arguments), is_urgent=True)
-            self.without_time_limit = _line(f"limit inf{words}", arguments)
+            self.without_time_limit, self._instead = _line(f"limit inf{words}", arguments), instead
 
     def cancel_scope(self) -> None:
         self._say(_line("cancel"))
@@ -299,6 +334,7 @@ class Conversation:
         self.ask(f"flush {_unsigned(name)}")
 
     def put(self, given: bytes | os.PathLike[str] | Writer, inner: Sequence[Any]) -> TableRef:
+        self._last_mapped = None
         if isinstance(given, Writer):
             with given.taken() as path:
                 return self.put(path, inner)
@@ -331,24 +367,30 @@ class Conversation:
 
     def map(self, table: TableRef) -> memoryview:
         with self._lock:
-            if table.number not in self._mapped:
-                _, length, path = self.ask(f"map {table.number}")
-                with open(path, "rb") as file:
-                    self._mapped[table.number] = (
-                        file.read()
-                        if int(length) <= COPIED_BYTES
-                        else mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
-                    )
-            return memoryview(self._mapped[table.number])
+            number = table.number
+            watch = self._mapped.get(number)
+            if (known := watch() if watch else self._copied.get(number)) is not None:
+                return memoryview(known)
+            self._last_mapped = None
+            _, length, path = self.ask(f"map {number}")
+            with open(path, "rb") as file:
+                if int(length) <= COPIED_BYTES:
+                    self._copied[number] = file.read()
+                    self._say(_line(f"unmap {number}"))
+                    return memoryview(self._copied[number])
+                mapped = mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
+            self._mapped[number], self._last_mapped = _watch(mapped, number, self._unmapped), mapped
+            return memoryview(mapped)
 
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
         start, stop = _unsigned(start), _unsigned(stop)
         if not start <= stop <= table.nbytes:
             raise ValueError(f"{table} has no bytes from {start} up to {stop}")
+        self._last_mapped = None
         return self._exchange(f"read {table.number} {start} {stop - start}")[1][0]
 
     def emit(self, value: object) -> None:
-        self._say(_result("emit", value))
+        self._say_result("emit", value)
 
     def offer(self, is_max: bool, name: str, value: Any, result: object) -> None:
         if not hasattr(value, "__index__") and math.isnan(value):
@@ -357,7 +399,7 @@ class Conversation:
         if isinstance(score, int) and not -(2**63) <= score < 2**63:
             raise OverflowError(f"{score} does not fit in 64 bits")
         sense = "max" if is_max else "min"
-        self._say(_result(f"offer {sense} {_name(name)} {score}", result), is_urgent=True)
+        self._say_result(f"offer {sense} {_name(name)} {score}", result, is_urgent=True)
 
     def best(self, name: str) -> float | None:
         if not 1 <= len(name.encode()) <= 256:
@@ -417,10 +459,29 @@ class Conversation:
         with self._lock:
             self._worker.line.say(lines, is_urgent=is_urgent)
 
+    def _say_result(self, start: str, value: object, *, is_urgent: bool = False) -> None:
+        if _pickling.is_plain(value):
+            text = json.dumps(value, ensure_ascii=False, separators=(",", ":")).encode()
+        else:
+            # The tables are held until the line is on its way.
+            data, tables = _pickling.dumps(value)
+            start, text = f"{start} pickle {_tables(tables)}", _pickling.to_line(data)
+        self._say(_line(start, text), is_urgent=is_urgent)
+
+    def _let_go(self) -> None:
+        """Tells the worker of the views and the references that have died."""
+        for number in _reap(self._mapped, self._unmapped):
+            self._say(_line(f"unmap {number}"))
+        for number in _reap(self._worker.tables, self._worker.dead_tables):
+            self._copied.pop(number, None)
+            self._say(_line(f"drop {number}"))
+
     def _exchange(
         self, words: str, text: bytes | None = None, data: bytes = b""
     ) -> tuple[list[str], list[bytes]]:
         with self._lock:
+            if self._unmapped or self._worker.dead_tables:
+                self._let_go()
             first, *rest = self._worker.line.ask(_line(words, text), data)
         return os.fsdecode(first).split(" ", 3)[1:], rest
 
@@ -438,13 +499,6 @@ def _line(words: str, text: bytes | None = None) -> bytes:
 
 def _place(call: Call) -> str:
     return "" if call[4] is None else f"key={call[4]}"
-
-
-def _result(start: str, value: object) -> bytes:
-    if _pickling.is_plain(value):
-        return _line(start, json.dumps(value, ensure_ascii=False, separators=(",", ":")).encode())
-    data, tables = _pickling.dumps(value)
-    return _line(f"{start} pickle {_tables(tables)}", _pickling.to_line(data))
 
 
 def _tables(tables: Iterable[Any]) -> str:

@@ -723,3 +723,37 @@ def do_without_a_void_reference(cx, note):
         return len(cx.map(_outside_kept[0])) if _outside_kept else 6
     except allback.Fenced:
         return 6
+
+
+def outlive_an_object(cx, path):
+    path.touch()
+    cx.put_object(str(path), call, unlink, path)
+    for _ in range(200):
+        cx.put(b"")
+        if not path.exists():
+            return True
+        time.sleep(0.1)
+    return False
+
+
+def unlink(cx, path):
+    path.unlink(missing_ok=True)
+
+
+def scan(cx, count, size):
+    tables = [cx.put(bytes([n]) * size) for n in range(count)]
+    return [cx.map(table)[-1] for table in tables * 2]
+
+
+def last_byte(cx, table):
+    return cx.map(table)[-1]
+
+
+def use_what_is_left(cx, size):
+    cx.limit(600, call, last_byte, cx.put(b"named by a limit"))
+    cx.spawn(call, last_byte, cx.put(b"\1" * size))
+    view = cx.map(cx.put(b"\2" * size))
+    cx.map(table := cx.put(b"\3" * size))
+    cx.kept["left"] = cx.put(b"")
+    cx.emit(view[-1])
+    cx.emit(cx.map(table)[-1])

@@ -39,6 +39,8 @@ pub(crate) enum Message<'a> {
     References(usize),
     About(usize),
     Keep(Vec<usize>),
+    Drop(usize),
+    Unmap(usize),
     Where,
     Emit(Given),
     Offer {
@@ -132,6 +134,8 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["references", table] => Message::References(number(table)?),
         ["about", table] => Message::About(number(table)?),
         ["keep", list] => Message::Keep(numbers(list)?),
+        ["drop", table] => Message::Drop(number(table)?),
+        ["unmap", table] => Message::Unmap(number(table)?),
         ["where"] => Message::Where,
         ["add", counter, amount] => Message::Add(free_name(counter)?, number(amount)?),
         ["max", counter, value] => Message::Max(free_name(counter)?, number(value)?),

@@ -1,5 +1,6 @@
 //! One run of a task: the prover speaks, and the worker does as it says.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
 use std::os::unix::ffi::OsStrExt;
@@ -79,9 +80,9 @@ fn converse(
     process.stderr.attribute_to(&task.name, cx);
     let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), arguments], &|| cx.is_cancelled())?;
-    let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
+    let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
     let has_begun = process.says_begin;
-    Conversation { process, program, has_begun, tables, mapped: Vec::new(), copies: None }
+    Conversation { process, program, has_begun, tables, mapped: HashMap::new(), copies: None }
         .obey(cx, 0)
 }
 
@@ -90,10 +91,10 @@ struct Conversation<'a> {
     program: Option<&'a TableRef>,
     /// Whether the prover has said anything of this task.
     has_begun: bool,
-    /// The prover names tables by their index here.
-    tables: Vec<TableRef>,
-    /// A table's file lasts for as long as it is mapped.
-    mapped: Vec<Mapped>,
+    /// The prover names tables by their index here. One that it has dropped leaves a gap.
+    tables: Vec<Option<TableRef>>,
+    /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
+    mapped: HashMap<usize, (Mapped, PathBuf)>,
     /// Has files that stand in for the small tables which the worker does not keep as files. They have
     /// names, since there may be more of them than it can keep open.
     copies: Option<TempDir>,
@@ -173,7 +174,12 @@ impl Conversation<'_> {
                     cx.flush(name)?;
                     self.answer(cx, &[b"flushed"])?;
                 }
-                Message::Map(index) => self.map(cx, &self.choose(&line, &[index])?[0])?,
+                Message::Map(index) => self.map(cx, index, &self.choose(&line, &[index])?[0])?,
+                Message::Unmap(index) => self.unmap(index),
+                Message::Drop(index) => {
+                    self.choose(&line, &[index])?;
+                    self.tables[index] = None;
+                }
                 Message::Read { table, offset, len } => {
                     let table = &self.choose(&line, &[table])?[0];
                     let bytes = cx.read(table, offset..offset.saturating_add(len))?;
@@ -198,7 +204,7 @@ impl Conversation<'_> {
                 Message::References(index) => {
                     let inner = cx.references(&self.choose(&line, &[index])?[0])?;
                     let words = format!("tables {} {}", self.tables.len(), inner.len());
-                    self.tables.extend(inner);
+                    self.tables.extend(inner.into_iter().map(Some));
                     self.answer(cx, &[words.as_bytes()])?;
                 }
                 Message::About(index) => {
@@ -221,7 +227,21 @@ impl Conversation<'_> {
         }
     }
 
-    fn map(&mut self, cx: &mut Context, table: &TableRef) -> Result<(), Error> {
+    fn map(&mut self, cx: &mut Context, index: usize, table: &TableRef) -> Result<(), Error> {
+        let path = match self.mapped.get(&index) {
+            Some((_, path)) => path.clone(),
+            None => self.map_anew(cx, index, table)?,
+        };
+        let words = format!("file {} {} ", table.id(), table.len());
+        self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
+    }
+
+    fn map_anew(
+        &mut self,
+        cx: &mut Context,
+        index: usize,
+        table: &TableRef,
+    ) -> Result<PathBuf, Error> {
         let bytes = cx.map_here(table)?;
         let path = match bytes.path() {
             Some(path) => path,
@@ -229,7 +249,7 @@ impl Conversation<'_> {
                 // A program's folder is removed even if this worker is killed.
                 let folder =
                     self.program.map_or_else(env::temp_dir, |_| self.process.folder.clone());
-                self.copy(&bytes, &folder).map_err(|cause| {
+                self.copy(index, &bytes, &folder).map_err(|cause| {
                     cx.excuse();
                     Error::Unpack { folder, cause }
                 })?
@@ -238,12 +258,19 @@ impl Conversation<'_> {
         let lent = &mut self.process.lent;
         let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
         lent.extend(new);
-        self.mapped.push(bytes);
-        let words = format!("file {} {} ", table.id(), table.len());
-        self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
+        self.mapped.insert(index, (bytes, path.clone()));
+        Ok(path)
     }
 
-    fn copy(&mut self, bytes: &[u8], folder: &Path) -> io::Result<PathBuf> {
+    fn unmap(&mut self, index: usize) {
+        let Some((_, path)) = self.mapped.remove(&index) else { return };
+        if self.copies.as_ref().is_some_and(|copies| path.starts_with(copies)) {
+            // Otherwise it goes with its folder.
+            _ = fs::remove_file(path);
+        }
+    }
+
+    fn copy(&mut self, index: usize, bytes: &[u8], folder: &Path) -> io::Result<PathBuf> {
         let copies = match &self.copies {
             Some(copies) => copies,
             None => {
@@ -252,7 +279,7 @@ impl Conversation<'_> {
                 self.copies.insert(private.tempdir_in(folder)?)
             }
         };
-        let path = copies.path().join(self.mapped.len().to_string());
+        let path = copies.path().join(index.to_string());
         fs::write(&path, bytes).map(|()| path)
     }
 
@@ -267,7 +294,7 @@ impl Conversation<'_> {
     }
 
     fn add_table(&mut self, cx: &Context, table: TableRef) -> Result<(), Error> {
-        self.tables.push(table);
+        self.tables.push(Some(table));
         self.answer(cx, &[format!("table {}", self.tables.len() - 1).as_bytes()])
     }
 
@@ -281,7 +308,7 @@ impl Conversation<'_> {
                 Output::Plain(value) => ("", json(&value)?.into(), Vec::new()),
             };
             let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
-            self.tables.extend(tables);
+            self.tables.extend(tables.into_iter().map(Some));
             self.answer(cx, &[words.as_bytes(), &text])
         })
     }
@@ -322,7 +349,7 @@ impl Conversation<'_> {
     fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {
         let table = |&index: &usize| {
             let missing = || breach(line, format!("the task has no table {index}"));
-            self.tables.get(index).cloned().ok_or_else(missing)
+            self.tables.get(index).cloned().flatten().ok_or_else(missing)
         };
         indices.iter().map(table).collect()
     }

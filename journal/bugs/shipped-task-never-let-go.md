@@ -1,0 +1,15 @@
+# A shipped task kept every table that it had put or mapped
+
+**Found by** a tester of the clients.
+
+A shipped Python task that put a table in each step, and dropped the one before, filled the disks and was run again for ever. One that mapped tables one after another failed its job
+for the memory budget. The same file worked on a worker that had it. The provers' protocol had no word for letting go, so the worker held all until `done`.
+
+It now has two, `drop` and `unmap`. Python notes which references and mappings die, and says so before its next question. The latest mapping stays until the next put, read or other map,
+since a loop may map one table again and again. A small table is copied, and so unmapped at once.
+
+**Tests.** `python/tests/test_letting_go.py`.
+
+**Cost.** Two optional lines in the protocol, so a worker's Python package must not be newer than its command. A loop that maps large tables by turns, and keeps no view, asks the worker each time.
+
+**Still open.** A task that asks nothing more keeps what it has dropped until it ends. That cannot grow. To say it at once would take a thread that speaks in the middle of the task's own calls.
