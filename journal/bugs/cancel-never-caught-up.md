@@ -11,3 +11,16 @@
 **Test.** `a_cancellation_catches_up_with_a_branch_that_opens_scopes_at_one_bank_after_another`, in the simulator.
 
 **Cost.** More batches between banks while nested scopes are cancelled: at most one to each bank for each entry.
+
+## A branch that waits for goals
+
+**How it showed.** The same tester had each level wait for a goal, all at one bank that was not the first. That branch was 31,000 levels deep after 30 s.
+
+**Cause.** A scope that waits is lifted, and then only the graph knew where it was nested. It cancelled each level as it heard of it, a round trip behind the branch.
+
+**Fix.** A part remembers the scope that it was lifted out of. When the graph hears of a scope whose outer one it has stopped, it tells all banks, and they cancel down the line by themselves. They must not do so for any
+cancellation: a part that closed before the graph had heard of that would have its continuation run on some of its results.
+
+**Test.** `a_cancellation_catches_up_with_a_branch_whose_scopes_each_wait_for_a_goal`, in `two_bank_stories.rs`.
+
+**Cost.** A new message between banks for each such scope, and some 40 bytes for each part. Snapshots have another encoding.

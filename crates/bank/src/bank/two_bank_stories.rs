@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 use super::scopes::Opening;
 use super::task::Task;
-use super::task_report::TaskReport;
+use super::task_report::{Ending, TaskReport};
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -720,4 +720,34 @@ fn results_that_are_too_large_fail_the_job_unless_they_have_overtaken_a_cancella
             assert_eq!(told, []);
         }
     }
+}
+
+#[test]
+fn a_cancellation_catches_up_with_a_branch_whose_scopes_each_wait_for_a_goal() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    talk(&mut first, &mut second);
+    let outermost = second.ledger.next_account();
+    for level in 0.. {
+        assert!(level < 200, "the branch stays ahead");
+        let tasks = &second.identities.live[&identity(&second)].tasks;
+        let finished = tasks.ids();
+        let label = tasks.values().map(Task::label).find(|it| !second.cancelled.covers(it));
+        let Some(label) = label else { break };
+        let wait = Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1);
+        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let sent = [Place::After(Members(2)), wait, Place::Anywhere].map(spawn).into();
+        commit(&mut second, Commit { finished, sent, ..Commit::default() });
+        if level == 3 {
+            let report = TaskReport::empty(second.ledger.issue(outermost).unwrap());
+            second.send_home(TaskReport { ending: Some(Ending::Cancelled), ..report });
+        }
+        // A message takes as long as five levels.
+        match level % 10 {
+            4 => hop(&mut second, &mut first),
+            9 => hop(&mut first, &mut second),
+            _ => {}
+        }
+    }
+    assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(true, 0)]));
 }
