@@ -221,6 +221,7 @@ Each says what happened, what found it, and what fixed it.
 - [A prover with an event loop lost most of its children](bugs/prover-output-did-not-block.md).
 - [A claim that lapsed was counted nowhere](bugs/lapsed-claim-not-counted.md).
 - [A stranger or a client could take what others need](bugs/callers-took-what-others-need.md).
+- [`events --follow` missed events without a word](bugs/follower-missed-events.md).
 - [A prover that died behind a filter hung its job](bugs/prover-died-behind-a-filter.md).
 - [A prover that asked on without reading hung its job](bugs/prover-asked-without-reading.md).
 - [A prover that was well within its memory was killed for it](bugs/prover-memory-counted-twice.md).
