@@ -36,6 +36,8 @@ NOTEBOOK = "__notebook__.pickle"
 INSTALLED = "__installed__.json"
 # The one that lists the modules which have travelled as the client has them.
 MODULES = "__modules__.json"
+# The one that names the folder from which `submit --program` has taken the files.
+ORIGIN = ".allback-origin"
 
 
 def is_in_notebook(module: str | None) -> bool:
@@ -126,6 +128,8 @@ def load_notebook(data: bytes) -> list[str]:
 
 def prefer_own_modules(folder: Path) -> None:
     """In a worker: a script may put its project first on the path, and this machine may have one there."""
+    if (folder / ORIGIN).exists():
+        _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder)
     if not (folder / MODULES).exists():
         return
     names = set(json.loads((folder / MODULES).read_bytes()))
@@ -139,6 +143,27 @@ def prefer_own_modules(folder: Path) -> None:
             own = [it for it in places if Path(os.path.abspath(it)).is_relative_to(folder)]
             spec = PathFinder.find_spec(name, own if path else [*own, str(folder)], target)
             return spec if spec and spec.origin else None
+
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
+
+
+def _stand_in_for(origin: Path, folder: Path) -> None:
+    """Wherever Python would look for a module in `origin`, it first looks at the copy in `folder`."""
+
+    @functools.cache
+    def with_copy(place: str) -> list[str]:
+        for path in map(Path, (os.path.normpath(place), os.path.realpath(place))):
+            if path.is_relative_to(origin):
+                return [str(folder / path.relative_to(origin)), place]
+        return [place]
+
+    class Finder:
+        @staticmethod
+        def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+            given = [it for it in (sys.path if path is None else path) if isinstance(it, str)]
+            places = [each for it in given for each in (with_copy(it) if it[:1] == "/" else [it])]
+            spec = PathFinder.find_spec(name, places, target) if places != given else None
+            return spec if spec and Path(spec.origin or "").is_relative_to(folder) else None
 
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 

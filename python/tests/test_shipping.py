@@ -1,5 +1,6 @@
 """Code that travels with its job, and what its tasks print."""
 
+import json
 import os
 import signal
 import sys
@@ -198,6 +199,34 @@ def test_the_command_ships_a_file_or_a_folder_and_names_a_failure(bare, tmp_path
     helper.write_text("import no_such_module\n")
     ran = command(bare, "submit", "worse", "answer", "--program=work.py", "--wait")
     assert "No module named 'no_such_module'" in ran.stdout
+
+
+ON_THE_PATH = """
+import sys, allback
+sys.path[:0] = %r
+
+@allback.task
+def late(cx, edited):
+    for path in edited:
+        open(path, "w").write("WORD = 'edited'")
+    import beside, inner, library
+    return " ".join([beside.WORD, inner.WORD, library.WORD])
+"""
+
+
+def test_the_commands_files_stand_in_for_their_folder_on_the_path(bare, tmp_path):
+    project, other = tmp_path / "project", tmp_path / "other"
+    (project / "lib").mkdir(parents=True)
+    other.mkdir()
+    (tmp_path / "link").symlink_to(project)
+    own = [
+        write(project, "WORD = 'sent'", it) for it in ("beside.py", "lib/inner.py", "library.py")
+    ]
+    write(other, "WORD = 'other'", "library.py")
+    write(project, ON_THE_PATH % [str(other), str(project), f"{tmp_path}/link/lib"], "work.py")
+    edited = json.dumps([[*map(str, own)]])
+    ran = command(bare, "submit", "path", "late", edited, "--program=project", "--wait")
+    assert ran.stdout.startswith('"sent sent other"'), ran.stdout + ran.stderr
 
 
 def test_a_folder_of_data_travels_with_the_code(bare, tmp_path):

@@ -18,6 +18,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 const CACHE_SIGNS: [&str; 2] = ["pyvenv.cfg", "CACHEDIR.TAG"];
 /// So much of a file is searched for a key, which may follow a chain of certificates.
 const PEM_BYTES: u64 = 1 << 16;
+/// The file that tells Python which folder a program was taken from.
+const ORIGIN: &str = ".allback-origin";
 
 /// Some files, and how to start a prover among them.
 ///
@@ -71,6 +73,7 @@ impl Program {
         let mut program = Program::new(Start::Python(Vec::new()));
         if path.is_dir() {
             program.add_folder(path)?;
+            program.note_origin(path)?;
             return Ok(program);
         }
         if is_secret(path) {
@@ -82,6 +85,7 @@ impl Program {
             let is_module = |path: &Path| is_python(path) || path.join("__init__.py").exists();
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
             program.add_entries(folder, Path::new(""), is_module)?;
+            program.note_origin(folder)?;
         } else {
             program.start = Start::Command(vec![format!("./{name}")]);
             program.files.values_mut().for_each(|file| file.is_executable = true);
@@ -131,6 +135,19 @@ impl Program {
             fs::create_dir_all(path.parent().unwrap_or(folder))?;
             OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)
         })
+    }
+
+    /// A script may put that folder on Python's path, and a worker may have other texts there. Any
+    /// other program goes without, so that it is the same from whichever folder it is submitted.
+    fn note_origin(&mut self, folder: &Path) -> Result<(), Error> {
+        let sets_path = |(name, file): (&PathBuf, &File)| {
+            is_python(name) && memchr::memmem::find(&file.bytes, b"sys.path").is_some()
+        };
+        if self.files.iter().any(sets_path) {
+            let origin = folder.canonicalize().map_err(unreadable(folder))?;
+            self.add_file(ORIGIN.into(), origin.into_os_string().into_encoded_bytes());
+        }
+        Ok(())
     }
 
     fn add_entries(

@@ -1,0 +1,12 @@
+# `submit --program` ran the worker's files
+
+**Found by** a tester of the clients.
+
+A script that put its own project on `sys.path`, by its full name, imported whatever the worker had there: `done`, with a later edit's answer. Python's client lists the modules that it ships, but the command cannot know
+which are meant, and a file beside the script need not be the one that the script imports under that name.
+
+So the program now says which folder it was taken from, and wherever Python would look in that folder it looks at the copy first.
+
+**Test.** `test_the_commands_files_stand_in_for_their_folder_on_the_path`.
+
+**Cost.** A program whose Python mentions `sys.path` is another program when it is submitted from another folder, so such a repeat under the same name is refused. One that changes the path without those words gets no such help.
