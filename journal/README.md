@@ -335,3 +335,4 @@ Each says what happened, what found it, and what fixed it.
 - [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).
 - [A shipped task kept every table that it had put or mapped](bugs/shipped-task-never-let-go.md).
 - [`submit --program` ran the worker's files](bugs/program-on-the-path.md).
+- [A script with a dot in its name could not pass its own objects](bugs/scripts-odd-names.md).

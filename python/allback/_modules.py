@@ -52,8 +52,16 @@ def name_main() -> None:
     main = sys.modules["__main__"]
     if not is_loading and getattr(main, "__file__", None):
         spec = getattr(main, "__spec__", None)
-        name = spec.name if spec else Path(main.__file__ or "").stem
-        sys.modules.setdefault(name, main)
+        sys.modules.setdefault(name_of_main(spec, Path(main.__file__ or "")), main)
+
+
+def name_of_main(spec: importlib.machinery.ModuleSpec | None, path: Path) -> str:
+    return spec.name if spec and spec.name != "__main__" else name_of_script(path)
+
+
+def name_of_script(path: Path) -> str:
+    """As a module. A dot would make it part of a package, and as `__main__` it would pass its guard."""
+    return "folder-main" if path.stem == "__main__" else path.stem.replace(".", "-")
 
 
 def load(modules: list[str], optional: Callable[[], list[str]]) -> None:
@@ -78,13 +86,14 @@ def _import(module: str) -> ModuleType:
     path = Path(module).absolute()
     if str(path.parent) not in sys.path:
         sys.path.insert(0, str(path.parent))
-    known = sys.modules.get(path.stem)
+    name = name_of_script(path)
+    known = sys.modules.get(name)
     if known and getattr(known, "__file__", None) == str(path):
         return known
     # A script's name need not end in `.py`.
-    loader = importlib.machinery.SourceFileLoader(path.stem, str(path))
-    spec = importlib.util.spec_from_file_location(path.stem, path, loader=loader)
+    loader = importlib.machinery.SourceFileLoader(name, str(path))
+    spec = importlib.util.spec_from_file_location(name, path, loader=loader)
     assert spec
-    script = sys.modules[path.stem] = importlib.util.module_from_spec(spec)
+    script = sys.modules[name] = importlib.util.module_from_spec(spec)
     loader.exec_module(script)
     return script

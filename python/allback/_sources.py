@@ -222,7 +222,7 @@ def of(module: str, *, is_new: bool = False) -> Source | None:
     if known and is_as_loaded and not is_new and (known.load is load or not load):
         return known
     if module == "__main__":
-        module = spec.name if spec and spec.name != "__main__" else path.stem
+        module = _modules.name_of_main(spec, path)
     try:
         if is_pinned:
             text = _pinned_text(path)

@@ -56,7 +56,10 @@ def main(modules: list[str]) -> NoReturn:
     threading.Thread(target=collect_cycles, daemon=True).start()
     types = [task._type for task in TASKS.values()]
     # One that is named here and has no task is versioned by the arguments that refer to it.
-    named = [Path(it).stem if os.sep in it or it.endswith(".py") else it for it in modules]
+    named = [
+        _modules.name_of_script(Path(it)) if os.sep in it or it.endswith(".py") else it
+        for it in modules
+    ]
     _sources.begin_tasks({task._module for task in TASKS.values()}, named)
     _sources.pin_in_children()
     variables.append((OWN_TEXTS, str(keep_texts())))

@@ -229,3 +229,29 @@ def test_workers_and_client_as_on_separate_machines(tmp_path):
             assert machine.wait(30) == 0
         assert not workers()
         assert cluster.status()["banks"][0]["totals"]["fenced"] == 1
+
+
+OWN_CLASS = """
+import dataclasses, allback
+
+@dataclasses.dataclass
+class Goal:
+    depth: int
+
+@allback.task
+def deepen(cx, goal):
+    return Goal(goal.depth + 1), "allback-program-" in __file__
+
+if __name__ == "__main__":
+    with allback.LocalCluster(1) as cluster:
+        assert cluster.run(deepen, Goal(1)).results == [(Goal(2), False)]
+        with allback.Client(cluster.join, credentials=cluster.dir / "credentials", ship=True) as it:
+            assert it.run(deepen, Goal(1)).results == [(Goal(2), True)]
+"""
+
+
+@pytest.mark.parametrize("name", ["prover.v2.py", "__main__.py"])
+def test_a_script_whose_name_is_no_modules(tmp_path, name):
+    script = write(tmp_path, OWN_CLASS, name)
+    ran = run(tmp_path if name == "__main__.py" else script, timeout=120)
+    assert ran.returncode == 0, ran.stderr

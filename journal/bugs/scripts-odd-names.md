@@ -1,0 +1,9 @@
+# A script with a dot in its name could not pass its own objects
+
+**Found by** a tester of the clients.
+
+Workers knew a script by its file's stem. Pickle took `prover.v2` for part of a package, and the `__main__.py` of `python app/` passed its guard in the worker. They are now `prover-v2` and `folder-main`, which no statement can import.
+
+**Test.** `test_a_script_whose_name_is_no_modules`.
+
+**Still open.** A zipapp's script is no file that a worker could import.
