@@ -336,3 +336,4 @@ Each says what happened, what found it, and what fixed it.
 - [A shipped task kept every table that it had put or mapped](bugs/shipped-task-never-let-go.md).
 - [`submit --program` ran the worker's files](bugs/program-on-the-path.md).
 - [A script with a dot in its name could not pass its own objects](bugs/scripts-odd-names.md).
+- [Python's writers lost bytes](bugs/writers-lost-bytes.md).

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 from . import _native
 from ._native import TableRef, Writer
 from ._task import Call, P, Task, call
+from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -29,7 +30,7 @@ class TableWriter(io.RawIOBase):
     """
 
     def __init__(self, native: Writer) -> None:
-        self._native = native
+        self._native, self._pid = native, os.getpid()
         # As in a file, two threads' calls must not be mixed.
         self._lock = threading.RLock()
 
@@ -37,6 +38,8 @@ class TableWriter(io.RawIOBase):
         return True
 
     def write(self, data: ReadableBuffer, /) -> int:
+        if os.getpid() != self._pid:
+            raise AllbackError("a forked child cannot write to its parent's writer")
         view = memoryview(data)
         if not view.nbytes:
             return 0

@@ -169,7 +169,7 @@ impl Client {
     }
 
     fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = (given.into_bytes(py)?, table::unwrap(inner));
+        let (bytes, inner) = given.with(py, inner)?;
         let put = move |client: &allback::Client| {
             if inner.is_empty() { client.put(bytes) } else { client.put_with(bytes, &inner) }
         };

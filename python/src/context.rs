@@ -135,7 +135,7 @@ impl Context {
     }
 
     fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = (given.into_bytes(py)?, table::unwrap(inner));
+        let (bytes, inner) = given.with(py, inner)?;
         self.wait(
             py,
             |cx| if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, &inner) },

@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyMemoryView;
 
-use crate::error::UncountedReference;
+use crate::error::{UncountedReference, raise};
 use crate::exit;
 
 /// A reference to a table: immutable bytes, saved in the cluster.
@@ -117,6 +117,17 @@ pub(crate) enum Given {
 }
 
 impl Given {
+    /// With the references that the table is to keep. If those are refused, a writer is not used up.
+    pub fn with(
+        self,
+        py: Python,
+        inner: Vec<TableRef>,
+    ) -> PyResult<(TableBytes, Vec<allback::TableRef>)> {
+        let inner = unwrap(inner);
+        allback::TableRef::check_count(&inner).map_err(raise)?;
+        Ok((self.into_bytes(py)?, inner))
+    }
+
     pub fn into_bytes(self, py: Python) -> PyResult<TableBytes> {
         match self {
             Given::Bytes(bytes) => Ok(Bytes::from_owner(bytes).into()),

@@ -757,3 +757,23 @@ def use_what_is_left(cx, size):
     cx.kept["left"] = cx.put(b"")
     cx.emit(view[-1])
     cx.emit(cx.map(table)[-1])
+
+
+def put_after_a_refusal(cx):
+    writer = cx.writer()
+    writer.write(b"kept")
+    try:
+        cx.put(writer, [cx.put(b"")] * 200_000)
+    except ValueError:
+        return bytes(cx.map(cx.put(writer)))
+
+
+def write_in_a_child(cx):
+    writer = cx.writer()
+    if not (child := os.fork()):
+        try:
+            writer.write(b"lost")
+        except allback.AllbackError:
+            os.execlp("true", "true")
+        os.execlp("false", "false")
+    return os.waitpid(child, 0)[1]

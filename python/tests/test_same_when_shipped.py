@@ -337,3 +337,12 @@ def test_a_submit_can_be_repeated_with_a_set_whose_members_share_their_axioms(cl
     job = client.submit(name, tasks.repeat, [same], 0)
     assert list(job.results()) == [[]]
     job.delete()
+
+
+def test_a_forked_child_is_refused_its_parents_writer(client):
+    assert client.run(call, tasks.write_in_a_child).results == [0]
+
+
+def test_a_put_with_too_many_references_leaves_its_writer(cluster):
+    assert cluster.run(call, tasks.put_after_a_refusal).results == [b"kept"]
+    assert tasks.put_after_a_refusal(cluster) == b"kept"

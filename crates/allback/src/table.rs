@@ -37,6 +37,12 @@ impl TableRef {
         Extent { len: self.len, nesting: self.nesting }
     }
 
+    /// Refuses references that are too many for one table, before its bytes are given away.
+    #[doc(hidden)]
+    pub fn check_count(references: &[TableRef]) -> Result<(), crate::Error> {
+        crate::payload::check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
+    }
+
     /// The table's id, as events and file names give it. An id keeps nothing alive.
     pub fn id(&self) -> TableId {
         self.handle.table()

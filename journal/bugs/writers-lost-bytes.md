@@ -1,0 +1,8 @@
+# Python's writers lost bytes
+
+**Found by** a tester of the clients.
+
+- What a forked child wrote to its parent's writer was dropped in silence, or hung the child, which lacks the writer's threads. It now raises, as `cx` does there.
+- A `put` with too many references had used up its writer. They are now counted first. A `put` that fails later, as for a fence, still uses it up.
+
+**Tests.** `test_a_forked_child_is_refused_its_parents_writer` and `test_a_put_with_too_many_references_leaves_its_writer`.
