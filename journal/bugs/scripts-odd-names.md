@@ -6,4 +6,4 @@ Workers knew a script by its file's stem. Pickle took `prover.v2` for part of a 
 
 **Test.** `test_a_script_whose_name_is_no_modules`.
 
-**Still open.** A zipapp's script is no file that a worker could import.
+A zipapp, whose job used to fail, now runs too: its tasks travel with the job.

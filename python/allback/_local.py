@@ -49,7 +49,8 @@ class LocalCluster(Client):
         threads, and holds `memory_budget` bytes of tables. With `dir`, jobs and pins outlast the
         cluster, and the next one resumes them. Workers import `modules`, given by name or path:
         by default, those that have defined a task so far. Tasks that are defined or edited later
-        travel with their jobs.
+        travel with their jobs. While a task waits for a table, another may use its slot and so its
+        process's globals, such as the state of `random`.
         """
         check_not_loading()
         # Edits so far are in what the workers get.
