@@ -313,6 +313,7 @@ Each says what happened, what found it, and what fixed it.
 - [A bank that failed during the hand-over of another kept its scopes open](bugs/hand-over-held-up.md).
 - [Tasks that moved to another queue filled a replica's memory](bugs/moved-tasks-stayed-in-memory.md).
 - [Tasks that only another bank could run all went there at once](bugs/strays-went-all-at-once.md).
+- [Tasks of many unknown types stopped a bank](bugs/many-unknown-kinds.md).
 - [Readers piled up on their table's worker](bugs/readers-piled-up.md).
 - [A restart of the workers failed a job that had tasks on disk](bugs/moving-tasks-counted-twice.md).
 - [Tables that were put long into an outage waited for the bank that was down](bugs/old-ids-in-a-circle.md).

@@ -118,7 +118,7 @@ pub struct Unmatched {
     pub name: Option<String>,
     /// Its fingerprint, which a worker logs for each of its types as it starts.
     pub fingerprint: String,
-    /// How many tasks wait.
+    /// How many tasks wait. A bank that has very many such types does not count them all.
     pub tasks: u64,
     /// The other fingerprints that go by that name, each with someone who has it.
     pub others: Vec<(String, String)>,

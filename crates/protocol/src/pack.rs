@@ -148,6 +148,14 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         self.top().pop_front()
     }
 
+    /// What `look` sees in one of the values.
+    pub fn example<R>(&self, look: impl FnOnce(&T) -> R) -> Option<R> {
+        match self.loose.back() {
+            Some(value) => Some(look(value)),
+            None => Some(look(&self.packs.last()?.copies().next()?)),
+        }
+    }
+
     /// Shows `visit` each value, oldest first.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.packs.iter().for_each(|pack| pack.visit(&mut visit));

@@ -224,6 +224,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.jobs.get(&job).map_or(0, Levels::len)
     }
 
+    /// What `look` sees in one of the best tasks of `job`.
+    pub fn example_of<R>(&self, job: JobId, look: impl FnOnce(&T) -> R) -> Option<R> {
+        self.jobs.get(&job)?.last_key_value()?.1.example(look)
+    }
+
     /// Shows `visit` every task.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.jobs.values().flat_map(Levels::values).for_each(|level| level.visit(&mut visit));

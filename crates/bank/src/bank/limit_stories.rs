@@ -7,9 +7,10 @@ use allback_protocol::commit::{
 };
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
-use allback_protocol::message::{Lane, Profile};
+use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::status::Verdict;
 use allback_protocol::task::{Counter, Kind, Label, Members, Output, Place, Spawn};
+use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
 use super::Bank;
@@ -802,4 +803,60 @@ fn a_job_is_told_why_it_waits_however_many_others_do() {
         let Reply::Job(job) = reply else { panic!("it was refused") };
         assert!(story.bank.unmatched(Some(job)).map(|wait| wait.account).eq([Some(job)]));
     }
+}
+
+/// A bank at which each of 20,000 tasks of one job has a type of its own, which no worker knows.
+fn many_unknown_kinds() -> (Story, JobId, Vec<Kind>) {
+    let mut story = Story::new(Rules::default());
+    story.apply(Command::SpillAbove(Some(1 << 18)));
+    let kinds = Vec::from_iter((0..20_000).map(|n| Kind::of(&format!("goal{n}"))));
+    let (bank, born) = (&mut story.bank, story.worker);
+    let mut share = bank.ledger.open();
+    for &kind in &kinds {
+        let task = Task::first(bank.ledger.split(&mut share), kind, Vec::new(), &[], born);
+        bank.place_here(Place::Anywhere, task);
+    }
+    while story.bank.is_behind() {
+        story.bank.apply(&[]);
+    }
+    assert!(story.bank.queues.all().count() < 100, "every entry visits them all");
+    assert!(story.bank.queues.len() == kinds.len() && story.bank.spilled_tasks() > 10_000);
+    (story, share.account(), kinds)
+}
+
+#[test]
+fn tasks_of_many_unknown_kinds_share_a_queue_and_are_still_explained_and_cancelled() {
+    let (mut story, job, _) = many_unknown_kinds();
+    let (bank, late) = (&mut story.bank, Kind::of("late"));
+    let share = bank.ledger.open();
+    let other = share.account();
+    bank.place_here(Place::Anywhere, Task::first(share, late, Vec::new(), &[], story.worker));
+    let waits = Vec::from_iter(bank.unmatched(Some(other)).map(|wait| wait.need));
+    assert!(matches!(&waits[..], [Need::Worker(it)] if it.fingerprint == late.to_string()));
+    bank.handle_cancel(job);
+    while bank.is_behind() {
+        bank.apply(&[]);
+    }
+    assert_eq!(bank.queues.len(), 1);
+}
+
+#[test]
+fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_elsewhere() {
+    let (mut story, job, kinds) = many_unknown_kinds();
+    let (here, elsewhere, bank) = (kinds[7000], kinds[9000], BankId(1));
+    let settle = |story: &mut Story, command| {
+        story.apply(command);
+        while story.bank.is_behind() {
+            story.bank.apply(&[]);
+        }
+    };
+    let types = |kind| [(kind, "goal")].into_iter().collect();
+    settle(&mut story, Command::Join(Profile { types: types(here), ..stranger() }));
+    assert_eq!(story.bank.identities.live.values().map(|it| it.tasks.len()).sum::<usize>(), 1);
+    let info = BankInfo { id: bank, nonce: 2, version: 1, replicas: Vec::new() };
+    story.bank.directory.learn(info);
+    settle(&mut story, Command::Types { bank, types: types(elsewhere) });
+    story.bank.directory.route(bank, true, true);
+    assert_eq!(story.bank.strays(bank), [((elsewhere, job), (0, 0))]);
+    assert_eq!(story.bank.queues.len(), kinds.len() - 1);
 }

@@ -116,7 +116,13 @@ impl Bank {
                 .filter(move |&job| only.is_none_or(|it| it == job))
                 .map(move |job| (job, kind, tasks.count(job, None, usize::MAX) as u64))
         });
-        by_job.take(MAX_LISTED).map(|(job, kind, tasks)| {
+        // Nobody counts the unsorted by type, so one task of each job stands for the rest.
+        let unsorted = self.queues.unsorted().in_memory();
+        let jobs = unsorted.jobs().filter(move |&job| only.is_none_or(|it| it == job));
+        let examples = jobs.filter_map(|job| {
+            Some((job, unsorted.example_of(job, |task| task.kind.without_results())?, 1))
+        });
+        by_job.chain(examples).take(MAX_LISTED).map(|(job, kind, tasks)| {
             let need = Need::Worker(self.describe_unmatched(job, kind, tasks));
             Wait { bank: self.id, account: Some(job), need }
         })

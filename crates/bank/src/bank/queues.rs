@@ -2,8 +2,11 @@
 //!
 //! The common queue has only tasks that every worker of this bank can run, so nothing that hands it out
 //! needs to ask. The others wait by kind. When all workers are alike, there are none.
+//!
+//! Every entry visits every queue, and tasks may have any number of kinds that no worker knows. So only a
+//! few of those get queues of their own, and the rest share one until a worker brings a new type.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::MIN_BLOB_BYTES;
@@ -24,16 +27,22 @@ use super::throttle::Throttle;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
+/// So many kinds that no worker knows are sure to have queues of their own.
+const UNKNOWN_KINDS: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Queues {
     /// The types that some worker of this bank knows.
     known: TaskTypes,
+    /// Those that some worker of any bank knows.
+    known_anywhere: BTreeSet<Kind>,
     /// Those that all of them know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
     common: ReadyQueue,
     by_kind: BTreeMap<Kind, ReadyQueue>,
+    /// Tasks of kinds that no worker of any bank knows, and that have found no room in `by_kind`.
+    unsorted: ReadyQueue,
     /// Tasks that have a better place to wait now, or lie on disk among many that are cancelled. They may be
     /// millions, and move a part at a time.
     displaced: Vec<ReadyQueue>,
@@ -105,13 +114,21 @@ impl Queues {
         self.by_kind.iter().filter(|(kind, _)| !self.known.contains(**kind))
     }
 
+    /// Those that have no queue of their own kind.
+    pub(super) fn unsorted(&self) -> &ReadyQueue {
+        &self.unsorted
+    }
+
     /// Every queue, those whose tasks are on their way to another included.
     pub(super) fn all(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.by_kind.values().chain(&self.displaced).chain([&self.common])
+        self.by_kind.values().chain(&self.displaced).chain([&self.common, &self.unsorted])
     }
 
     pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind.values_mut().chain(&mut self.displaced).chain([&mut self.common])
+        self.by_kind
+            .values_mut()
+            .chain(&mut self.displaced)
+            .chain([&mut self.common, &mut self.unsorted])
     }
 
     /// The queues that tasks are handed out from, each with its kind unless it is the common one.
@@ -121,14 +138,20 @@ impl Queues {
     }
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind_mut().map(|(_, tasks)| tasks)
+        self.by_kind.values_mut().chain([&mut self.common, &mut self.unsorted])
     }
 
     pub(super) fn push(&mut self, task: Task) {
         let kind = task.kind.without_results();
-        let is_common = self.is_common(kind);
-        let queue =
-            if is_common { &mut self.common } else { self.by_kind.entry(kind).or_default() };
+        let queue = if self.is_common(kind) {
+            &mut self.common
+        } else if self.by_kind.len() < self.known_anywhere.len() + UNKNOWN_KINDS
+            || self.known_anywhere.contains(&kind)
+        {
+            self.by_kind.entry(kind).or_default()
+        } else {
+            self.by_kind.get_mut(&kind).unwrap_or(&mut self.unsorted)
+        };
         queue.push(&task.label(), task);
     }
 
@@ -196,7 +219,11 @@ impl Queues {
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
-        if self.count_types(identities, directory) {
+        let is_less_common = self.count_types(identities, directory);
+        if self.count_kinds_anywhere(directory) && !self.unsorted.is_empty() {
+            self.displaced.push(std::mem::take(&mut self.unsorted));
+        }
+        if is_less_common {
             self.displaced.push(std::mem::take(&mut self.common));
         }
         for (kind, tasks) in std::mem::take(&mut self.by_kind) {
@@ -270,7 +297,7 @@ impl Queues {
     /// One of [`Queues::iter_mut`], and the job that has more in it than any has in any.
     fn next_to_spill(&self, cancelled: &Cancelled) -> Option<(usize, JobId)> {
         let most = self.spill_above?;
-        let queues = || self.by_kind.values().chain([&self.common]).enumerate();
+        let queues = || self.by_kind.values().chain([&self.common, &self.unsorted]).enumerate();
         if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {
             return None;
         }
@@ -284,6 +311,14 @@ impl Queues {
             }
         }
         largest.filter(|_| total > most).map(|(_, queue, job)| (queue, job))
+    }
+
+    /// Says whether any is new.
+    fn count_kinds_anywhere(&mut self, directory: &Directory) -> bool {
+        let all = directory.routes().iter().map(|route| &route.types).chain([&self.known]);
+        let kinds = all.flat_map(|types| types.iter().map(|(kind, _)| kind)).collect();
+        let before = std::mem::replace(&mut self.known_anywhere, kinds);
+        !self.known_anywhere.is_subset(&before)
     }
 
     /// Says whether a type has stopped being common.
