@@ -45,3 +45,13 @@ Its tasks can still read the operator's and the replicas' keys. A shield for eve
 **Test.** `no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls`.
 
 **Cost.** `allback credentials --add` needs a cluster with `--tls`, and a copy of an earlier credential ends with that flag. A folder that an older version has made stays as it is.
+
+## A script started the worker
+
+**Found by** a tester of the operator's tools. `up` looked for signs such as `--allow-programs` in the worker's command. Under `up --tls -- ./script` it found none, and a client's task read `ca.key`.
+
+**Fix.** With `--tls` or `--slurm`, every program of the user's own gets the shield. Not chosen: to have a bare worker refuse to start, since a script is the usual way on Slurm.
+
+**Test.** `a_worker_that_a_script_starts_sees_no_secret_either`.
+
+**Cost.** Such programs pay the shield's cost even if they run no caller's code. One that needs `sudo` or another setuid program must be started by hand, or by `allback slurm`.

@@ -253,8 +253,10 @@ impl Cluster {
 
     /// The folders that tasks must not see, if others than the owner can send their code. A shield has
     /// a price, such as that `sudo` fails behind it, so a cluster of the owner's alone does without.
+    /// Nothing tells what a user's own program does, so any is taken to run its callers' code.
     pub fn secrets(&self) -> Vec<PathBuf> {
-        if !(self.is_shared && self.options.runs_callers_code()) {
+        let may_run_code = self.options.allow_programs || !self.options.program.is_empty();
+        if !(self.is_shared && may_run_code) {
             return Vec::new();
         }
         let banks = self.nodes.iter().filter(|node| node.role == Role::Bank);

@@ -132,6 +132,23 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
 }
 
 #[test]
+fn a_worker_that_a_script_starts_sees_no_secret_either() {
+    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+        return;
+    }
+    let turn = Turn::take();
+    let (script, seen) = (turn.path("start.sh"), turn.path("seen"));
+    let look = "(cd ${ALLBACK_DIR%/*}; cat credentials/{ca.key,worker/node.key} bank-0-0/*)";
+    let text = format!("{look} >{}; exec {ALLBACK} worker --allow-programs", seen.display());
+    fs::write(&script, text).unwrap();
+    let up =
+        Up::with_program(&turn, &format!("{SMALL} --tls"), &["bash", script.to_str().unwrap()]);
+    assert!(up.dir.join("credentials/ca.key").exists());
+    let own_key = fs::read(up.dir.join("credentials/worker/node.key")).unwrap();
+    assert!(fs::read(seen).unwrap() == own_key);
+}
+
+#[test]
 fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_secret() {
     if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
         return;
