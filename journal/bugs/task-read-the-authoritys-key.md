@@ -55,3 +55,13 @@ Its tasks can still read the operator's and the replicas' keys. A shield for eve
 **Test.** `a_worker_that_a_script_starts_sees_no_secret_either`.
 
 **Cost.** Such programs pay the shield's cost even if they run no caller's code. One that needs `sudo` or another setuid program must be started by hand, or by `allback slurm`.
+
+## `restore` copied the key for a task
+
+**Found by** a tester of the operator's tools. A task left a link to `ca.key` in its worker's folder. `restore` followed it, and so put a copy where the shield covers nothing.
+
+**Fix.** `restore` leaves out every link, and names it. Not chosen: to make the link again, since a restored node would then write through it, perhaps into the backup.
+
+**Test.** `replicas::a_restore_copies_nothing_that_a_link_leads_to`.
+
+**Cost.** A backup that was put together from links must be copied first, or restored one data folder at a time.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use crate::exit::Exit;
-use crate::output::Output;
+use crate::output::{Output, note};
 
 /// Where in the new folder the copy is made. Nothing in it can be mistaken for a finished restore.
 const STAGING: &str = "restoring";
@@ -77,12 +77,16 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.is_file() {
+        let kind = entry.file_type()?;
+        if kind.is_symlink() {
+            // A task may have made it, so as to get a copy of a file that it cannot read.
+            note(format!("Left out {from:?}, which is a link."));
+        } else if kind.is_file() {
             fs::copy(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
             // A backup may well be read-only.
             let mode = fs::metadata(&to)?.permissions().mode();
             fs::set_permissions(&to, fs::Permissions::from_mode(mode | 0o200))?;
-        } else if from.is_dir() && !is_scratch(&entry.file_name()) {
+        } else if kind.is_dir() && !is_scratch(&entry.file_name()) {
             copy(&from, &to, restoration, restored)?;
         }
     }

@@ -555,6 +555,22 @@ impl<'a> Site<'a> {
 }
 
 #[test]
+fn a_restore_copies_nothing_that_a_link_leads_to() {
+    let turn = Turn::take();
+    drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls"));
+    let (backup, restored) = (turn.path("cluster"), turn.path("restored"));
+    let links = [("../credentials/ca.key", "worker-0/key"), ("credentials", "keys")];
+    for (target, link) in links {
+        std::os::unix::fs::symlink(target, backup.join(link)).unwrap();
+    }
+    let ran = run(allback("restore --name one --dir").args([&restored, &backup]));
+    assert!(restored.join("credentials/ca.key").exists());
+    for (_, link) in links {
+        assert!(!restored.join(link).exists() && ran.stderr.contains(link), "{link}");
+    }
+}
+
+#[test]
 fn a_restore_leaves_out_what_programs_have_left_and_writes_nothing_into_its_backup() {
     let turn = Turn::take();
     drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1"));
