@@ -123,6 +123,7 @@ fn excuse_order<T: Task>(
 ) -> Result<(), Error> {
     let (mut moved, mut excused, mut last) = (Places::default(), Places::default(), None);
     let fields = if given.is_cut { Places::default() } else { list_fields(task)? };
+    let mut has_field_moved = false;
     for _ in 0..REREADS {
         let written = Orders::of(&moved, task).ok_or_else(misread::<T>)?;
         let read = reread(given, payload, tables, |it: &T| Orders::of(&moved, it))?;
@@ -131,11 +132,16 @@ fn excuse_order<T: Task>(
         if !changes.is_subset(&moved) {
             // Some of these may only be around another that has moved. The next reading tells.
             moved.extend(changes);
-            last = None;
+            (last, has_field_moved) = (None, false);
             continue;
         }
-        if read.content != written.content || !changes.is_disjoint(&fields) {
+        if read.content != written.content {
             break;
+        }
+        // Equal sets may swap their orders, which shows only at the list around them, until they move in another way.
+        has_field_moved |= !changes.is_disjoint(&fields);
+        if has_field_moved {
+            continue;
         }
         match &last {
             None => excused.extend(sets_among(&changes, task, given, &written)),

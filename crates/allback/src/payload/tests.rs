@@ -390,6 +390,14 @@ fn a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set() {
 }
 
 #[test]
+fn a_list_of_equal_sets_is_accepted_though_they_may_swap_their_orders() {
+    for _ in 0..1000 {
+        let pair = || Listed::from(vec![1, 2]);
+        assert!(!is_refused((7, vec![pair(), pair()])));
+    }
+}
+
+#[test]
 fn a_copied_set_is_accepted_though_its_members_differ_only_in_their_order() {
     for _ in 0..100 {
         let words = HashSet::from(["abc", "acb", "bac", "bca", "cab", "cba"].map(String::from));
