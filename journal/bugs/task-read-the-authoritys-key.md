@@ -33,6 +33,9 @@ Not chosen: to forbid the move by a mount on each folder above. Linux forbids it
 
 **Test.** `a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_secret`.
 
+A tester of the fix found two holes. If `--dir` had a `..` or a link in it, a folder was covered under two names, the second cover failed, and the cluster ran with a warning and no shield. Now paths are resolved first.
+And a cover showed whatever was in `worker` at its path, where a task could leave a link to `ca.key`. Now it shows only what is in the credentials' own folder. The test is `a_folder_is_hidden_however_it_is_named_and_whatever_takes_its_place`.
+
 **What is left.** A later Slurm allocation, like a later `up`, knows only the paths. A replica's folder that is deleted and made anew is bare until the workers restart.
 
 ## Without `--tls`
@@ -43,6 +46,9 @@ Such a cluster has no shield, but it had a `client` credential, and a key to mak
 Its tasks can still read the operator's and the replicas' keys. A shield for every local cluster would end that, but would take from each `LocalCluster` its `sudo` and `ssh`, and from root's the [locks on cached tables](paged-in-unchecked.md).
 
 **Test.** `no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls`.
+
+A tester of the fix found that `--tls` also deleted credentials that the owner had copied over those. Now the note in the folder names the authority that may be replaced:
+`the_first_tls_keeps_credentials_that_the_owner_has_put_in_the_place_of_the_unasked_ones`.
 
 **Cost.** `allback credentials --add` needs a cluster with `--tls`, and a copy of an earlier credential ends with that flag. A folder that an older version has made stays as it is.
 

@@ -124,10 +124,10 @@ impl Owner {
         let folder = Folder::claim(dir)?;
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
         let credentials = dir.join("credentials");
+        let mut layout = Layout::open(&dir, &options, &mut ports)?;
         if options.needs_tls() {
             provide_credentials(&credentials, options.tls)?;
         }
-        let mut layout = Layout::open(&dir, &options, &mut ports)?;
         nodes::create_banks(&mut layout, &dir)?;
         let supervisor = Supervisor::new()?;
         let cluster = Cluster {
@@ -162,7 +162,14 @@ impl Owner {
 fn provide_credentials(dir: &Path, are_shared: bool) -> Result<()> {
     const UNSHARED: &str = "for-the-owner-alone";
     let unfinished = dir.with_extension("new");
-    if are_shared && dir.join(UNSHARED).exists() {
+    // The note names its authority, since the owner may have put others in their place.
+    let note = |dir: &Path| {
+        let why =
+            "Tasks can read these. For credentials to give to others, run `allback up --tls`.";
+        fs::read_to_string(dir.join("operator/ca.pem")).map(|it| format!("{why}\n{it}"))
+    };
+    let has_note = |note| fs::read_to_string(dir.join(UNSHARED)).is_ok_and(|it| it == note);
+    if are_shared && note(dir).is_ok_and(has_note) {
         _ = fs::remove_dir_all(&unfinished);
         fs::rename(dir, &unfinished)?;
     }
@@ -173,8 +180,7 @@ fn provide_credentials(dir: &Path, are_shared: bool) -> Result<()> {
         if !are_shared {
             fs::remove_file(unfinished.join("ca.key"))?;
             fs::remove_dir_all(unfinished.join("client"))?;
-            let why = "Tasks can read these. For credentials to give to others, run `allback up --tls`.\n";
-            fs::write(unfinished.join(UNSHARED), why)?;
+            fs::write(unfinished.join(UNSHARED), note(&unfinished)?)?;
         }
         fs::rename(unfinished, dir)?;
     }

@@ -29,9 +29,10 @@ const CAPABILITIES: [libc::c_ulong; 3] = [2, 19, 21];
 /// Starts processes that do not see some folders.
 #[derive(Clone)]
 pub struct Shield {
+    /// The first has the credentials.
     hidden: Vec<PathBuf>,
     /// The folders that were there at first. A task may move them, and then have its worker started anew.
-    pinned: Arc<[OwnedFd]>,
+    pinned: Arc<[Option<OwnedFd>]>,
     /// The workers share one user namespace, since they open each other's cached tables through `/proc`.
     /// Where a machine allows none, root can still mount, and is kept out of all that has more privileges.
     users: Option<Arc<File>>,
@@ -50,7 +51,7 @@ impl Shield {
     /// Gives none if there is nothing to hide, or if this machine allows no namespaces.
     pub fn new(hidden: Vec<PathBuf>) -> Option<Shield> {
         let first = hidden.first()?;
-        let pinned: Arc<[_]> = hidden.iter().flat_map(|it| open_folder(it.as_path())).collect();
+        let pinned: Arc<[_]> = hidden.iter().map(|it| open_folder(it.as_path()).ok()).collect();
         let tried = |users| {
             let (shield, mut nothing) = (
                 Shield { hidden: hidden.clone(), pinned: pinned.clone(), users },
@@ -99,31 +100,44 @@ impl Shield {
 
     /// One for each folder wherever it is now, and for any other that has taken its place.
     fn covers(&self) -> io::Result<Vec<Cover>> {
-        let mut places = BTreeMap::from_iter(self.hidden.iter().map(|it| (it.clone(), None)));
-        for folder in self.pinned.iter() {
-            if let Some(about) = fstat(folder).ok().filter(|it| it.st_nlink > 0) {
-                let path = fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd()))?;
-                // Two can have one path only if they are being moved about.
-                let pin = (about.st_dev, about.st_ino);
-                if places.insert(path, Some(pin)).flatten().is_some_and(|other| other != pin) {
-                    return Err(ErrorKind::ResourceBusy.into());
-                }
+        // As `/proc` spells them, or one folder would be covered twice.
+        let paths = self.hidden.iter().map(|it| fs::canonicalize(it).unwrap_or(it.clone()));
+        let paths: Vec<_> = paths.collect();
+        let mut places = BTreeMap::from_iter(paths.iter().map(|it| (it.clone(), None)));
+        let (mut keys, mut places_of_keys) = (paths[0].clone(), vec![paths[0].clone()]);
+        for (nth, folder) in self.pinned.iter().enumerate() {
+            let Some(folder) = folder else { continue };
+            let Some(about) = fstat(folder).ok().filter(|it| it.st_nlink > 0) else { continue };
+            let link = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
+            let (path, pin) = (fs::read_link(&link)?, (about.st_dev, about.st_ino));
+            if nth == 0 {
+                // Nothing is shown from a folder that a task has made, since that could lead to any secret.
+                keys = link;
+                places_of_keys.push(path.clone());
+            }
+            // Two can have one path only if they are being moved about.
+            if places.insert(path, Some(pin)).flatten().is_some_and(|other| other != pin) {
+                return Err(ErrorKind::ResourceBusy.into());
             }
         }
+        let keys_at = |path| places_of_keys.contains(path).then_some(keys.as_path());
         // The innermost first, since a cover would hide it.
-        places.iter().rev().map(|(path, &pin)| Cover::of(path, pin)).collect()
+        places.iter().rev().map(|(path, &pin)| Cover::of(path, pin, keys_at(path))).collect()
     }
 }
 
 impl Cover {
-    fn of(dir: &Path, pin: Option<(u64, u64)>) -> io::Result<Cover> {
+    /// It has copies of the [`SHOWN`] credentials among `keys`.
+    fn of(dir: &Path, pin: Option<(u64, u64)>, keys: Option<&Path>) -> io::Result<Cover> {
         let name = |path: &Path| CString::new(path.as_os_str().as_bytes());
         let mut cover = Cover { path: name(dir)?, pin, folders: Vec::new(), files: Vec::new() };
-        for folder in SHOWN.map(|role| dir.join(role.name())) {
-            let Ok(entries) = fs::read_dir(&folder) else { continue };
+        let Some(keys) = keys else { return Ok(cover) };
+        for role in SHOWN.map(Role::name) {
+            let Ok(entries) = fs::read_dir(keys.join(role)) else { continue };
+            let folder = dir.join(role);
             cover.folders.push(name(&folder)?);
-            for path in entries.flatten().map(|entry| entry.path()).filter(|it| it.is_file()) {
-                cover.files.push((name(&path)?, fs::read(&path)?));
+            for file in entries.flatten().filter(|it| it.path().is_file()) {
+                cover.files.push((name(&folder.join(file.file_name()))?, fs::read(file.path())?));
             }
         }
         Ok(cover)
@@ -212,4 +226,31 @@ fn a_process_behind_the_shield_may_lock_as_much_as_it_could_have_outside() {
     shield.apply(inside.args(["-c", "ulimit -l"])).unwrap();
     outside.args(["-c", "ulimit -l unlimited; ulimit -H -l"]);
     assert_eq!(inside.output().unwrap().stdout, outside.output().unwrap().stdout);
+}
+
+#[test]
+fn a_folder_is_hidden_however_it_is_named_and_whatever_takes_its_place() {
+    let top = tempfile::tempdir().unwrap();
+    let path = |name: &str| top.path().join(name);
+    ["a/keys", "a/bank", "z"].iter().for_each(|it| fs::create_dir_all(path(it)).unwrap());
+    if Shield::new(vec![path("z")]).is_none() {
+        return;
+    }
+    fs::create_dir(path("a/keys/worker")).unwrap();
+    fs::write(path("a/keys/worker/node.key"), "shown ").unwrap();
+    fs::write(path("a/keys/ca.key"), "secret ").unwrap();
+    let shield = Shield::new(vec![path("z/../a/keys"), path("z/../a/bank")]).unwrap();
+    let seen = || {
+        let mut look = Command::new("sh");
+        shield.apply(look.args(["-c", "cat $0/*/*/* $0/*/*/*/*"]).arg(top.path())).unwrap();
+        String::from_utf8(look.output().unwrap().stdout).unwrap()
+    };
+    assert_eq!(seen(), "shown ");
+
+    fs::rename(path("a"), path("moved")).unwrap();
+    for bait in ["a/keys/worker", "a/bank/worker"] {
+        fs::create_dir_all(path(bait)).unwrap();
+        std::os::unix::fs::symlink(path("moved/keys/ca.key"), path(bait).join("link")).unwrap();
+    }
+    assert_eq!(seen(), "shown shown ");
 }

@@ -193,6 +193,20 @@ fn no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls
 }
 
 #[test]
+fn the_first_tls_keeps_credentials_that_the_owner_has_put_in_the_place_of_the_unasked_ones() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, &format!("{SMALL} --allow-programs"));
+    let pids = [up.pids("worker"), up.pids("bank")].concat();
+    let (own, used) = (turn.path("own"), up.dir.join("credentials"));
+    drop(up);
+    eventually("the cluster is gone", || pids.iter().all(|&pid| is_gone(pid)));
+    allback_net::make_credentials(&own).unwrap();
+    run(Command::new("cp").arg("-rT").args([&own, &used]));
+    let _up = Up::new(&turn, &format!("{SMALL} --tls"));
+    assert!(fs::read(used.join("ca.key")).unwrap() == fs::read(own.join("ca.key")).unwrap());
+}
+
+#[test]
 fn a_stranger_at_one_address_fails_no_client() {
     let turn = Turn::take();
     let up = Up::new(&turn, &format!("{SMALL} --tls"));
