@@ -41,6 +41,16 @@ pub(crate) struct OpenFile {
     pub is_written: bool,
 }
 
+/// The files on which a process has a lock of a kind that its children inherit.
+pub(crate) fn locked_files(pid: u32) -> Vec<Channel> {
+    let is_lock = |line: &str| line.starts_with("lock:") && !line.contains("POSIX");
+    let is_locked = |file: &OpenFile| {
+        let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", file.number));
+        about.is_ok_and(|it| it.lines().any(is_lock))
+    };
+    open_files(pid).into_iter().flatten().filter(is_locked).map(|it| it.channel).collect()
+}
+
 pub(crate) fn open_files(pid: u32) -> io::Result<Vec<OpenFile>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {

@@ -26,7 +26,7 @@ use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::files::{Channel, Line, open_files};
+use crate::files::{Channel, Line, locked_files, open_files};
 use crate::leash::{Groups, Leash};
 use crate::message::{self, Message, Problem, Types};
 use crate::orphans::{Orphan, Orphans};
@@ -232,7 +232,12 @@ impl Process {
 
     /// Ends it and its family, but not the rest of its group: later tasks may count on a server there.
     fn retire(&mut self, orphan: Orphan) {
-        for pid in family::of(self.child.id()) {
+        let (family, inherited) = (family::of(self.child.id()), locked_files(orphan.pid));
+        // Its successor would wait for ever for a lock that it shares with the orphan, so then they all end.
+        if family.iter().flat_map(|&pid| locked_files(pid)).any(|it| inherited.contains(&it)) {
+            return;
+        }
+        for pid in family {
             // SAFETY: kill touches no memory.
             unsafe { libc::kill(pid as i32, libc::SIGKILL) };
         }

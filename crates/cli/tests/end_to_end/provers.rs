@@ -559,6 +559,21 @@ done"#;
 }
 
 #[test]
+fn an_orphan_does_not_keep_its_provers_lock_from_the_next_prover() {
+    const ALONE: &str = r#"exec 9>"$0"; flock 9; echo allback 1 step
+while read -r _ _ _ _ n; do
+    (sleep 600 &)
+    [ $n = 3 ] || echo "spawn step : $((n + 1))"
+    echo add steps 1; echo done
+done"#;
+    let turn = Turn::take();
+    let lock = turn.path("lock");
+    let words = ["sh", "-c", ALONE, lock.to_str().unwrap()];
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    assert_eq!(done(&submit(&up.client(), "step", "0")).counters["steps"], 4);
+}
+
+#[test]
 fn a_provers_limit_ends_at_its_done() {
     const TIDY: &str = r#"echo allback 1 prove give-up
 while read -r _ type _; do
