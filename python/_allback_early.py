@@ -23,6 +23,8 @@ _hashes = {}
 # Likewise, at a prompt: the module's `Survey.found` at the end of its import, and at the end of the
 # prompt's own. It is empty if that was not seen.
 began = {}
+# Likewise: the module that the prompt was importing.
+importers = {}
 # The modules that have been imported by one which is still running.
 _unsettled = []
 # A program that never imports allback spends under a second on surveys, by visiting so many objects.
@@ -160,7 +162,7 @@ def after_import(message, *arguments, usual=_frozen_importlib._verbose_message, 
             while _unsettled and not frame:
                 name, key = _unsettled.pop()
                 if began.get(key) and name in sys.modules:
-                    began[key][1] = _survey(sys.modules[name])
+                    began[key][1], importers[key] = _survey(sys.modules[name]), arguments[0]
     except Exception:  # noqa: BLE001
         # An import must not fail for this. Only the text then says how the module began.
         _unsettled.clear()
@@ -174,7 +176,7 @@ def _may_have_prompt():
     return not is_script or hasattr(sys, "ps1") or sys.flags.interactive
 
 
-def _forget(key, tables=(_hashes, began)):
+def _forget(key, tables=(_hashes, began, importers)):
     for table in tables:
         table.pop(key, None)
 

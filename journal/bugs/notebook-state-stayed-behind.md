@@ -25,3 +25,11 @@ A notebook that has opened a module's connection is refused, and so is one that 
 **Found by** its author, in a test. After `import rules` and then `import work`, which fills a registry of `rules`, a job that could not be shipped was refused.
 Now the modules that an import names are digested before it too. What it alone has changed is no reason to refuse a job that has that import: `test_a_job_need_not_be_shipped_for_what_its_own_imports_do`.
 That costs two more digests of those modules at each such import. It does not hold for an import that had acted before `import allback`.
+
+## It also refused a connection that an import opens, a log's handler, and a pool of threads
+
+**Found by** a tester of the fix. If `rules.py` called `base.use()` as it was imported, no notebook's task could use `rules`, though a worker's import opens that connection too.
+Now what cannot be pickled is passed over if it is as the job's own imports have left it: `test_a_connection_that_the_jobs_own_imports_open_need_not_travel`.
+It is still refused if the job lacks the outermost module of that import, or if a later import than `base`'s did it before `import allback`.
+
+A handler of logs that a module keeps stays behind like all logging, and the use of an executor is no change. Both are cases of `test_what_a_notebook_has_changed_in_a_module_travels`.

@@ -22,6 +22,7 @@ import traceback
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from importlib.machinery import SourceFileLoader
 from itertools import chain
@@ -75,8 +76,11 @@ class _Holder:
         self.settled: dict[Any, bytes | None] = {}
         # As later imports alone have left them, each with the modules that the notebook has imported.
         self.left_by: dict[Any, tuple[bytes | None, set[str]]] = {}
+        # The module that the notebook was importing as this one settled, if that is known.
+        self.importer: str | None = None
         # All whose identity is in those, so that nothing else gets that.
         self._kept: dict[int, object] = {}
+        self._left: dict[Any, object] = {}
         # The identities of the attributes that the import has made.
         self.made = {name: id(value) for name, value in _attributes(it).items()}
 
@@ -104,6 +108,7 @@ class _Holder:
             name
             for name in changed
             if self.made.get(name) != id(values[name]) or not _is_a_packages(values[name])
+            if not issubclass(type(values[name]), Handler)
         ]
         gone = [Change(self.place, name, ()) for name in before if name not in values]
         changes = [*gone, *(Change(self.place, name, (values[name],)) for name in changed)]
@@ -115,6 +120,17 @@ class _Holder:
             expected, modules = self.left_by.get(name, (self.settled.get(name), set()))
             if digest != before.get(name) == expected:
                 self.left_by[name] = digest, {*modules, module}
+                self._left[name] = _attributes(self.it).get(name)
+
+    def made_by(self, modules: set[str]) -> set[Any]:
+        """The attributes that are as the imports of these modules alone have left them."""
+        left = self.settled_by(modules)
+        return {
+            name
+            for name, digest in self.digests(to_keep=False).items()
+            if digest == left.get(name)
+            if self.importer in modules or self.settled.get(name) == self.imported.get(name)
+        }
 
     def settled_by(self, modules: set[str]) -> dict[Any, bytes | None]:
         left = {name: it for name, (it, by) in self.left_by.items() if by <= modules}
@@ -260,14 +276,13 @@ class Travelling:
         if _sources.of("__main__"):
             return False
         before = len(self.changes) + len(self.entries)
-        for module in sorted({*modules} - self._modules):
-            self._modules.add(module)
+        new = {*modules} - self._modules
+        self._modules |= new
+        for module in sorted(new):
             for holder in _noted.get(module, ()):
                 parts: Parts = {}
-                changes = holder.changes(holder.imported, parts)
-                for change in changes:
+                for change in self._take(holder.changes(holder.imported, parts), CHANGED, holder):
                     parts.pop(change.name, None)
-                self._take(changes, CHANGED)
                 values = _attributes(holder.it)
                 self._caches |= {id(it): it for it in values.values() if type(it) is CACHE}
                 for name in parts.keys() & values.keys():
@@ -281,10 +296,18 @@ class Travelling:
             self._take_entries(cache, pickled)
         return len(self.changes) + len(self.entries) > before
 
-    def _take(self, changes: list[Change], need: str) -> None:
-        if unfit := [(it, why) for it in changes if (why := self._hindrance(it))]:
-            refuse([it for it, _ in unfit], unfit[0][1], need)
-        self.changes += changes
+    def _take(
+        self, changes: list[Change], need: str, holder: _Holder | None = None
+    ) -> list[Change]:
+        """Those that travel. One of `holder` that cannot is not missed if the job's imports make it."""
+        whys = [(it, self._hindrance(it)) for it in changes]
+        unfit = [(it, why) for it, why in whys if why]
+        made = holder.made_by(self._modules) if holder and unfit else ()
+        if lost := [(it, why) for it, why in unfit if it.name not in made]:
+            refuse([it for it, _ in lost], lost[0][1], need)
+        fit = [it for it, why in whys if not why]
+        self.changes += fit
+        return fit
 
     def _hindrance(self, change: Change) -> str | None:
         try:
@@ -512,7 +535,7 @@ def _settle() -> None:
     new = [*dict.fromkeys(_unsettled)]
     _unsettled.clear()
     for holder in (it for module in new[:-1] for it in _noted.get(module, ())):
-        holder.settled = holder.digests(to_keep=True)
+        holder.settled, holder.importer = holder.digests(to_keep=True), new[-1]
     _doubt_what_follows(new)
 
 
@@ -571,6 +594,8 @@ def _note_early(name: str) -> None:
 
     _note(name, is_imported)
     by_identity = {id(it.it): it for it in _noted[name]}
+    for each in _noted[name]:
+        each.importer = witness.importers.get(id(module.__loader__))
     for then, digests in zip(began, ("imported", "settled"), strict=True):
         for key in {*then, *now} if then else ():
             holder = by_identity.get(key[0])
@@ -798,8 +823,10 @@ class _Digester(pickle.Pickler):
             # Only in its place can a worker tell whether draws from such a one count.
             counts = mark != _chance.UNSEEN or id(value) in _generators
             return int, (self.identity(value, True), repr(mark), state if counts else None)
-        # The worker's logging is its own.
-        is_own = kind.__name__ == "memmap" or issubclass(kind, Handler)
+        # The worker's logging and threads are its own.
+        is_own = (
+            kind.__name__ == "memmap" or issubclass(kind, Handler) or kind is ThreadPoolExecutor
+        )
         if not self.identity(value, is_own or _is_code(value)):
             with suppress(Exception):
                 own = reduce_weak_table if kind in WEAK_TABLES else copyreg.dispatch_table.get(kind)

@@ -429,6 +429,11 @@ RULES = """
     SORTS = [Sort("p")]
     @functools.singledispatch
     def kind(it): return "any"
+    from concurrent.futures import ThreadPoolExecutor
+    THREADS = ThreadPoolExecutor(1)
+    def log_to_stderr():
+        global HANDLER
+        LOG.addHandler(HANDLER := logging.StreamHandler())
 """
 CHANGES = {
     "a variable": ("rules.N = 1000", "rules.N, rules.STEPS['up'](1)"),
@@ -478,6 +483,8 @@ CHANGES = {
         "rules.ALL",
     ),
     "a decimal context": ("rules.third(3)", "rules.third(5)"),
+    "a handler": ("rules.log_to_stderr()", "rules.N"),
+    "threads": ("rules.THREADS.submit(int).result()", "rules.THREADS.submit(int).result()"),
     "a log": ("rules.LOG.warning('')", "rules.N"),
     "a library with a flag": (
         "rules.size(-1); rules.__stays_behind__ = ['_libc', 'READY']",
@@ -933,3 +940,24 @@ def test_a_seed_that_cannot_be_told_from_draws_fails_the_job(bare):  # noqa: F81
     put({"rules.py": GENERATORS % ("np.random.RandomState(os.getpid())", "")})
     code = "import rules\nrules.G.seed(5)\ndef answer(): return rules.draw()"
     assert "each import seeds `rules.G` in another way" in client(bare, code + END)
+
+
+@pytest.mark.parametrize(
+    ("start", "answer", "expected"),
+    [
+        ("import allback, rules", "rules.ask()", "True"),
+        ("import allback, base, rules", "rules.ask()", "True"),
+        ("import allback, rules, later", "later.rules.ask()", "True"),
+        ("import rules, allback", "rules.ask()", "True"),
+        ("import allback, rules, base", "base.BASE is None", "`base.BASE` has changed"),
+        ("import allback, base, rules", "base.BASE is None", "`base.BASE` has changed"),
+        ("import rules, base, allback", "base.BASE is None", "`base.BASE` has changed"),
+        ("import allback, base, rules; base.use(); base.use()", "rules.ask()", "`base.BASE` has"),
+    ],
+)
+def test_a_connection_that_the_jobs_own_imports_open_need_not_travel(bare, start, answer, expected):  # noqa: F811
+    base = "import sqlite3\nBASE = None\ndef use():\n global BASE\n BASE = sqlite3.connect('')"
+    rules = "import base\nbase.use()\ndef ask(): return base.BASE.execute('select 7').fetchone()"
+    put({"base.py": base, "rules.py": rules, "later.py": "import rules"})
+    code = f"{start}\nclient = allback.Client()\ndef answer(): return {answer}{END}"
+    assert output("-c", code, env=join_env(bare)).startswith(expected)
