@@ -186,6 +186,8 @@ _holders: dict[int, _Holder] = {}
 _arrays: dict[int, tuple[weakref.ref[Any], Place]] = {}
 # Likewise their random generators, each as it was then.
 _generators: dict[int, tuple[object, Place, _chance.Seeding]] = {}
+# The modules that were imported before this package.
+_noted_early: set[str] = set()
 # The modules that have been imported by one which is still running.
 _unsettled: list[str] = []
 # The holders of earlier modules that those name, with their digests from before they ran.
@@ -230,6 +232,7 @@ def note_imports() -> None:
         if _is_watched(name) and not _is_running(sys.modules[name]):
             with _harmless(name):
                 _note_early(name)
+                _noted_early.add(name)
                 if has_changes:
                     _doubt_what_follows([name])
                 has_changes |= any(None in it.settled.values() for it in _noted[name])
@@ -363,9 +366,12 @@ def reduce(value: Any) -> Any:
             return getattr, (value.__self__, name)
     if id(value) in _generators:
         _, (module, *names), imported = _generators[id(value)]
-        # It may have been seeded before anything could see that.
-        is_in_doubt = imported.mark == _chance.UNSEEN and imported == _chance.seeding_of(value)
-        if module in sys.modules and not is_in_doubt:
+        now = _chance.seeding_of(value)
+        # It may have been seeded or drawn from unseen, so one that the notebook has gets its state.
+        is_in_doubt = module in _noted_early and now.mark == imported.mark
+        if is_in_doubt and (now == imported or _is_in_notebook(value)):
+            imported = _chance.Seeding()
+        if module in sys.modules:
             change = Change((module, *names[:-1]), names[-1], ())
             how = (
                 () if change.stays_behind() else (str(change), *_chance.resumption(value, imported))
@@ -497,6 +503,7 @@ def _note(module: str, is_imported: Callable[[Place, object], bool] = lambda *_:
 
 
 def _forget(module: str) -> None:
+    _noted_early.discard(module)
     for holder in _noted.pop(module, ()):
         del _holders[id(holder.it)]
     for key in [key for key, (_, place) in _arrays.items() if place[0] == module]:
@@ -704,6 +711,15 @@ def _overwrite(module: ModuleType, names: list[object], array: Any) -> Any:
     return array
 
 
+def _is_in_notebook(generator: object) -> bool:
+    """Whether a variable there has it, one of its methods, or a module's object that has it."""
+    values = [*vars(sys.modules["__main__"]).values()]
+    objects = [it for it in values if id(it) in _holders and not _is_code(it)]
+    values += [part for it in objects for part in _attributes(it).values()]
+    values += [it.__self__ for it in values if type(it) in (MethodType, BuiltinMethodType)]
+    return any(it is generator for it in values)
+
+
 def _resume(module: ModuleType, names: list[object], *how: Any) -> Any:
     own = _find(module, names)
     return _chance.resume(own, *how) if how else own
@@ -850,7 +866,7 @@ def _try_unpickling(change: Change) -> None:
             if value is id:
                 return NotImplemented
             is_there = _is_code(value) or type(value) in METHODS or id(value) in _holders
-            if is_there or type(value).__module__ == "__main__":
+            if is_there or id(value) in _generators or type(value).__module__ == "__main__":
                 kept.append(value)
                 return id, (len(kept) - 1,)
             if hasattr(type(value), "__del__"):

@@ -961,3 +961,21 @@ def test_a_connection_that_the_jobs_own_imports_open_need_not_travel(bare, start
     put({"base.py": base, "rules.py": rules, "later.py": "import rules"})
     code = f"{start}\nclient = allback.Client()\ndef answer(): return {answer}{END}"
     assert output("-c", code, env=join_env(bare)).startswith(expected)
+
+
+@pytest.mark.parametrize("later", ["", "G.random()"])
+@pytest.mark.parametrize("generator", SEEDED)
+def test_a_generator_that_was_drawn_from_before_allback_goes_on(bare, generator, later):  # noqa: F811
+    put({"rules.py": GENERATORS % (generator, "")})
+    code = (
+        "import rules\nfrom rules import G\nG.random()\nimport allback\nclient = allback.Client()"
+    )
+    code += f"\n{later}\ndef answer(): return G.random(), rules.draw(){END}"
+    assert output("-c", code, env=join_env(bare)) == "True"
+
+
+def test_a_generator_of_the_users_own_class_goes_on(bare):  # noqa: F811
+    dice = "import random\nclass Dice(random.Random):\n def __init__(self, n): super().__init__(n)"
+    put({"rules.py": dice + "\nG = Dice(1)"})
+    code = "import rules\nrules.G.random()\ndef answer(): return rules.G.random()"
+    assert client(bare, code + END) == "True"
