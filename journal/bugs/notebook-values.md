@@ -128,3 +128,5 @@ Arguments and results are pickled as Python does it, and keep the stale hash: a 
 **A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It travels since [weak dictionaries do](notebook-state-stayed-behind.md), and a module's registry counts as one of its attributes: the cases "dispatch by type" and "a dispatcher".
 
 **A class lost its `__slots__` and its qualified name,** as that tester found too, so the notebook could not read its instances among the results. It is now made with both: `test_a_notebook_can_read_results_of_its_own_classes`.
+
+A tester of the fix for kept hashes found that it refused the commonest term, with `hash((op, *args))`, which had worked in a task that put none into a set. That form and `(op, tuple(args))` are now made anew too: `test_no_term_arrives_with_a_stale_hash`.

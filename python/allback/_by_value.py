@@ -276,7 +276,8 @@ def _remembered_hash(instance: object, attributes: dict[str, Any]) -> dict[str, 
         return {}
     others = [it for name, it in attributes.items() if name not in kept]
     few = [*others[:3], type(instance), type(instance).__name__]
-    for hashed in chain(others, [tuple(others)], *(permutations(few, n) for n in (1, 2, 3))):
+    tuples = chain(*(permutations(few, n) for n in (1, 2, 3)))
+    for hashed in chain(others, [tuple(others)], tuples, _respelt(few)):
         with suppress(Exception):
             if hash(hashed) == own:
                 return dict.fromkeys(kept, _Step(hash, hashed))
@@ -288,6 +289,16 @@ def _remembered_hash(instance: object, attributes: dict[str, Any]) -> dict[str, 
             "anew, or set one PYTHONHASHSEED everywhere"
         )
     return {}
+
+
+def _respelt(values: list[object]) -> Iterator[object]:
+    """Tuples of them as a term's hash often has them: `(op, tuple(args))` or `(op, *args)`."""
+    for parts in chain(*(permutations(values, n) for n in (1, 2, 3))):
+        *first, last = parts
+        if type(last) is list:
+            yield (*first, tuple(last))
+        if type(last) is list or type(last) is tuple:
+            yield (*first, *last)
 
 
 def _is_numbers(value: object) -> bool:

@@ -323,6 +323,8 @@ def answer(): return [rules.cost(Term()), Term().size]
     ("formula", "name", "more", "expected"),
     [
         ("hash(name)", "'p'", "", "True"),
+        ("hash(('Term', *name))", "('p', 'q')", "", "True"),
+        ("hash(('Term', tuple(name)))", "['p', 'q']", "", "True"),
         ("hash(name) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
         ("hash(name) ^ 1", "(1, 2)", "", "True"),
         ("hash(name) ^ 1", "'p'", "def __reduce__(self): return Term, (self.name,)", "True"),
