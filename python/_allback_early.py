@@ -77,8 +77,15 @@ class Survey:
 
     def _attributes(self, owner):
         is_class = issubclass(type(owner), type)
+        # A proxy has a property of that name, which may make what it stands for.
+        ways = (vars(it).get("__dict__") for it in type(owner).__mro__)
+        is_proxy = any(issubclass(type(it), property) for it in ways)
         try:
-            own = (type if is_class else object).__getattribute__(owner, "__dict__")
+            own = (
+                {}
+                if is_proxy
+                else (type if is_class else object).__getattribute__(owner, "__dict__")
+            )
         except AttributeError:
             own = {}
         # Python keeps its own caches under such names.
@@ -118,7 +125,7 @@ class Survey:
                 return ()
             with view:
                 self._spend(view.nbytes // STEP_BYTES)
-                return [source_hash(0, view.tobytes())]
+                return [source_hash(0, view if view.c_contiguous else view.tobytes())]
         if not self._is_users(kind) or issubclass(kind, type):
             return ()
         if kind.__dictoffset__:

@@ -15,3 +15,5 @@ It keeps no object and pickles none. What differs at `import allback` counts as 
 
 **What is left.** The insides of an installed package's object are not looked at, since they may change by themselves. After a million objects, after a reload, and without the `.pth` file, only literals are compared.
 Changes to installed packages stay behind, since nothing tells them from those packages' own state, which has their threads and files: `known/programs/notebook_changes_a_module.sh`.
+
+**A tester of the fix** found that, in programs that never import `allback`, the survey ran a lazy proxy's `__dict__` property, and copied arrays of up to 256 MB. It now does neither, unless an array is not in C's order: `test_a_prompt_without_allback_neither_runs_a_proxy_nor_copies_an_array`.

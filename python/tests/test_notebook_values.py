@@ -981,3 +981,18 @@ def test_a_generator_of_the_users_own_class_goes_on(bare):  # noqa: F811
     put({"rules.py": dice + "\nG = Dice(1)"})
     code = "import rules\nrules.G.random()\ndef answer(): return rules.G.random()"
     assert client(bare, code + END) == "True"
+
+
+def test_a_prompt_without_allback_neither_runs_a_proxy_nor_copies_an_array():
+    rules = """
+        import numpy as np
+        class Lazy:
+            @property
+            def __dict__(self): return print("made") or {}
+        SETTINGS, TABLE = Lazy(), np.zeros(10_000_000)
+    """
+    put({"rules.py": rules})
+    code = (
+        "import numpy, tracemalloc as t; t.start(); import rules; print(t.get_traced_memory()[1])"
+    )
+    assert int(output("-c", code)) < 100_000_000
