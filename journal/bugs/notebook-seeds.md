@@ -24,6 +24,6 @@ A seed of numpy's with over 96 bits is taken for the system's unless one of the 
 ## The fix lost draws that were made before `import allback`
 
 **Found by** a tester of the fix. After `from rules import G`, `G.random()` and `import allback`, a task drew the first number again. Such a generator had travelled as a copy, and now stood for the worker's own.
-One of a module that was imported first now gets the notebook's state if the notebook has it: `test_a_generator_that_was_drawn_from_before_allback_goes_on`. If only the module has it, those draws still stay behind.
+One of a module that was imported first now gets the notebook's state if the notebook's own code names it: `test_a_generator_that_was_drawn_from_before_allback_goes_on`. If only the module does, those draws still stay behind.
 
 A generator whose class needs arguments was refused once it had been drawn from, though no copy is made of it: `test_a_generator_of_the_users_own_class_goes_on`.

@@ -21,7 +21,7 @@ import sys
 import traceback
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from importlib.machinery import SourceFileLoader
@@ -267,6 +267,8 @@ class Travelling:
     def __init__(self, dumps: Callable[[object], bytes]) -> None:
         self.changes: list[Change] = []
         self.entries: list[Entry] = []
+        # The identities of the modules' generators that the notebook's own values lead to.
+        self.named: set[int] = set()
         self._dumps = dumps
         self._modules: set[str] = set()
         # The attributes that stay behind so far, each with the objects that it has.
@@ -279,6 +281,8 @@ class Travelling:
         if _sources.of("__main__"):
             return False
         before = len(self.changes) + len(self.entries)
+        if not before:
+            self.named = _generators.keys() & pickled.keys()
         new = {*modules} - self._modules
         self._modules |= new
         for module in sorted(new):
@@ -355,7 +359,7 @@ def _is_among(change: Change, changes: list[Change]) -> bool:
     return any(change[:2] == it[:2] for it in changes)
 
 
-def reduce(value: Any) -> Any:
+def reduce(value: Any, named: Container[int]) -> Any:
     """An object that an import has made stands for the worker's own, since `is` may compare them."""
     if type(value) in (MethodType, BuiltinMethodType) and _chance.is_generator(value.__self__):
         # Such as `random.randint`, which must draw from the generator that `random.seed` seeds.
@@ -367,11 +371,11 @@ def reduce(value: Any) -> Any:
     if id(value) in _generators:
         _, (module, *names), imported = _generators[id(value)]
         now = _chance.seeding_of(value)
-        # It may have been seeded or drawn from unseen, so one that the notebook has gets its state.
-        is_in_doubt = module in _noted_early and now.mark == imported.mark
-        if is_in_doubt and (now == imported or _is_in_notebook(value)):
+        # It may have been seeded or drawn from before anything could see that.
+        is_in_doubt = module in _noted_early and now.state and now.mark == imported.mark
+        if is_in_doubt and id(value) in named:
             imported = _chance.Seeding()
-        if module in sys.modules:
+        if module in sys.modules and not (is_in_doubt and now == imported):
             change = Change((module, *names[:-1]), names[-1], ())
             how = (
                 () if change.stays_behind() else (str(change), *_chance.resumption(value, imported))
@@ -709,15 +713,6 @@ def _overwrite(module: ModuleType, names: list[object], array: Any) -> Any:
                 own[...] = array
             return own
     return array
-
-
-def _is_in_notebook(generator: object) -> bool:
-    """Whether a variable there has it, one of its methods, or a module's object that has it."""
-    values = [*vars(sys.modules["__main__"]).values()]
-    objects = [it for it in values if id(it) in _holders and not _is_code(it)]
-    values += [part for it in objects for part in _attributes(it).values()]
-    values += [it.__self__ for it in values if type(it) in (MethodType, BuiltinMethodType)]
-    return any(it is generator for it in values)
 
 
 def _resume(module: ModuleType, names: list[object], *how: Any) -> Any:

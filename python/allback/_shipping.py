@@ -17,7 +17,7 @@ import marshal
 import os
 import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from graphlib import TopologicalSorter
 from importlib.machinery import ModuleSpec, PathFinder
@@ -96,7 +96,8 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     if more.changes or any(map(is_in_notebook, names)):
         whole = notebook, tasks, _sources.with_tasks(inner), subclasses, more.changes, more.entries
         python = _python() if any(type(it) is CodeType for it in met) else b""
-        files[NOTEBOOK] = python + b"\n" + _dumps((_changes.Settings(more.changes), whole), None)
+        settings = _changes.Settings(more.changes)
+        files[NOTEBOOK] = python + b"\n" + _dumps((settings, whole), None, named=more.named)
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
@@ -243,7 +244,12 @@ def _python() -> bytes:
     return f"{sys.version_info.major}.{sys.version_info.minor}".encode()
 
 
-def _dumps(value: object, met: list[Any] | None, pickled: dict[int, object] | None = None) -> bytes:
+def _dumps(
+    value: object,
+    met: list[Any] | None,
+    pickled: dict[int, object] | None = None,
+    named: Container[int] = (),
+) -> bytes:
     """With `met`, it only lists there the modules, classes and functions that `value` needs."""
     base: Any = pickle.Pickler
     if is_in_notebook("__main__"):
@@ -270,7 +276,7 @@ def _dumps(value: object, met: list[Any] | None, pickled: dict[int, object] | No
                 return _revive, (definition, value.name, value._priority, value._key)
             if base is pickle.Pickler:
                 return NotImplemented
-            own = _changes.reduce(value)
+            own = _changes.reduce(value, named)
             return mender.reduce(value) if own is NotImplemented else own
 
     file = io.BytesIO()

@@ -906,6 +906,8 @@ def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generat
         ("", "np.random.RandomState()", ""),
         ("", "np.random.default_rng(os.getpid())", ""),
         ("import rules", "random.Random()", ""),
+        ("from rules import *", "random.Random()", ""),
+        ("from rules import *", "np.random.default_rng(os.getpid())", ""),
     ],
 )
 def test_workers_do_not_draw_alike_from_a_generator_that_nobody_has_seeded(
