@@ -359,8 +359,11 @@ def _is_among(change: Change, changes: list[Change]) -> bool:
     return any(change[:2] == it[:2] for it in changes)
 
 
-def reduce(value: Any, named: Container[int]) -> Any:
-    """An object that an import has made stands for the worker's own, since `is` may compare them."""
+def reduce(value: Any, named: Container[int] | None) -> Any:
+    """An object that an import has made stands for the worker's own, since `is` may compare them.
+
+    `named` is `Travelling.named`. Until that is known, any generator may need its module.
+    """
     if type(value) in (MethodType, BuiltinMethodType) and _chance.is_generator(value.__self__):
         # Such as `random.randint`, which must draw from the generator that `random.seed` seeds.
         home, name = sys.modules.get(type(value.__self__).__module__), value.__name__
@@ -373,7 +376,7 @@ def reduce(value: Any, named: Container[int]) -> Any:
         now = _chance.seeding_of(value)
         # It may have been seeded or drawn from before anything could see that.
         is_in_doubt = module in _noted_early and now.state and now.mark == imported.mark
-        if is_in_doubt and id(value) in named:
+        if is_in_doubt and (named is None or id(value) in named):
             imported = _chance.Seeding()
         if module in sys.modules and not (is_in_doubt and now == imported):
             change = Change((module, *names[:-1]), names[-1], ())

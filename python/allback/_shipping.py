@@ -248,7 +248,7 @@ def _dumps(
     value: object,
     met: list[Any] | None,
     pickled: dict[int, object] | None = None,
-    named: Container[int] = (),
+    named: Container[int] | None = None,
 ) -> bytes:
     """With `met`, it only lists there the modules, classes and functions that `value` needs."""
     base: Any = pickle.Pickler

@@ -967,14 +967,15 @@ def test_a_connection_that_the_jobs_own_imports_open_need_not_travel(bare, start
     assert output("-c", code, env=join_env(bare)).startswith(expected)
 
 
+@pytest.mark.parametrize("answer", ["G.random()", "G.random(), rules.draw()"])
 @pytest.mark.parametrize("later", ["", "G.random()"])
 @pytest.mark.parametrize("generator", SEEDED)
-def test_a_generator_that_was_drawn_from_before_allback_goes_on(bare, generator, later):  # noqa: F811
+def test_a_generator_that_was_drawn_from_before_allback_goes_on(bare, generator, later, answer):  # noqa: F811
     put({"rules.py": GENERATORS % (generator, "")})
     code = (
         "import rules\nfrom rules import G\nG.random()\nimport allback\nclient = allback.Client()"
     )
-    code += f"\n{later}\ndef answer(): return G.random(), rules.draw(){END}"
+    code += f"\n{later}\ndef answer(): return {answer}{END}"
     assert output("-c", code, env=join_env(bare)) == "True"
 
 
