@@ -71,3 +71,6 @@ A tester of the fix found that `--tls` also deleted credentials that the owner h
 **Test.** `replicas::a_restore_copies_nothing_that_a_link_leads_to`.
 
 **Cost.** A backup that was put together from links must be copied first, or restored one data folder at a time.
+
+**That fix hid a loss,** as a tester of the fix found. If the folder of a bank or worker, or a worker's `tables`, was a link, `restore` left it out and exited with 0. Now it exits with 1 for any link, but one in a worker's folder that is none of the
+worker's own files and leads to no folder. It still restores the rest, so that a task cannot prevent the restore of a read-only backup. The test is `a_restore_fails_if_a_link_may_have_stood_for_data`.

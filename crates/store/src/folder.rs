@@ -575,6 +575,13 @@ pub fn restore_folder(root: &Path, restoration: Restoration) -> io::Result<bool>
     fs::rename(marker(old), marker(restoration.cluster(old))).map(|()| true)
 }
 
+/// Whether `path` is among what a worker keeps in its folder `root`. Tasks may have left other things there.
+pub fn is_part_of_folder(root: &Path, path: &Path) -> bool {
+    let name = path.strip_prefix(root).unwrap_or(path).to_string_lossy();
+    path.starts_with(root.join("tables"))
+        || ["disk-", "cluster-", DAMAGED].iter().any(|marker| name.starts_with(marker))
+}
+
 /// The folder's id, if it has one. It fails if another release has made the folder.
 fn find_disk(root: &Path) -> io::Result<Option<DiskId>> {
     for entry in fs::read_dir(root)? {

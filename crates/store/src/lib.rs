@@ -62,7 +62,7 @@ mod writer;
 
 pub use cache::{Counted, Lent, Mapped, Reader};
 pub use error::StoreError;
-pub use folder::restore_folder;
+pub use folder::{is_part_of_folder, restore_folder};
 pub use given::TableBytes;
 pub use home::SendHome;
 pub use nested::Nested;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use allback_net::make_private;
 use allback_protocol::Restoration;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::exit::Exit;
@@ -33,6 +33,9 @@ pub struct Args {
 struct Restored {
     replicas: usize,
     workers: usize,
+    /// The links that were left out, and may have stood for the cluster's data.
+    #[serde(skip)]
+    missing: Vec<PathBuf>,
 }
 
 pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
@@ -66,7 +69,15 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
     fs::remove_dir(staging)?;
     File::open(&dir)?.sync_all()?;
 
-    let Restored { replicas, workers } = restored;
+    let Restored { replicas, workers, ref missing } = restored;
+    // The rest is restored all the same, or a task could prevent that by leaving a link.
+    if let Some(link) = missing.first() {
+        bail!(
+            "restored all but links, such as {link:?}. If any stood for the cluster's data, put a \
+             copy of that in its place, empty {} and restore again. If none did, nothing is missing",
+            dir.display()
+        );
+    }
     let text = format!("Restored {replicas} replicas' and {workers} workers' data as `{name}`.");
     out.print(restored, text)?;
     Ok(Exit::Success)
@@ -81,6 +92,7 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
         if kind.is_symlink() {
             // A task may have made it, so as to get a copy of a file that it cannot read.
             note(format!("Left out {from:?}, which is a link."));
+            restored.missing.push(from);
         } else if kind.is_file() {
             fs::copy(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
             // A backup may well be read-only.
@@ -91,7 +103,13 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
         }
     }
     restored.replicas += usize::from(allback_replica::restore_folder(to, restoration)?);
-    restored.workers += usize::from(allback_store::restore_folder(to, restoration)?);
+    if allback_store::restore_folder(to, restoration)? {
+        restored.workers += 1;
+        // Tasks work here, and their links are no loss. But any folder may be that of another node.
+        restored.missing.retain(|link| {
+            !link.starts_with(from) || link.is_dir() || allback_store::is_part_of_folder(from, link)
+        });
+    }
     Ok(())
 }
 

@@ -571,6 +571,27 @@ fn a_restore_copies_nothing_that_a_link_leads_to() {
 }
 
 #[test]
+fn a_restore_fails_if_a_link_may_have_stood_for_data() {
+    let turn = Turn::take();
+    drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1"));
+    let (backup, restored) = (turn.path("cluster"), turn.path("restored"));
+    let restore = || {
+        _ = fs::remove_dir_all(&restored);
+        run(allback("restore --json --name one --dir").args([&restored, &backup]))
+    };
+    std::os::unix::fs::symlink("lock", backup.join("worker-0/of-a-task")).unwrap();
+    restore().json();
+    fs::write(backup.join("worker-0/tables/0.99"), "").unwrap();
+    for part in ["bank-0-0", "worker-0", "worker-0/tables", "worker-0/tables/0.99"] {
+        let (link, elsewhere) = (backup.join(part), turn.path("elsewhere"));
+        fs::rename(&link, &elsewhere).unwrap();
+        std::os::unix::fs::symlink(&elsewhere, &link).unwrap();
+        assert_eq!(restore().code, Some(1), "{part}");
+        fs::remove_file(&link).and_then(|()| fs::rename(elsewhere, link)).unwrap();
+    }
+}
+
+#[test]
 fn a_restore_leaves_out_what_programs_have_left_and_writes_nothing_into_its_backup() {
     let turn = Turn::take();
     drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1"));
