@@ -29,7 +29,8 @@ With a save of 5 s, or a bank whose syncs took 1 or 1.7 s, a job with one flush 
 
 To count a flush as stuck only while its tables are obstructed would not have been enough: a bank that slow looks as if it were down, and any other wait for it would still have been handed back for ever.
 So the favour is now given in each job. Four jobs can have it at once on a worker. A fifth takes it from a run that has got nowhere for 30 s in one wait, which is then unseated.
+The run that has had it longest never loses it. A tester of the fix found, by reading and with a story, that five jobs with longer waits could otherwise take it from each other for ever.
 
-**Tests.** `a_slow_wait_is_outlasted_though_another_job_waits_for_ever` and `few_runs_are_favoured…`, in `waits.rs`.
+**Tests.** `a_slow_wait_is_outlasted_though_another_job_waits_for_ever`, `one_run_outlasts_a_very_slow_wait…` and `few_runs_are_favoured…`, in `waits.rs`.
 
 **Cost.** Up to four more threads or provers than `--waiting-tasks`, where it was one. A slow flush beside stuck runs still loses its first run. Beside many stuck jobs, it is chance which of them gets a place that has come free.

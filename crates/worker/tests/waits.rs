@@ -164,6 +164,16 @@ fn few_runs_are_favoured_and_one_that_has_long_got_nowhere_makes_way() {
 }
 
 #[test]
+fn one_run_outlasts_a_very_slow_wait_however_many_jobs_want_its_favour() {
+    let mut story = Story::new();
+    let first = story.wait_again_in(0);
+    for serial in 1..10 {
+        let _other = story.wait_again_in(serial);
+        assert!(!story.is_unseated_within(31, &first));
+    }
+}
+
+#[test]
 fn a_run_whose_results_get_its_job_throttled_waits_on_but_is_not_unseated() {
     for is_seated in [false, true] {
         let mut story = Story::new();

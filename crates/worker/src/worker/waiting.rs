@@ -125,9 +125,10 @@ impl Worker {
             return at == run.0;
         }
         if favoured.len() == MAX_FAVOURED {
+            // The first keeps its place, or jobs whose waits are all slower than this would unseat each other for ever.
             let is_hopeless = |(at, wait): &(&usize, &mut Wait)| {
                 now >= wait.stuck_since + FAVOURED_PATIENCE
-                    && favoured.iter().any(|(it, _)| it == *at)
+                    && favoured[1..].iter().any(|(it, _)| it == *at)
             };
             let Some((at, wait)) = by_run.iter_mut().find(is_hopeless) else { return false };
             (wait.is_seated, wait.since) = (true, wait.stuck_since);
