@@ -13,3 +13,15 @@
 **Test.** `provers::a_prover_that_dies_behind_a_filter_is_noticed`.
 
 **Cost.** A look at a silent prover's open files twice a second.
+
+## One that ended between tasks had the next one charged
+
+**Found by** a tester of the fix: behind `cat`, a prover that exits after each task failed 2 jobs of 6.
+
+**Cause.** The filter was at rest, and took the next task, so that seemed to have been read.
+
+**Fix.** The worker also looks for a lost stage before it gives a task. If it finds one, and the prover ends without a word, the task goes to a new prover uncharged.
+
+**Test.** `provers::no_task_is_charged_for_a_prover_that_ends_between_tasks_behind_a_filter`.
+
+**Cost.** One more look at the family before each task of a prover that does not say `begin`.

@@ -103,6 +103,8 @@ pub(crate) struct Process {
     pub folder: PathBuf,
     /// Whether it has said anything since it was given its task.
     has_spoken: bool,
+    /// Whether its pipeline had lost a stage before that. A filter in front then takes the task all the same.
+    was_broken: bool,
     /// The orphan with its line for which it was retired. That lives on, but can no longer write there.
     orphan: Option<u32>,
     /// The retired provers whose place it has taken. Their orphans end with it, as its own do.
@@ -159,6 +161,10 @@ impl Process {
             return Err(Error::Restless);
         }
         self.may_speak = true;
+        let pid = self.child.id();
+        self.was_broken = !(self.is_own || self.says_begin)
+            && family::of(pid).len() > 1
+            && rest::has_lost_a_stage(pid, &self.line);
         let first = if std::mem::take(&mut self.is_prompted) { &[] } else { TASK.0 };
         self.say(&[&[first, TASK.1], parts].concat(), is_cancelled)?;
         if self.says_begin { self.hear_begin(is_cancelled) } else { Ok(()) }
@@ -461,6 +467,7 @@ impl Process {
             lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: true,
+            was_broken: false,
             orphan: None,
             predecessors: Vec::new(),
             is_reaped: false,
@@ -547,6 +554,7 @@ impl Process {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
+        let was_idle = was_idle || (self.was_broken && !self.has_spoken);
         Error::Ended { status, last_words, was_idle, was_killed }
     }
 

@@ -725,3 +725,16 @@ select.select([], [], [])
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", POLLER]);
     assert_eq!(done(&submit(&up.client(), "poll", "0")).counters["blocks"], 1);
 }
+
+#[test]
+fn no_task_is_charged_for_a_prover_that_ends_between_tasks_behind_a_filter() {
+    // It ends only once the filter has passed on the first byte of the next task, so that the filter lives on.
+    const ONCE: &str = "echo allback 1 once; read -r _; echo done; head -c 1 >/dev/null";
+    let turn = Turn::take();
+    let words = ["sh", "-c", r#"cat | sh -c "$0""#, ONCE];
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    let client = up.client();
+    for _ in 0..3 {
+        assert_eq!(done(&submit(&client, "once", "0")).tally.requeued, 0);
+    }
+}
