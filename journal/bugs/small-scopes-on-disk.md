@@ -12,6 +12,9 @@ For fewer it would not pay to move the others. They are read as before, but an e
 
 **Tests.** `cancelled_members_that_are_next_on_disk_come_back_as_fast_as_they_can_be_dropped` in `ready_queue.rs`, and `members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_among_them`, in `limit_stories.rs`.
 
+The script that first showed it still failed on a busy machine, since it counted the time between any two tasks' ends. A tester of the fix confirmed that each such gap came before the cancellation, while the task that fills the scopes ran or slept.
+In five runs the verdict came 0.8 to 1.6 s after the cancellation, against 15.6 s in one without the fix.
+
 **Cost.** Files of tasks have another encoding, and up to about 8 bytes more for each member of a small scope. While the others move, they are handed out a file at a time, best file first, and not strictly by priority.
 
 **What is left.** The lists are still read. If no two neighbours are in one scope, that is a look-up for each task: a bank needed 5 s of a busy core for 500,000 scopes with 10 million members of random priorities, against 1.4 s for 20 million in 50,000 scopes of one priority.
