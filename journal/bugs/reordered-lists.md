@@ -17,7 +17,7 @@ The same is assumed of a map that then cannot be read, and never of an `IndexMap
 **A list that a task keeps** was then excused too, if its `Deserialize` passed it through a set. But a copy is made only to be written, so a `Vec` or `VecDeque` that lies in the task's own memory is none, and the task's code sees its order.
 Such a field is now never excused: `a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set`. One behind a pointer, or that hand-written code writes, cannot be seen to be the task's.
 To write the task again from inside, and compare addresses, would show those, but would deadlock on a field under a `Mutex`.
-A tester of the fix found that it refused a sound task now and then: equal sets in such a list may swap their orders, which shows only at the list. So it is read on, until those are seen to move themselves.
+A tester of the fix found that it refused a sound task now and then: equal sets in such a list may swap their orders, which shows only at the list. So it is read on, until those are seen to move themselves. Any other list whose members differ in more than such sets had been refused in that way before.
 The test is `a_list_of_equal_sets_is_accepted_though_they_may_swap_their_orders`.
 
 **What no check can do.** Take a set that its own code copies into a list, and any other list whose `Deserialize` passes it through such a set. They make the same calls to serde, with the same bytes, at every reading.

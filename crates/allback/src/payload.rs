@@ -123,7 +123,7 @@ fn excuse_order<T: Task>(
 ) -> Result<(), Error> {
     let (mut moved, mut excused, mut last) = (Places::default(), Places::default(), None);
     let fields = if given.is_cut { Places::default() } else { list_fields(task)? };
-    let mut has_field_moved = false;
+    let mut is_unexplained = false;
     for _ in 0..REREADS {
         let written = Orders::of(&moved, task).ok_or_else(misread::<T>)?;
         let read = reread(given, payload, tables, |it: &T| Orders::of(&moved, it))?;
@@ -132,15 +132,12 @@ fn excuse_order<T: Task>(
         if !changes.is_subset(&moved) {
             // Some of these may only be around another that has moved. The next reading tells.
             moved.extend(changes);
-            (last, has_field_moved) = (None, false);
+            (last, is_unexplained) = (None, false);
             continue;
         }
-        if read.content != written.content {
-            break;
-        }
         // Equal sets may swap their orders, which shows only at the list around them, until they move in another way.
-        has_field_moved |= !changes.is_disjoint(&fields);
-        if has_field_moved {
+        is_unexplained |= read.content != written.content || !changes.is_disjoint(&fields);
+        if is_unexplained {
             continue;
         }
         match &last {

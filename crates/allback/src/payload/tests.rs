@@ -394,6 +394,7 @@ fn a_list_of_equal_sets_is_accepted_though_they_may_swap_their_orders() {
     for _ in 0..1000 {
         let pair = || Listed::from(vec![1, 2]);
         assert!(!is_refused((7, vec![pair(), pair()])));
+        assert!(!is_refused(vec![(1, pair()), (2, pair())]));
     }
 }
 
