@@ -333,6 +333,7 @@ Each says what happened, what found it, and what fixed it.
 - [A wide task's scopes were opened only to be dropped](bugs/scopes-opened-to-be-dropped.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
 - [The waits of a cancelled scope still crossed a slow link](bugs/waits-of-a-cancelled-scope.md).
+- [Large tasks for a hungry bank were all copied in one entry](bugs/large-tasks-for-another-bank.md).
 - [Slurm was not asked for nodes while tasks waited, or kept idle ones](bugs/slurm-stood-still.md).
 - [A shipped task kept every table that it had put or mapped](bugs/shipped-task-never-let-go.md).
 - [`submit --program` ran the worker's files](bugs/program-on-the-path.md).

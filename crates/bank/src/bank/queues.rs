@@ -166,22 +166,28 @@ impl Queues {
     }
 
     /// Up to `most` of a job's tasks with a priority `above` that, for a worker that `can_run` them.
+    /// Beyond the first, they are no larger than `budget` allows.
     pub(super) fn take_best(
         &mut self,
         job: JobId,
         above: Option<i32>,
         most: usize,
         can_run: impl Fn(Kind) -> bool,
+        budget: &mut Budget,
     ) -> Vec<Task> {
         let mut taken = Vec::new();
         for queue in self.iter_mut() {
             let wanted = most - taken.len();
             for _ in 0..queue.count(job, above, wanted).min(wanted) {
+                if budget.is_spent() && !taken.is_empty() {
+                    return taken;
+                }
                 let task = queue.pop_next_of(job).expect("it was just counted");
                 if !can_run(task.kind) {
                     queue.push(&task.label(), task);
                     break;
                 }
+                budget.spend(0, task.payload.len());
                 taken.push(task);
             }
         }

@@ -11,6 +11,7 @@ use allback_protocol::limits::Limit;
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::scope::{Continuation, Role};
 use allback_protocol::status::Verdict;
+use allback_protocol::summary::Pass;
 use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
@@ -115,6 +116,41 @@ fn two_banks() -> [Bank; 2] {
     }
     apply(&mut first, Command::Types { bank: second.id, types: types() });
     [first, second]
+}
+
+/// A first bank at which so many tasks of a megabyte wait, and their job.
+fn bank_with_large_tasks(tasks: usize) -> (Bank, JobId) {
+    let [mut first, second] = two_banks();
+    apply(&mut first, Command::Route { bank: second.id, reachable: true, open: true });
+    let (born, mut job) = (identity(&first), first.ledger.open());
+    for _ in 0..tasks {
+        let share = first.ledger.split(&mut job);
+        first.place_here(Place::Anywhere, Task::first(share, KIND, vec![], &[0; 1 << 20], born));
+    }
+    let id = job.account();
+    first.ledger.give_back(job);
+    (first, id)
+}
+
+#[test]
+fn large_tasks_that_are_owed_to_another_bank_leave_a_few_in_each_entry() {
+    let ((mut first, _), to) = (bank_with_large_tasks(40), BankId(1));
+    apply(&mut first, Command::Owe { to, tasks: 7 });
+    assert_eq!(first.channels.owed(to), 3);
+    first.apply(&[]);
+    assert_eq!((first.channels.owed(to), first.channels.untaken_bytes(to) >> 20), (0, 7));
+}
+
+#[test]
+fn large_tasks_that_are_passed_to_workers_of_another_bank_leave_a_few_in_each_entry() {
+    let ((mut first, job), bank) = (bank_with_large_tasks(40), BankId(1));
+    let mut entry = Vec::new();
+    for to in (0..3).map(|serial| WorkerId { bank, serial }) {
+        codec::append(&mut entry, &Command::Pass(Pass { job, above: None, tasks: 10, to }));
+    }
+    first.apply(&entry);
+    // Each worker gets one at least.
+    assert_eq!(first.channels.untaken_bytes(bank) >> 20, 4 + 1 + 1);
 }
 
 #[test]
