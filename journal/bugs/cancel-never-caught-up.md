@@ -24,3 +24,15 @@ cancellation: a part that closed before the graph had heard of that would have i
 **Test.** `a_cancellation_catches_up_with_a_branch_whose_scopes_each_wait_for_a_goal`, in `two_bank_stories.rs`.
 
 **Cost.** A new message between banks for each such scope, and some 40 bytes for each part. Snapshots have another encoding.
+
+## A branch that waits now and then
+
+**How it showed.** A tester of the fix had a branch go to and fro between two banks, and wait at every 70th level, while the first bank's syncs took 40 ms. It was 8,000 levels deep after 15 s, in three runs of three.
+
+**Cause.** Each wait lifts the scopes around it, outwards. Where that met the cancellation coming inwards, the cancellation stopped until the graph had answered, and the branch made up its lead again.
+
+**Fix.** The bank that drops the continuation of a lifted scope knows what the graph will say. So it cancels that part, and tells all banks, at once.
+
+**Test.** `a_cancellation_that_meets_scopes_being_lifted_goes_on_without_the_graph`, in `two_bank_stories.rs`.
+
+**Cost.** One more message to each bank for each such scope.

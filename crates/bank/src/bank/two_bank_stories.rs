@@ -787,3 +787,38 @@ fn a_cancellation_catches_up_with_a_branch_whose_scopes_each_wait_for_a_goal() {
     }
     assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(true, 0)]));
 }
+
+#[test]
+fn a_cancellation_that_meets_scopes_being_lifted_goes_on_without_the_graph() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    talk(&mut first, &mut second);
+    let outermost = second.ledger.next_account();
+    let deepest = |bank: &Bank| {
+        let tasks = &bank.identities.live[&identity(bank)].tasks;
+        (tasks.ids(), tasks.values().next().unwrap().label())
+    };
+    for _ in 0..5 {
+        let (finished, label) = deepest(&second);
+        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let sent = [Place::After(Members(1)), Place::Anywhere].map(spawn).into();
+        commit(&mut second, Commit { finished, sent, ..Commit::default() });
+    }
+
+    // The second scope waits. The three inside it are not lifted.
+    let id = identity(&second);
+    let (_, label) = deepest(&second);
+    let waiting = (0..3).fold(label.scope.unwrap(), |inner, _| second.scopes.outer(inner).unwrap());
+    let mut wait = Task::first(second.ledger.issue(outermost).unwrap(), KIND, vec![], &[], id);
+    let tasks = &mut second.identities.committing(id).tasks;
+    let running = tasks.ids()[0];
+    let mut member = tasks.remove(running).unwrap();
+    let share = std::mem::replace(&mut wait.job, second.ledger.split(&mut member.job));
+    second.identities.committing(id).tasks.insert(running, member);
+    _ = wait.enter_scope(second.ledger.issue(waiting).unwrap());
+    second.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1), wait);
+    second.send_home(TaskReport { ending: Some(Ending::Cancelled), ..TaskReport::empty(share) });
+    (0..10).for_each(|_| _ = second.apply(&[]));
+    assert!(second.cancelled.covers(&label), "the branch runs on until the first bank answers");
+    assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(true, 0)]));
+}
