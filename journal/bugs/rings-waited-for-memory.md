@@ -32,6 +32,7 @@ With real processes in the tests' build, at a load of 40 to 55 on 32 cores:
 A tester of the fix has put that test back as it was, and an entry now frees under 16 MiB of the graphs. So a ring at the limit needs 128 entries at least, and the new test, which allowed 100, now allows the work of 100.
 
 It also allows 228 entries, which is looser than it was. No code can pass both the old test and 100 entries while a ring is freed before its verdict: 1.9 GB are 117 times 16 MiB.
+A reviewer of that change has kept the limit of 100 for all entries but those that free all that one may. Of 144, 92 and 191 in the test, those others are 42, 24 and 70.
 The further entries do little more work. At full size (`SCALE=1`), once each on a busy machine, without a task:
 
 | ring | freeing without a bound | with it |
