@@ -17,4 +17,9 @@ In five runs the verdict came 0.8 to 1.6 s after the cancellation, against 15.6 
 
 **Cost.** Files of tasks have another encoding, and up to about 8 bytes more for each member of a small scope. While the others move, they are handed out a file at a time, best file first, and not strictly by priority.
 
+**What it broke.** A tester of the fix found that the others came into memory faster than they went back to disk, if they had tables: a spill counted each share as work, and a move did not.
+A job that had ended well now failed for `--frontier-mb`, two seconds after a third of its 600,000 tasks were cancelled. Both now count alike, so members of scopes move at most half as fast as they did
+(`tasks_that_are_sifted_out_come_into_memory_no_faster_than_they_go_back_to_disk`). An entry's worth that is read back did not count tables either, and could be hundreds of megabytes.
+No job was seen to fail for that (`what_comes_back_in_their_place_takes_little_memory_however_many_tables_it_has`).
+
 **What is left.** The lists are still read. If no two neighbours are in one scope, that is a look-up for each task: a bank needed 5 s of a busy core for 500,000 scopes with 10 million members of random priorities, against 1.4 s for 20 million in 50,000 scopes of one priority.

@@ -307,6 +307,46 @@ fn members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_a
 }
 
 #[test]
+fn tasks_that_are_sifted_out_come_into_memory_no_faster_than_they_go_back_to_disk() {
+    const SPILL_ABOVE: usize = 16_000_000;
+    for (tables, members) in [(1, 500), (20, 60)] {
+        let mut story = Story::new(Rules::default());
+        story.apply(Command::Fence(story.worker));
+        story.apply(Command::SpillAbove(Some(SPILL_ABOVE)));
+        let (bank, born) = (&mut story.bank, story.worker);
+        let (mut job, mut table) = (bank.ledger.open(), bank.open_table(None));
+        let mut scopes = Vec::new();
+        for _ in 0..3000 {
+            let mut scope = bank.ledger.open();
+            for _ in 0..members {
+                let tables = (0..tables).map(|_| bank.ledger.split(&mut table)).collect();
+                let mut task = Task::first(bank.ledger.split(&mut job), KIND, tables, &[], born);
+                _ = task.enter_scope(bank.ledger.split(&mut scope));
+                bank.place_here(Place::Anywhere, task);
+            }
+            scopes.push(scope);
+            while bank.is_behind() {
+                bank.apply(&[]);
+            }
+        }
+        let most = bank.frontier().bytes() + SPILL_ABOVE / 2;
+        scopes.iter().step_by(3).for_each(|scope| bank.handle_cancel(scope.account()));
+        while bank.is_behind() {
+            bank.apply(&[]);
+            let bytes = bank.frontier().bytes();
+            assert!(bytes < most, "{bytes} bytes with {tables} tables each");
+            // A replica may be restored at any point on the way.
+            if bank.position % 8 == 0 {
+                let blobs = bank.all_blobs();
+                *bank = codec::decode(&codec::encode(bank)).unwrap();
+                bank.attach(&blobs).unwrap();
+            }
+        }
+        assert_eq!(bank.queues.len(), 2000 * members);
+    }
+}
+
+#[test]
 fn readers_beyond_what_a_worker_may_keep_wait_at_the_bank() {
     let mut story = Story::new(Rules::default());
     story.commit(Commit::default());

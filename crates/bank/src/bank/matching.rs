@@ -155,7 +155,8 @@ impl Bank {
             && let Some(task) =
                 self.queues.pop_displaced(&self.cancelled, &mut budget, &mut self.deferred)
         {
-            budget.spend(1, task.memory_size().1);
+            // A spill counts every share too. It must keep up with this, or memory would fill.
+            budget.spend(task.shares().count(), task.payload.len());
             self.keep(task);
         }
     }

@@ -449,6 +449,25 @@ mod tests {
     }
 
     #[test]
+    fn what_comes_back_in_their_place_takes_little_memory_however_many_tables_it_has() {
+        let (mut ledger, mut ready_queue) =
+            (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());
+        let (mut job, mut table) = (ledger.open(), ledger.open());
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        for _ in 0..2000 {
+            let tables = (0..200).map(|_| ledger.split(&mut table)).collect();
+            let mut task = Task::first(ledger.split(&mut job), Kind(8), tables, &[], born);
+            _ = task.enter_scope(ledger.open());
+            ready_queue.push(&task.label(), task);
+        }
+        (0..200).for_each(|_| ready_queue.spill(job.account(), Budget::new(2000)));
+        let members = ready_queue.take_of_scopes(|_| true, usize::MAX);
+        members.into_iter().for_each(|task| task.discard(&mut ledger));
+        let bytes = ready_queue.sizes.total();
+        assert!((1..200_000).contains(&bytes), "{bytes} bytes");
+    }
+
+    #[test]
     fn a_queue_that_moves_gives_up_its_disk_as_it_goes() {
         let (mut ledger, mut ready_queue) =
             (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());

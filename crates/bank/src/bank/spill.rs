@@ -177,7 +177,7 @@ impl Spill {
             let rival = self.best();
             self.read(serial, run, &mut take, |task| {
                 let is_due = Some(task.rank()) >= rival && !budget.is_spent();
-                budget.spend(is_due.into(), if is_due { task.payload.len() } else { 0 });
+                budget.spend(is_due.into(), if is_due { task.memory_size().1 } else { 0 });
                 is_due
             });
         }
