@@ -81,4 +81,4 @@ They took 12% more processor time. These costs are from single runs on a busy ma
 
 ## Formats
 
-The protocol is version 10, and a replica's folder version 7. An older folder is refused. Each bug's page has its other costs.
+The protocol is version 11, and a replica's folder version 8. An older folder is refused. Each bug's page has its other costs.

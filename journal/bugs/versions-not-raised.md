@@ -12,5 +12,5 @@
 
 **Cost.** Those builds' folders are refused too.
 
-**It happened again.** A tester of the operator's tools found that replicas panicked on a folder of 30f47ee6, since later fixes had changed the log's commands under its numbers. They are now 10 and 7.
+**It happened again.** A tester of the operator's tools found that replicas panicked on a folder of 30f47ee6, since later fixes had changed the log's commands under its numbers. They are now 11 and 8.
 There is still no test for this: a build between two raises is not safe to mix with another.
