@@ -19,8 +19,9 @@
 **Cause.** What is set aside was only in memory, so the next audit listed the damaged file as a copy.
 
 **Fix.** A worker that finds wrong bytes leaves an empty file `damaged-TABLE` in its folder, and begins with such a copy set aside. It is tried again as before, and counts once all of it has proved sound.
-An error of the disk is not noted, since a restart after its repair must bring every copy back at once. So a copy that is unreadable, and not wrong, still ends a write-off when its worker restarts.
+At first no error of the disk was noted, and a tester of the fix had `EIO` noted too, for a bad sector. Other errors are not, since a restart after their repair must bring every copy back at once.
+A disk that cannot make that file takes no note, so its copy can still end a write-off when its worker restarts. Write the table off again then.
 
-**Test.** `a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound`.
+**Tests.** `a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound` and `a_bad_sector_keeps_a_copy_aside…`.
 
-**Cost.** A copy that was replaced just before a crash may be checked once more before it is served. Older releases ignore the new files.
+**Cost.** A copy that was replaced just before a crash may be checked once more before it is served, and one that gave `EIO` is. Older releases ignore the new files.

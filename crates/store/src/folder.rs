@@ -3,7 +3,7 @@
 //! ```text
 //! lock                     held for as long as a worker uses the folder
 //! disk-ID.v2  cluster-ID   empty: a name cannot be half written
-//! damaged-0.17             empty: that copy was found to have wrong bytes
+//! damaged-0.17             empty: that copy was found to have wrong bytes, or a bad sector
 //! tables/0.17              a saved copy: the table's bytes, then its manifest
 //! tables/0.17.draft-N      a copy that is not saved yet
 //! tables/pack-N            many small copies
@@ -421,8 +421,9 @@ impl Folder {
         } else if is_want_of_means(&error) || self.packs.find(table) != packed {
             return error;
         }
-        // An error of the disk is not noted: a restart may well follow its repair, and must bring all copies back.
-        if is_damage(&error) {
+        // Other errors are not noted: a restart may well follow their repair, and must bring all copies back.
+        // Nor can a disk that fails as a whole take a note.
+        if is_damage(&error) || Errno::from_io_error(&error) == Some(Errno::IO) {
             _ = File::create(self.damage_marker(table));
         }
         if self.standing.lock().set_aside(table) {
@@ -633,6 +634,21 @@ async fn a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound() {
     save(7);
     folder.verify(table).await.unwrap();
     assert_eq!(folder.tables(), [table]);
+}
+
+#[test]
+fn a_bad_sector_keeps_a_copy_aside_through_a_restart_and_a_wrong_permission_does_not() {
+    let table = TableId::new(allback_protocol::BankId::FIRST, 17);
+    for (error, aside) in [(Errno::IO, vec![table]), (Errno::ACCESS, vec![])] {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Folder::scan(dir.path(), 0, tempfile::tempfile().unwrap()).unwrap().0;
+        fs::create_dir(dir.path().join("tables")).unwrap();
+        for name in ["cluster-1", "tables/0.17"] {
+            File::create(dir.path().join(name)).unwrap();
+        }
+        open().judge(table, None, error.into());
+        assert_eq!(open().aside(), aside);
+    }
 }
 
 #[test]
