@@ -24,3 +24,6 @@ It is locked and checked as before, but a chunk is read from it by a `write` of 
 **Test.** `reading::a_worker_that_maps_more_tables_than_it_may_open_files_keeps_to_its_budget`.
 
 **Cost.** Two mappings for each such copy, and one more copying of each chunk that is checked. With under an eighth of its descriptors left, which no tables bring about, a worker still keeps copies in memory.
+
+A tester of this fix found that the file in memory needs a descriptor itself. While a task had used up the rest, sound copies were taken for damaged, and the worker restarted.
+`process_vm_readv` now does the copying then. The test is `a_want_of_descriptors_spoils_no_copy`.

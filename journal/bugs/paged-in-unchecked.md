@@ -42,6 +42,9 @@ Their tests are `a_worker_that_may_not_lock_memory_keeps_to_its_budget`, `a_lock
 `known/tables/disk_wrong_under_a_huge_table.sh` shows it. A file system of our own, through FUSE, would be there too. We did not build one: most containers lack the device, and it needs a process that outlives the workers. Fault counts and `pagemap` can say that a page has come and gone, but not what was in it, so they could only void the run.
 Two more were ruled out on paper. To void every run during which a page was dropped would never let a long one count where memory is short. To check all after every run would have each short task read all of a table that is larger than memory.
 
+**A page that cannot be read had `map` spin for ever,** as a tester of the fix found: `mlock` tries it again and again. The pages are now read in first by `MADV_POPULATE_READ`, which fails instead, and the copy is
+fetched anew. A worker that may not lock thus reads the first 16 MiB of a copy at each `map`. Kernels before 5.14 lack that call. The test is `a_copy_with_a_page_that_cannot_be_read…`.
+
 **Root behind `up --tls`** was bound by `ulimit -l` like any user, since its workers are in a user namespace. `up`, and each Slurm allocation, now lift that limit just before a worker enters it.
 That needs `CAP_SYS_RESOURCE`, which root has on a plain machine and lacks in most containers. Our test machine lacks it too, so `a_process_behind_the_shield_may_lock…` has only seen the soft limit rise.
 

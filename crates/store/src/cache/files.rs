@@ -177,7 +177,7 @@ impl OnDisk {
         let _turn = self.0.locking.lock();
         // It is noted first, so that an unlock which comes meanwhile has the last word.
         if !self.0.is_locked.swap(true, SeqCst) {
-            if !lock::lock(&self.0.memory) {
+            if self.judge(of.0, is_spoilt, || lock::lock(&self.0.memory)) != Some(true) {
                 self.0.is_locked.store(false, SeqCst);
                 return false;
             }
@@ -259,8 +259,11 @@ impl FileExt for MappedFile {
             return file.read_at(out, offset);
         }
         // The kernel copies from the mapping for us, so that an error of the disk fails a call and not the process.
-        let (scratch, start) = (os::memory_file("chunk")?, self.memory.len().min(offset as usize));
+        let start = self.memory.len().min(offset as usize);
         let len = out.len().min(self.memory.len() - start);
+        let Ok(scratch) = os::memory_file("chunk") else {
+            return os::read_own(self.memory.as_ptr().wrapping_add(start), &mut out[..len]);
+        };
         // SAFETY: the range is inside the mapping, and is only read.
         match unsafe {
             libc::write(scratch.as_raw_fd(), self.memory.as_ptr().add(start).cast(), len)
@@ -373,6 +376,15 @@ mod os {
         Ok(memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into())
     }
 
+    /// Copies from this process's memory, which takes no descriptor. Some sandboxes forbid it.
+    pub fn read_own(from: *const u8, out: &mut [u8]) -> io::Result<usize> {
+        let [to, from] = [out.as_mut_ptr(), from.cast_mut()]
+            .map(|at| libc::iovec { iov_base: at.cast(), iov_len: out.len() });
+        // SAFETY: the kernel writes only to `out`, and fails the call if it cannot read.
+        let len = unsafe { libc::process_vm_readv(libc::getpid(), &to, 1, &from, 1, 0) };
+        usize::try_from(len).map_err(|_| io::Error::last_os_error())
+    }
+
     pub fn seal(file: &File) -> io::Result<()> {
         Ok(fcntl_add_seals(file, SEALS)?)
     }
@@ -412,6 +424,10 @@ mod os {
         tempfile::tempfile()
     }
 
+    pub fn read_own(_: *const u8, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     pub fn seal(_: &File) -> io::Result<()> {
         Ok(())
     }
@@ -443,4 +459,40 @@ fn a_stamp_is_known_on_a_file_system_that_keeps_whole_seconds() {
         file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
         assert_eq!(check_stamp(&file.metadata().unwrap(), 1, digest).is_ok(), is_sound);
     }
+}
+
+/// A sound copy that keeps no descriptor, with its writer and its table.
+#[cfg(all(test, target_os = "linux"))]
+fn copy_without_a_file() -> (OnDisk, File, (TableId, Digest)) {
+    let (table, bytes) = (TableId::new(allback_protocol::BankId::FIRST, 0), [7; 10_000]);
+    let writer = tempfile::tempfile().unwrap();
+    writer.write_all_at(&bytes, 0).unwrap();
+    let copy = OnDisk::map(writer.try_clone().unwrap(), false).unwrap();
+    (copy, writer, (table, Manifest::of(&bytes).digest(table)))
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_copy_with_a_page_that_cannot_be_read_is_spoilt_before_it_is_locked() {
+    let ((copy, writer, of), is_spoilt) = (copy_without_a_file(), AtomicBool::new(false));
+    writer.set_len(0).unwrap();
+    assert!(!copy.lock(of, &is_spoilt) && is_spoilt.into_inner());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_want_of_descriptors_spoils_no_copy() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    // The limit is that of the whole process.
+    const ALONE: &str = "ALLBACK_TEST_IS_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        let outcome = alone.arg("a_want_of_descriptors_spoils").env(ALONE, "1").output().unwrap();
+        let said = String::from_utf8_lossy(&outcome.stdout);
+        return assert!(outcome.status.success() && said.contains("1 passed"), "{said}");
+    }
+    let ((copy, _, (table, digest)), is_spoilt) = (copy_without_a_file(), AtomicBool::new(false));
+    setrlimit(Nofile, Rlimit { current: Some(0), ..getrlimit(Nofile) }).unwrap();
+    copy.vouch(table, digest, Sight::All, &is_spoilt);
+    assert!(!is_spoilt.into_inner());
 }

@@ -77,20 +77,37 @@ pub(super) fn allow_much() {
 }
 
 /// Reads all of `memory` in and locks it, unless that is refused or would leave the machine too little.
-pub(super) fn lock(memory: &MmapRaw) -> bool {
+/// It fails if the disk withholds a page.
+pub(super) fn lock(memory: &MmapRaw) -> io::Result<bool> {
+    let mut read = Ok(());
     let is_locked = (0..memory.len()).step_by(STEP_BYTES).all(|at| {
         let rest = memory.len() - at;
-        rest as u64 <= spare::memory_to_lock() && lock_step(memory, at, rest.min(STEP_BYTES))
+        if rest as u64 > spare::memory_to_lock() {
+            return false;
+        }
+        read = read_in(memory, at, rest.min(STEP_BYTES));
+        read.is_ok() && lock_step(memory, at, rest.min(STEP_BYTES))
     });
     if !is_locked {
         unlock(memory);
     }
-    is_locked
+    read.map(|()| is_locked)
+}
+
+/// `mlock` would do this too, but it tries a page that cannot be read again for ever.
+fn read_in(memory: &MmapRaw, at: usize, len: usize) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = memory.advise_range(memmap2::Advice::PopulateRead, at, len)
+        && error.raw_os_error() == Some(libc::EFAULT)
+    {
+        return Err(io::Error::other("a page of it cannot be read"));
+    }
+    Ok(())
 }
 
 fn lock_step(memory: &MmapRaw, at: usize, len: usize) -> bool {
     static WARNED: Once = Once::new();
-    // SAFETY: the range is inside the mapping, and a page that cannot be read only fails the call.
+    // SAFETY: the range is inside the mapping.
     let is_locked = unsafe { libc::mlock(memory.as_ptr().add(at).cast(), len) } == 0;
     if !is_locked {
         let error = io::Error::last_os_error();
