@@ -13,3 +13,6 @@ since a loop may map one table again and again. A small table is copied, and so 
 **Cost.** Two optional lines in the protocol, so a worker's Python package must not be newer than its command. A loop that maps large tables by turns, and keeps no view, asks the worker each time.
 
 **Still open.** A task that asks nothing more keeps what it has dropped until it ends. That cannot grow. To say it at once would take a thread that speaks in the middle of the task's own calls.
+
+A tester of the fix found that a `__del__` in a dead cycle can no longer use a table that only this cycle holds, since Python clears weak references first. The run fails, and no other table gets that number in it.
+We kept the fix, since the old bug needed only a plain loop. That tester measured 80 µs for each `map` by turns, and 400 µs for copies on disk.

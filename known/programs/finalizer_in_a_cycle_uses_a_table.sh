@@ -1,0 +1,25 @@
+# Python clears the weak references to all of a dead cycle before it runs a `__del__` there, so a shipped task gives its table up too soon.
+dir=$(mktemp -d) && cd "$dir" || exit 2
+trap 'rm -rf "$dir"' EXIT
+said=$(python -c '
+import allback, gc
+
+@allback.task
+def work(cx):
+    class Holder:
+        def __del__(self):
+            cx.emit(len(cx.map(self.table)))
+
+    holder = Holder()
+    holder.table, holder.itself = cx.put(b"abc"), holder
+    del holder
+    gc.collect()
+
+with allback.LocalCluster(2) as cluster:
+    try:
+        print(cluster.run(work).results)
+    except allback.JobFailed as error:
+        print(error)
+') || exit 2
+echo "$said"
+[ "$said" = "[3]" ]
