@@ -38,5 +38,6 @@ A prover with a handler for an alarm starts anew for each task too, until it say
 At first that orphan was killed too, and a tester of the fix found that this failed a job whose later tasks counted on such a server. Now only the prover's family ends. The orphan keeps a socket that is shut, and ends with the prover's successor.
 That holds for four such provers in a row, of those whose orphans are still there, so that no process is left for each task. The test is `a_server_with_its_provers_output_outlives_that_but_few_orphans_do_and_none_its_worker`.
 A tester of that fix found that a successor waited for ever for a lock which the orphan had inherited. Such an orphan now ends with its prover: `an_orphan_does_not_keep_its_provers_lock_from_the_next_prover`.
+A tester of that fix found that it ended every server under `flock FILE allback worker`, so the worker's own locks do not count: `a_server_outlives_its_prover_though_both_have_their_workers_lock`.
 A successor that fails to start, as for want of a port, ends the orphans too.
 Each task of any prover but Python's costs a read of one file in `/proc` for each of the worker's ancestors.

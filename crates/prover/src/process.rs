@@ -238,7 +238,12 @@ impl Process {
 
     /// Ends it and its family, but not the rest of its group: later tasks may count on a server there.
     fn retire(&mut self, orphan: Orphan) {
-        let (family, inherited) = (family::of(self.child.id()), locked_files(orphan.pid));
+        let (family, mut inherited) = (family::of(self.child.id()), locked_files(orphan.pid));
+        // A successor inherits those of the worker too, as under `flock FILE allback worker`.
+        if !inherited.is_empty() {
+            let own = locked_files(std::process::id());
+            inherited.retain(|it| !own.contains(it));
+        }
         // Its successor would wait for ever for a lock that it shares with the orphan, so then they all end.
         if family.iter().flat_map(|&pid| locked_files(pid)).any(|it| inherited.contains(&it)) {
             return;

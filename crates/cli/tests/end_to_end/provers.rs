@@ -574,6 +574,21 @@ done"#;
 }
 
 #[test]
+fn a_server_outlives_its_prover_though_both_have_their_workers_lock() {
+    const HOST: &str = r#"echo allback 1 step
+while read -r _ _ _ _ n; do
+    if [ $n = 0 ]; then (exec 9>"$0"; flock 9; sleep 600 &); echo "spawn step : 1"
+    else flock -w 1 "$0" true || echo add served 1; fi
+    echo done
+done"#;
+    let turn = Turn::take();
+    let [own, servers] = ["own", "servers"].map(|it| turn.path(it).display().to_string());
+    let words = ["flock", "-F", &own, ALLBACK, "worker", "--", "sh", "-c", HOST, &servers];
+    let up = Up::with_program(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    assert_eq!(done(&submit(&up.client(), "step", "0")).counters.get("served"), Some(&1));
+}
+
+#[test]
 fn a_provers_limit_ends_at_its_done() {
     const TIDY: &str = r#"echo allback 1 prove give-up
 while read -r _ type _; do
