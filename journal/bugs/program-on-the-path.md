@@ -9,4 +9,7 @@ So the program now says which folder it was taken from, and wherever Python woul
 
 **Test.** `test_the_commands_files_stand_in_for_their_folder_on_the_path`.
 
+A tester of the fix found that a child which `multiprocessing` starts anew still imported the worker's files, also in a job from Python's client. It now looks where its parent does: `test_a_shipped_tasks_child_imports_the_jobs_files`.
+
 **Cost.** A program whose Python mentions `sys.path` is another program when it is submitted from another folder, so such a repeat under the same name is refused. One that changes the path without those words gets no such help.
+A module that came from the worker's folder also found the data beside it there. Its copy does not, as in any other `--program FILE.py`: give the folder as the program.

@@ -6,4 +6,6 @@ Workers knew a script by its file's stem. Pickle took `prover.v2` for part of a 
 
 **Test.** `test_a_script_whose_name_is_no_modules`.
 
+A tester of the fix found that a child which `multiprocessing` starts anew could not import those names. It is now told the script's path: `test_a_tasks_child_imports_a_script_whose_name_is_no_modules`.
+
 A zipapp, whose job used to fail, now runs too: its tasks travel with the job.

@@ -80,6 +80,26 @@ def load(modules: list[str], optional: Callable[[], list[str]]) -> None:
     is_loading = False
 
 
+def repeat_in_children(function: Callable[..., None], *args: object) -> None:
+    """Has each child that `multiprocessing` starts anew make this call before it imports the user's code."""
+
+    class Call:
+        def __reduce__(self) -> tuple[Callable[..., None], tuple[object, ...]]:
+            return function, args
+
+    # To import `multiprocessing` here would hide the user's modules that are named like those that it needs.
+    class Watcher:
+        @staticmethod
+        def find_spec(name: str, path: object = None, target: object = None) -> None:
+            if name in ("multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"):
+                from multiprocessing import spawn
+
+                usual, call = spawn.get_preparation_data, {f"allback {args}": Call()}
+                spawn.get_preparation_data = lambda name: usual(name) | call
+
+    sys.meta_path.insert(0, Watcher)
+
+
 def _import(module: str) -> ModuleType:
     if os.sep not in module and not module.endswith(".py"):
         return importlib.import_module(module)
@@ -90,6 +110,8 @@ def _import(module: str) -> ModuleType:
     known = sys.modules.get(name)
     if known and getattr(known, "__file__", None) == str(path):
         return known
+    if name != path.stem:
+        _make_importable(name, path)
     # A script's name need not end in `.py`.
     loader = importlib.machinery.SourceFileLoader(name, str(path))
     spec = importlib.util.spec_from_file_location(name, path, loader=loader)
@@ -97,3 +119,17 @@ def _import(module: str) -> ModuleType:
     script = sys.modules[name] = importlib.util.module_from_spec(spec)
     loader.exec_module(script)
     return script
+
+
+def _make_importable(alias: str, script: Path) -> None:
+    """A child of `multiprocessing` imports a script by its name as a module, which no file may have."""
+
+    class Finder:
+        @staticmethod
+        def find_spec(
+            name: str, path: object = None, target: object = None
+        ) -> importlib.machinery.ModuleSpec | None:
+            return importlib.util.spec_from_file_location(name, script) if name == alias else None
+
+    sys.meta_path.append(Finder)
+    repeat_in_children(_make_importable, alias, script)

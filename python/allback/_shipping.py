@@ -25,7 +25,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import _by_value, _changes, _pickling, _sources
+from . import _by_value, _changes, _modules, _pickling, _sources
 from ._native import TableRef
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -129,6 +129,7 @@ def load_notebook(data: bytes) -> list[str]:
 
 def prefer_own_modules(folder: Path) -> None:
     """In a worker: a script may put its project first on the path, and this machine may have one there."""
+    _modules.repeat_in_children(prefer_own_modules, folder)
     if (folder / ORIGIN).exists():
         _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder)
     if not (folder / MODULES).exists():

@@ -255,3 +255,25 @@ def test_a_script_whose_name_is_no_modules(tmp_path, name):
     script = write(tmp_path, OWN_CLASS, name)
     ran = run(tmp_path if name == "__main__.py" else script, timeout=120)
     assert ran.returncode == 0, ran.stderr
+
+
+OWN_FUNCTION = """
+import concurrent.futures, multiprocessing, allback
+
+def word():
+    return "child"
+
+@allback.task
+def ask(cx):
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        return pool.submit(word).result()
+
+if __name__ == "__main__":
+    with allback.LocalCluster(1) as cluster:
+        assert cluster.run(ask).results == ["child"]
+"""
+
+
+def test_a_tasks_child_imports_a_script_whose_name_is_no_modules(tmp_path):
+    ran = run(write(tmp_path, OWN_FUNCTION, "prover.v2.py"), timeout=120)
+    assert ran.returncode == 0, ran.stderr

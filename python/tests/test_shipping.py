@@ -229,6 +229,34 @@ def test_the_commands_files_stand_in_for_their_folder_on_the_path(bare, tmp_path
     assert ran.stdout.startswith('"sent sent other"'), ran.stdout + ran.stderr
 
 
+WITH_A_CHILD = """
+import multiprocessing, os, sys, allback
+sys.path.insert(0, %r)
+import beside
+
+@allback.task
+def ask(cx, how, edited):
+    open(edited, "w").write("def word(): return 'edited'")
+    with multiprocessing.get_context(how).Pool(1) as pool:
+        return pool.apply(beside.word)
+
+if __name__ == "__main__":
+    with allback.Client(sys.argv[1], credentials=sys.argv[2], ship=True) as client:
+        print(*client.run(ask, "forkserver", beside.__file__).results)
+"""
+
+
+def test_a_shipped_tasks_child_imports_the_jobs_files(bare, tmp_path):
+    script = write(tmp_path, WITH_A_CHILD % str(tmp_path), "work.py")
+    beside = write(tmp_path, "def word(): return 'sent'", "beside.py")
+    ran = run(script, bare.join, bare.dir / "credentials", timeout=60)
+    assert ran.stdout == "sent\n", ran.stdout + ran.stderr
+    write(tmp_path, "def word(): return 'sent'", "beside.py")
+    arguments = json.dumps(["spawn", str(beside)])
+    ran = command(bare, "submit", "child", "ask", arguments, "--program=work.py", "--wait")
+    assert ran.stdout.startswith('"sent"'), ran.stdout + ran.stderr
+
+
 def test_a_folder_of_data_travels_with_the_code(bare, tmp_path):
     (tmp_path / "data").mkdir()
     write(tmp_path / "data", "a = a", "axioms")
