@@ -6,3 +6,5 @@
 - A `put` with too many references had used up its writer. They are now counted first. A `put` that fails later, as for a fence, still uses it up.
 
 **Tests.** `test_a_forked_child_is_refused_its_parents_writer` and `test_a_put_with_too_many_references_leaves_its_writer`.
+
+**Still open,** as a tester of the fix found. A shipped task fails if it puts too many references, instead of getting an error to catch, and if its forked child drops a writer that the task then puts.
