@@ -79,6 +79,27 @@ They took 12% more processor time. These costs are from single runs on a busy ma
 - An edit of a Python module that a worker has yet to import fails the running job, clearly.
 - A Python client under Slurm that has not read the cluster's `env` waits for a worker, and warns, where it used to ship.
 
+## At 52346ea8
+
+Measured as before, but the host was short of cores in two of the three runs after, and in none of those before. So the range is given too.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search` | 7.43 s | 8.42 s (7.85 to 12.35) | 1.13 |
+| `search` with large tables | 8.38 s | 9.43 s (8.00 to 9.92) | 1.13 |
+| `chain` | 0.119 ms a hop | 0.149 (0.112 to 0.150) | 1.26 |
+| `relay` | 0.366 ms a hop | 0.526 (0.382 to 0.583) | 1.43 |
+| `prove --shared` | 6.08 s | 6.21 s (6.15 to 6.25) | **1.02** |
+| `uts` | 0.91 s | 1.45 s (1.32 to 1.81) | **1.60** |
+
+They took 18% more processor time. Some things that worked no longer do:
+
+- A notebook's job is [refused](bugs/notebook-state-stayed-behind.md) if it has changed a module in a way that cannot travel, until that is named in `__stays_behind__`.
+- A Python prompt in an environment with `allback` takes 0.1 to 0.4 s more for large imports of your own.
+- Under `up --tls`, no worker of your own can use `sudo` or another setuid program. `credentials --add` needs a cluster with `--tls`.
+- `restore` leaves out symbolic links, and fails if one may have stood for data.
+- A module that `--program FILE.py` ships no longer finds the data beside its original.
+
 ## Formats
 
 The protocol is version 11, and a replica's folder version 8. An older folder is refused. Each bug's page has its other costs.

@@ -1,6 +1,6 @@
 # A claim that lapsed was counted nowhere
 
-**Found by** the simulator, with `--outages --seed 9105049`, and again with 9121555, 9125484 and 9133442, at 526fa875. All four pass there with this fix alone.
+**Found by** the simulator, with `--outages --seed 9105049`, and again with 9121555, 9125484 and the plain seed 9133442, at 526fa875. All four pass there with this fix alone.
 
 **How it showed.** "P1: task 696 ran after job 0.453 was done". The job's counts were exact.
 
