@@ -59,6 +59,24 @@ That needs `CAP_SYS_RESOURCE`, which root has on a plain machine and lacks in mo
 To void such a run once and then fall back to a copy only mixes the first and the last: a sound machine that is busy with files would restart its workers, and then break the budget.
 So bytes, budget and progress can all be had only with the right to lock, or on a file system that has checksums. `known/tables/disk_wrong_without_locks.sh` shows it.
 
+**A third attempt, which we did not keep.** A lock takes memory beyond the budget too, so we spent as much on a copy that needs none. Where `mlock` was refused, a worker made a checked and sealed copy in memory,
+and mapped it over the one on disk, at the same address. A machine's workers shared it, and nothing was fetched anew. It was given up as a lock is, by mapping the file there again: when it had no reader, or memory ran short.
+`disk_wrong_without_locks.sh` then got the right byte. But on a sound disk, with `ulimit -l` at 8 MiB, `bench library` on three workers with eight tables of 100 MB and a budget of 32 MB gave this:
+
+| | 5,000 reads took | most that was sealed in memory |
+|---|---|---|
+| as it is | 3.5 and 3.9 s | nothing |
+| with a copy while it is mapped | the job had not ended after 70 s, twice | 484 and 513 MB |
+| with a copy until 2 s after its last reader | 1.8 s | 800 MB, which is every table |
+
+The first is a release build and the others are optimised development builds, on four cores of a busy machine. With the right to lock, the reads took 11 s. Three things set a copy apart from a lock.
+
+- **It is costly to take again.** Pages that are unlocked stay in memory, and the witness spares their hash. A copy that is given up must be made and hashed anew, for a task that may want 64 bytes.
+  To keep it between tasks is to ignore the budget (T11), which is why we undid the fallback.
+- **Its worker cannot take it from another process.** An unlock frees the pages whoever maps them. When we had a stand-in for `/proc/meminfo` say that memory was short, the worker let go of its copy,
+  and a child that the task had forked still had it mapped. So a task that the kernel now pages could be killed for want of memory. We did not try that with a real limit.
+- **So it does not serve provers,** or shipped programs, which map the file themselves. We left them the one on disk. A copy could be taken from them only by killing them, or by changing bytes under them.
+
 **Tests.** `cache::no_page_of_a_mapped_copy…`, `a_partial_read_of_a_copy_on_disk…`, `cache::witness::a_page_that_comes_back_changed…`, `a_wrong_page_that_has_left_memory_again…`, `cache::a_client_holds_no_mapping_of_a_disk…` and `cache::all_that_a_client_holds_beyond…` in `crates/store`. None ran on a kernel before 5.14.
 
 **Cost.** What is mapped is reclaimed only once its worker has seen that memory is short. A client may hold more than its memory budget. A `read` of a copy on disk hashes 256 KiB at least. A run that maps one of 100 MB, which no other has locked, went from 1.4 to 7.5 ms (one run each of 300 tasks, the second of a development build).

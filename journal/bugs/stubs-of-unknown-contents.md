@@ -31,3 +31,6 @@ this. To order the two events, a bank would have to be told the contents of ever
 `known/tables/inner_table_event_first.sh` now shows it at will, with no fault. The simulator demands that nothing inside a table is freed while a live node holds that, and also that no live node comes by such a
 table afterwards, as from a datagram or a queue. 2,500 seeds and 800 with `--outages` met neither. An exact order needs each `put_with` to wait for its home's log, which would take a nested line from a datagram
 to a commit for each link, and would stop it while the home of any table inside is down. We did not pay that for the order of two events.
+
+Two narrower ways were ruled out on paper. To list no event for a table that was never saved would only hide the late one, and the check times each table's free by its event. To have each worker keep
+what is inside until it hears that the outer id has closed needs a new message from that id's home, and makes those frees wait for a bank that they do not need now. It would still fail when that worker dies.
