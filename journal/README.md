@@ -169,6 +169,7 @@ Each says what happened, what found it, and what fixed it.
 - [Many small jobs that kept their lemmas crashed the first bank for good](bugs/a-mapping-for-each-small-job.md).
 - [A rolled-back first bank took credit that came from a bank it had forgotten](bugs/forgotten-newcomer.md).
 - [The tests of Ctrl-C failed in the background of a script](bugs/ignored-sigint-failed-tests.md).
+- [Two tests failed now and then because of the tests beside them](bugs/tests-raced-each-other.md).
 - [A Python job ran old code, or another function of the same name](bugs/python-ran-other-code.md).
 - [A Python job waited in silence for a worker that could not come](bugs/python-waited-for-no-worker.md).
 - [Scopes that overlapped in a task's threads lost tasks](bugs/scopes-in-threads.md).

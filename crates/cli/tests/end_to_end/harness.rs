@@ -1,7 +1,8 @@
 //! Starts commands and clusters, and makes sure that they end.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -173,6 +174,7 @@ impl Up {
     pub fn with_program(turn: &Turn, flags: &str, program: &[&str]) -> Up {
         let dir = turn.path("cluster");
         let _ = fs::remove_file(dir.join("cluster.json"));
+        eventually("no other cluster has its ports", || !has_lost_its_ports(&dir));
         let mut command = allback(&format!("up {flags} --dir"));
         let mut process = Process::start(command.arg(&dir).arg("--").args(program));
         eventually("the cluster is ready", || {
@@ -232,6 +234,18 @@ impl Up {
             total(client, |b| b.tables_live) == 0 && self.table_files() == 0
         });
     }
+}
+
+/// While a cluster is down, another test's may draw its block of 16 ports, and listens on the first.
+fn has_lost_its_ports(dir: &Path) -> bool {
+    let Ok(layout) = fs::read(dir.join("layout.json")) else { return false };
+    let layout: Value = serde_json::from_slice(&layout).unwrap();
+    let banks = layout["banks"].as_array().unwrap().iter();
+    banks.chain([&layout["workers"]]).flat_map(|it| it.as_array().unwrap()).any(|port| {
+        let first = SocketAddr::from(([127, 0, 0, 1], port.as_u64().unwrap() as u16 / 16 * 16));
+        let dialed = TcpStream::connect_timeout(&first, Duration::from_secs(1));
+        !dialed.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    })
 }
 
 /// The same as [`Up::table_files`], for one data folder.

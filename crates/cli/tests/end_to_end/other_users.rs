@@ -99,8 +99,9 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
             continue;
         }
         fs::set_permissions(&top, fs::Permissions::from_mode(0o777)).unwrap();
-        // The other user may be unable to reach the build.
-        fs::copy(ALLBACK, top.path().join("allback")).unwrap();
+        // The other user may be unable to reach the build. If this process wrote the copy, other tests'
+        // forks would have it open for writing for a moment, in which it cannot be run.
+        assert!(Command::new("cp").arg(ALLBACK).arg(top.path()).status().unwrap().success());
         let flags = "--banks 1 --replicas 1 --workers 2 --tls --allow-programs";
         let _up = Process::start(&mut sh(&format!("exec {user} ./allback up {flags} --dir d")));
         let dir = top.path().join("d");
