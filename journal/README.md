@@ -216,7 +216,7 @@ Each says what happened, what found it, and what fixed it.
 - [Calls from async code hung for ever](bugs/calls-from-async-code.md).
 - [A result with a long text could not be read by the type that emitted it](bugs/long-text-in-a-result.md).
 - [A task that waited while it filled a scope left that scope empty](bugs/pause-left-its-scope.md).
-- [A renamed field under `tag` or `flatten` is read as `None`](bugs/renamed-field-under-a-tag.md).
+- [A renamed field under `tag` or `flatten` was read as `None`](bugs/renamed-field-under-a-tag.md).
 - [A client's made-up disks stopped the first bank for good](bugs/made-up-disks-stopped-a-bank.md).
 - [A client or a watcher could take gigabytes of a leader's memory](bugs/callers-with-many-links.md).
 - [A prover with an event loop lost most of its children](bugs/prover-output-did-not-block.md).

@@ -15,7 +15,8 @@ And a map that was written in a loop could still be read in another order. Now, 
 The same is assumed of a map that then cannot be read, and never of an `IndexMap` or `IndexSet` whose iterator is given.
 
 **A list that a task keeps** was then excused too, if its `Deserialize` passed it through a set. But a copy is made only to be written, so a `Vec` or `VecDeque` that lies in the task's own memory is none, and the task's code sees its order.
-Such a field is now never excused: `a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set`. One behind a pointer, or that hand-written code writes, cannot be seen to be the task's.
+Such a field is now never excused: `a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set`. The same goes for a field that points straight to a list or a slice, by a `Box`, `Arc`, `Rc` or `Cow`: `a_task_is_refused_if_a_list_that_it_points_to_would_be_reordered_by_a_set`.
+One in a struct behind a pointer or in a collection, or that hand-written code writes, cannot be seen to be the task's by its address.
 To write the task again from inside, and compare addresses, would show those, but would deadlock on a field under a `Mutex`.
 A tester of the fix found that it refused a sound task now and then: equal sets in such a list may swap their orders, which shows only at the list. So it is read on, until those are seen to move themselves. Any other list whose members differ in more than such sets had been refused in that way before.
 The test is `a_list_of_equal_sets_is_accepted_though_they_may_swap_their_orders`.

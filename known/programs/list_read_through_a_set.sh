@@ -1,4 +1,4 @@
-# A `Deserialize` passes a list that is no `Vec` in the task itself through a set. Nothing tells that from
+# A `Deserialize` passes a list in a boxed struct through a set. That is not told from
 # a copy of a set, so the task gets another order.
 . "$(dirname "$0")/../rig.sh"
 up --workers 1 --banks 1 -- "$KNOWN"

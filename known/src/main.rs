@@ -89,11 +89,14 @@ impl Task for Clause {
 /// Spawns the moves 2 and 1, which are read through a set, and so as 1 and 2.
 #[derive(Serialize, Deserialize)]
 #[serde(from = "BTreeSet<u64>")]
-struct Moves(Box<[u64]>);
+struct Moves(Box<Line>);
+
+#[derive(Serialize)]
+struct Line(Vec<u64>);
 
 impl From<BTreeSet<u64>> for Moves {
     fn from(moves: BTreeSet<u64>) -> Moves {
-        Moves(moves.into_iter().collect())
+        Moves(Box::new(Line(moves.into_iter().collect())))
     }
 }
 
@@ -101,9 +104,9 @@ impl Task for Moves {
     const NAME: &str = "moves";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        match self.0.first() {
+        match self.0.0.first() {
             Some(&first) => cx.max("first", first),
-            None => cx.spawn(&Moves([2, 1].into()))?,
+            None => cx.spawn(&Moves(Box::new(Line(vec![2, 1]))))?,
         }
         Ok(())
     }
@@ -160,14 +163,23 @@ impl Task for Renamed {
         #[derive(Deserialize)]
         #[serde(tag = "kind")]
         enum New {
-            Searched { witness: Option<u64> },
+            Searched {
+                witness: Option<u64>,
+            },
+            #[serde(other)]
+            Other,
+        }
+        #[derive(Deserialize)]
+        struct Report {
+            #[serde(flatten)]
+            outcome: New,
         }
         match self {
             Renamed::Ask => cx.scope(&Renamed::Read, |cx| cx.spawn(&Renamed::Prove))?,
             Renamed::Prove => cx.emit(&Old::Searched { proof: Some(1) })?,
             Renamed::Read => {
-                for New::Searched { witness } in cx.results()? {
-                    cx.add("unproved", witness.is_none().into());
+                for Report { outcome } in cx.results()? {
+                    cx.add("unproved", matches!(outcome, New::Searched { witness: None }).into());
                 }
             }
         }

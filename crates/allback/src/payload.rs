@@ -3,7 +3,9 @@
 //! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
 
+mod dropped;
 mod finite;
+mod noted;
 mod probe;
 mod rewritten;
 
@@ -18,6 +20,7 @@ use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
+use self::noted::Noted;
 use self::rewritten::Change;
 use crate::survey::{Form, Orders, Place, Places, Survey};
 use crate::table::{OpenPassage, with_tables};
@@ -230,13 +233,34 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    let (result, is_in_doubt) = finite::noting_copies(|| decode_cbor(payload, &mut tables));
+    let (result, copied) = finite::noting_copies(|| decode_cbor(payload, &mut tables));
     let result = result?;
-    if is_in_doubt {
+    if copied.number || copied.field {
         let plain = decode_cbor(payload, &mut tables)?;
-        probe::check(&plain, |other| decode_cbor::<T>(other, &mut tables).is_ok())?;
+        let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut tables).is_ok();
+        if copied.number {
+            probe::check(&plain, &mut can_read)?;
+        }
+        if let Some(field) = dropped::find(&plain, payload.len(), &mut can_read) {
+            return Err(encoding(lacks(field)));
+        }
     }
     Ok(result)
+}
+
+/// A first task in JSON.
+pub(crate) fn decode_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    let (task, copied) = finite::noting_copies(|| serde_json::from_slice(json));
+    let Strict(task) = task?;
+    if copied.field {
+        // JSON cannot hold what the type is tried with. Serde's copy is the same if it is made from CBOR.
+        let plain = serde_json::from_slice(json)?;
+        let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut Handles::new()).is_ok();
+        if let Some(field) = dropped::find(&plain, json.len(), &mut can_read) {
+            return Err(de::Error::custom(lacks(field)));
+        }
+    }
+    Ok(task)
 }
 
 fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Result<T, Error> {
@@ -289,17 +313,21 @@ fn spell_out_keys(entries: &mut [(Value, Value)]) {
 
 /// A value in a format that names its fields, of which the type must know every one. Serde would skip
 /// the others, and so take an optional field that was renamed for one that is not there.
-pub(crate) struct Strict<T>(pub T);
+struct Strict<T>(T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Strict<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (value, unknown) = finite::noting_skips(|| T::deserialize(Finite(deserializer)));
-        let value = value?;
+        let value = value.map_err(|Noted(error)| error)?;
         match unknown {
-            Some(field) => Err(de::Error::custom(format!("the type has no field `{field}`"))),
+            Some(field) => Err(de::Error::custom(lacks(&field))),
             None => Ok(Strict(value)),
         }
     }
+}
+
+fn lacks(field: &str) -> String {
+    format!("the type has no field `{field}`")
 }
 
 #[inline]

@@ -1,5 +1,5 @@
 //! A `serde_json::Value` takes an infinity or NaN for `null`. Wherever in a result one is read, this makes that an error.
-//! On its way it notes the fields that a type skips.
+//! On its way it notes the fields that a type skips, and what serde copies.
 
 use std::any::{TypeId, type_name};
 use std::cell::{Cell, RefCell};
@@ -10,11 +10,23 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
+use super::noted::Noted;
+
 /// Wraps a deserializer, and then each of serde's helpers on the way down to a number.
 pub(super) struct Finite<T>(pub T);
 
+/// What serde has put in a copy of its own, from which any type may read it, or none.
+#[derive(Clone, Copy)]
+pub(super) struct Copied {
+    /// An infinity or NaN.
+    pub number: bool,
+    pub field: bool,
+}
+
+const NOTHING: Copied = Copied { number: false, field: false };
+
 thread_local! {
-    static WAS_COPIED: Cell<bool> = const { Cell::new(false) };
+    static COPIED: Cell<Copied> = const { Cell::new(NOTHING) };
     /// The start of the last text that was read. Before a field's value, that is its name.
     static LAST_TEXT: RefCell<String> = const { RefCell::new(String::new()) };
     static FIRST_SKIPPED: RefCell<Option<String>> = const { RefCell::new(None) };
@@ -28,10 +40,15 @@ pub(super) fn noting_skips<T>(read: impl FnOnce() -> T) -> (T, Option<String>) {
     (read(), FIRST_SKIPPED.replace(outer))
 }
 
-/// Also says whether serde has put such a number in a copy of its own, from which any type may read it.
-pub(super) fn noting_copies<T>(read: impl FnOnce() -> T) -> (T, bool) {
-    let outer = WAS_COPIED.replace(false);
-    (read(), WAS_COPIED.replace(outer))
+pub(super) fn noting_copies<T>(read: impl FnOnce() -> T) -> (T, Copied) {
+    let outer = COPIED.replace(NOTHING);
+    (read(), COPIED.replace(outer))
+}
+
+/// Serde's type for its copy is private, so only its name tells.
+fn is_copy<T>() -> bool {
+    let name = type_name::<T>();
+    name.starts_with("serde") && name.contains("Content")
 }
 
 pub(super) fn refusal(number: f64) -> String {
@@ -45,7 +62,7 @@ type Names = &'static [Name];
 macro_rules! with_visitor {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.0.$method($($name,)* Finite(visitor))
+            self.0.$method($($name,)* Finite(visitor)).map_err(Noted)
         }
     )*};
 }
@@ -71,7 +88,7 @@ macro_rules! texts {
 macro_rules! with_parts {
     ($($method:ident($parts:ident))*) => {$(
         fn $method<P: $parts<'de>>(self, parts: P) -> Result<Self::Value, P::Error> {
-            self.0.$method(Finite(parts))
+            self.0.$method(Finite(parts)).map_err(|Noted(error)| error)
         }
     )*};
 }
@@ -89,10 +106,9 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
             if typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
                 return Err(E::custom(refusal(float)));
             }
-            // Serde's type for its copy is private, so only its name tells.
-            let name = type_name::<T::Value>();
-            WAS_COPIED
-                .set(WAS_COPIED.get() || (name.starts_with("serde") && name.contains("Content")));
+            if is_copy::<T::Value>() {
+                COPIED.set(Copied { number: true, ..COPIED.get() });
+            }
         }
         self.0.visit_f64(float)
     }
@@ -113,7 +129,7 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
 }
 
 impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     with_visitor! {
         deserialize_any() deserialize_identifier()
@@ -128,17 +144,17 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
     }
 
     /// CBOR's decoder lends only what fits in its buffer of 4 KiB. Any visitor takes what is given to it instead.
-    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         self.deserialize_string(visitor)
     }
 
-    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         self.deserialize_byte_buf(visitor)
     }
 
     /// Nothing inside is read, and so nothing in it is a field that the type lacks.
-    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, T::Error> {
-        self.0.deserialize_ignored_any(visitor)
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        self.0.deserialize_ignored_any(visitor).map_err(Noted)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -153,13 +169,13 @@ impl<'de, T: DeserializeSeed<'de>> DeserializeSeed<'de> for Finite<T> {
 }
 
 impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
-    ) -> Result<Option<S::Value>, T::Error> {
-        self.0.next_element_seed(Finite(seed))
+    ) -> Result<Option<S::Value>, Self::Error> {
+        self.0.next_element_seed(Finite(seed)).map_err(Noted)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -168,21 +184,26 @@ impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
-    ) -> Result<Option<S::Value>, T::Error> {
-        self.0.next_key_seed(Finite(seed))
+    ) -> Result<Option<S::Value>, Self::Error> {
+        self.0.next_key_seed(Finite(seed)).map_err(Noted)
     }
 
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, T::Error> {
+    fn next_value_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<S::Value, Self::Error> {
         if typeid::of::<S::Value>() == TypeId::of::<IgnoredAny>() {
             let name = || LAST_TEXT.with_borrow(String::clone);
             FIRST_SKIPPED.with_borrow_mut(|first| _ = first.get_or_insert_with(name));
+        } else if is_copy::<S::Value>() {
+            COPIED.set(Copied { field: true, ..COPIED.get() });
         }
-        self.0.next_value_seed(Finite(seed))
+        self.0.next_value_seed(Finite(seed)).map_err(Noted)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -191,26 +212,29 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: EnumAccess<'de>> EnumAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
     type Variant = Finite<T::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
-    ) -> Result<(S::Value, Self::Variant), T::Error> {
-        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant)))
+    ) -> Result<(S::Value, Self::Variant), Self::Error> {
+        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant))).map_err(Noted)
     }
 }
 
 impl<'de, T: VariantAccess<'de>> VariantAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
-    fn unit_variant(self) -> Result<(), T::Error> {
-        self.0.unit_variant()
+    fn unit_variant(self) -> Result<(), Self::Error> {
+        self.0.unit_variant().map_err(Noted)
     }
 
-    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, T::Error> {
-        self.0.newtype_variant_seed(Finite(seed))
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<S::Value, Self::Error> {
+        self.0.newtype_variant_seed(Finite(seed)).map_err(Noted)
     }
 
     with_visitor! { tuple_variant(len: usize) struct_variant(fields: Names) }

@@ -10,12 +10,12 @@ use super::encoding;
 use crate::Error;
 
 /// A collection with more parts is hardly a tuple or a struct, so it can be read without those that do not matter.
-const LONG: usize = 32;
+pub(super) const LONG: usize = 32;
 /// How many parts of such a collection are kept at each end, in one try after the other. A struct with
 /// a flattened map has its own fields there. The last try changes nothing else either.
-const ENDS: [usize; 3] = [0, LONG, usize::MAX];
+pub(super) const ENDS: [usize; 3] = [0, LONG, usize::MAX];
 /// A text with more bytes is hardly a name, so its start will do.
-const LONG_TEXT: usize = 256;
+pub(super) const LONG_TEXT: usize = 256;
 /// How many bytes may be decoded for the sake of one result.
 const MAX_BYTES: usize = 256 << 20;
 
@@ -84,7 +84,7 @@ fn each_unheld(
 }
 
 /// A copy with `instead` at the end of `path`. A long collection keeps only one part, and so many at its `ends`.
-fn with(value: &Value, path: Option<&[usize]>, instead: &Value, ends: usize) -> Value {
+pub(super) fn with(value: &Value, path: Option<&[usize]>, instead: &Value, ends: usize) -> Value {
     let next = path.and_then(<[usize]>::split_first);
     let kept = |len: usize| {
         let first = if len > LONG { ends.min(len) } else { len };
@@ -95,11 +95,11 @@ fn with(value: &Value, path: Option<&[usize]>, instead: &Value, ends: usize) -> 
     let part = |at, part| with(part, next.filter(|it| *it.0 == at).map(|it| it.1), instead, ends);
     match value {
         Value::Tag(tag, inner) => Value::Tag(*tag, with(inner, path, instead, ends).into()),
+        _ if path.is_some_and(<[usize]>::is_empty) => instead.clone(),
         Value::Array(all) => Value::Array(kept(all.len()).map(|at| part(at, &all[at])).collect()),
         Value::Map(all) => Value::Map(
             kept(all.len()).map(|at| (all[at].0.clone(), part(at, &all[at].1))).collect(),
         ),
-        _ if path.is_some() => instead.clone(),
         Value::Text(text) if text.len() > LONG_TEXT && ends != usize::MAX => {
             Value::Text(text.chars().take(LONG_TEXT).collect())
         }

@@ -50,10 +50,9 @@ impl<'a> At<'a> {
     }
 
     fn field<T: ?Sized>(self, value: &T) -> Rewritten<'a, &T> {
-        const LISTS: [&str; 2] = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"];
         if let Change::FindFields(memory, found) = self.change
             && memory.contains(&std::ptr::from_ref(value).addr())
-            && LISTS.iter().any(|it| type_name::<T>().starts_with(it))
+            && is_list(type_name::<T>())
         {
             found.borrow_mut().insert(self.place.inside(LIST));
         }
@@ -70,6 +69,20 @@ impl<'a> At<'a> {
 
     fn parts<S>(self, whole: S, repeats: bool) -> Parts<'a, S> {
         Parts { whole, at: self, fields: 0, repeats, key: Vec::new() }
+    }
+}
+
+/// Whether the type of this name is a list of the standard library, or a pointer to one.
+fn is_list(name: &str) -> bool {
+    const LISTS: [&str; 2] = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"];
+    const POINTERS: [&str; 4] =
+        ["alloc::boxed::Box<", "alloc::sync::Arc<", "alloc::rc::Rc<", "alloc::borrow::Cow<"];
+    match POINTERS.iter().find_map(|it| name.strip_prefix(it)) {
+        Some(inner) => {
+            let inner = inner.trim_start_matches("'_, ");
+            inner.starts_with('[') || is_list(inner)
+        }
+        None => LISTS.iter().any(|it| name.starts_with(it)),
     }
 }
 

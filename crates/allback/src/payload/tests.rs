@@ -390,6 +390,29 @@ fn a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set() {
 }
 
 #[test]
+fn a_task_is_refused_if_a_list_that_it_points_to_would_be_reordered_by_a_set() {
+    use std::collections::BTreeSet;
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeSet<u32>", bound(deserialize = ""))]
+    struct Moves<L: From<Vec<u32>>>(L);
+    impl<L: From<Vec<u32>>> From<BTreeSet<u32>> for Moves<L> {
+        fn from(set: BTreeSet<u32>) -> Self {
+            Moves(Vec::from_iter(set).into())
+        }
+    }
+    fn refusals<L: From<Vec<u32>> + Serialize + 'static>() -> [bool; 2] {
+        [vec![2, 1], vec![1, 2]].map(|it| is_refused(Moves::<L>(it.into())))
+    }
+    assert_eq!(refusals::<Box<[u32]>>(), [true, false]);
+    assert_eq!(refusals::<Box<Vec<u32>>>(), [true, false]);
+    assert_eq!(refusals::<std::borrow::Cow<'static, [u32]>>(), [true, false]);
+    for _ in 0..1000 {
+        let pairs: Box<[_]> = [Listed::from(vec![1, 2]), Listed::from(vec![1, 2])].into();
+        assert!(!is_refused((pairs, Box::new(Listed::from(vec![1, 2, 3])))));
+    }
+}
+
+#[test]
 fn a_list_of_equal_sets_is_accepted_though_they_may_swap_their_orders() {
     for _ in 0..1000 {
         let pair = || Listed::from(vec![1, 2]);
@@ -548,6 +571,17 @@ fn a_reference_is_passed_on_only_as_a_reference() {
         2
     );
     encode_result(&json!({"table_index": 1, "len": 2})).unwrap();
+}
+
+#[test]
+fn a_reference_is_read_from_serdes_copy() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Found {
+        Proof { steps: TableRef },
+    }
+    let passed = read::<Found>(&Found::Proof { steps: table() }).unwrap();
+    assert_eq!(encode_result(&passed).unwrap().tables.len(), 1);
 }
 
 #[test]

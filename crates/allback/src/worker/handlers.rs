@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::context::{Gathered, Then};
 use super::dynamic::DynamicTask;
 use super::failure::{self, Failure};
-use crate::payload::Strict;
+use crate::payload::decode_json;
 use crate::table::{OpenPassage, with_tables};
 use crate::{Context, Task, TaskError, payload, shape};
 
@@ -50,7 +50,7 @@ impl Handlers {
             shape,
             Form::Typed(to_json::<T>),
             Box::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
-            Box::new(|json, _, cx| serde_json::from_slice::<Strict<T>>(json)?.0.run(cx)),
+            Box::new(|json, _, cx| decode_json::<T>(json)?.run(cx)),
         );
     }
 

@@ -1,0 +1,249 @@
+#![expect(dead_code, reason = "the types are only read")]
+
+use std::collections::BTreeMap;
+
+use allback_worker::Handles;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value as Json, json};
+
+use crate::payload::{decode_json, decode_result, encode_result};
+
+/// The field for which `T` is refused. Any other error is a mistake in the test.
+fn lacked<T: DeserializeOwned>(result: Json) -> Option<String> {
+    let payload = encode_result(&result).unwrap().payload;
+    let error = decode_result::<T>(&payload, Handles::new()).err()?.to_string();
+    let (_, field) = error.split_once("has no field `").expect(&error);
+    Some(field.split('`').next().unwrap().into())
+}
+
+#[track_caller]
+fn lacks_proof<T: DeserializeOwned>(result: Json) {
+    assert_eq!(lacked::<T>(result).as_deref(), Some("proof"));
+}
+
+#[track_caller]
+fn reads<T: DeserializeOwned>(result: Json) {
+    assert_eq!(lacked::<T>(result), None);
+}
+
+#[derive(Deserialize)]
+struct Old<T = u64> {
+    proof: Option<T>,
+}
+
+#[derive(Deserialize)]
+struct New {
+    witness: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind")]
+enum Tagged<A, B = Old> {
+    A(A),
+    B(B),
+    Unit,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind")]
+enum Open<T> {
+    A(T),
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", content = "body")]
+enum Adjacent<T> {
+    A(T),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Either<A, B> {
+    A(A),
+    B(B),
+}
+
+#[derive(Deserialize)]
+struct Flat<T> {
+    name: Option<String>,
+    #[serde(flatten)]
+    rest: T,
+}
+
+#[derive(Deserialize)]
+struct Both<T> {
+    cost: u64,
+    proof: T,
+}
+
+#[derive(Deserialize)]
+struct Cost {
+    cost: u64,
+}
+
+#[derive(Deserialize)]
+struct In<T> {
+    inner: T,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind")]
+enum Tree<T> {
+    Pair { left: Box<Tree<T>>, right: Box<Tree<T>> },
+    Leaf { name: String },
+    A(T),
+}
+
+#[test]
+fn a_field_that_a_type_lacks_is_an_error_though_serde_reads_from_a_copy() {
+    for proof in [json!(1), json!(null), json!("text"), json!({"steps": [1]})] {
+        lacks_proof::<New>(json!({"proof": proof}));
+        lacks_proof::<Tagged<New>>(json!({"kind": "A", "proof": proof}));
+        lacks_proof::<Tagged<New>>(json!({"kind": "Unit", "proof": proof}));
+        lacks_proof::<Open<New>>(json!({"kind": "A", "proof": proof}));
+        lacks_proof::<Open<Flat<New>>>(json!({"kind": "A", "proof": proof}));
+        lacks_proof::<Flat<Open<Cost>>>(json!({"kind": "A", "cost": 1, "proof": proof}));
+        lacks_proof::<Adjacent<New>>(json!({"body": {"proof": proof}, "kind": "A"}));
+        lacks_proof::<Either<String, New>>(json!({"proof": proof}));
+        lacks_proof::<Flat<New>>(json!({"name": "x", "proof": proof}));
+        lacks_proof::<Flat<Option<New>>>(json!({"proof": proof}));
+        lacks_proof::<Flat<Tagged<New>>>(json!({"name": "x", "kind": "A", "proof": proof}));
+        lacks_proof::<Tagged<Flat<New>>>(json!({"name": "x", "kind": "A", "proof": proof}));
+        lacks_proof::<Flat<BTreeMap<String, New>>>(json!({"first": {"proof": proof}}));
+        lacks_proof::<Tagged<In<Vec<New>>>>(json!({"kind": "A", "inner": [{}, {"proof": proof}]}));
+    }
+}
+
+#[test]
+fn a_field_is_lacked_though_a_variant_that_does_not_read_the_result_has_it() {
+    lacks_proof::<Either<Cost, Both<u64>>>(json!({"cost": 1, "proof": 1}));
+    lacks_proof::<Either<Both<u64>, Cost>>(json!({"cost": 1, "proof": "text"}));
+    lacks_proof::<Either<Both<u64>, New>>(json!({"proof": 1}));
+    lacks_proof::<Either<New, Json>>(json!({"proof": 1}));
+    lacks_proof::<Flat<Option<Both<u64>>>>(json!({"proof": 1}));
+    let pair = json!([{"kind": "A", "proof": 1}, {"kind": "A", "proof": 1}]);
+    lacks_proof::<(Tagged<Old>, Tagged<New>)>(pair);
+}
+
+#[test]
+fn a_type_that_reads_every_field_from_serdes_copy_is_accepted() {
+    fn everywhere<T: DeserializeOwned>(fields: Json) {
+        let mut tagged = fields.clone();
+        tagged["kind"] = json!("A");
+        reads::<Tagged<T>>(tagged.clone());
+        reads::<Open<T>>(tagged.clone());
+        reads::<Flat<Tagged<T>>>(tagged.clone());
+        reads::<Tagged<Flat<T>>>(tagged);
+        reads::<Adjacent<T>>(json!({"body": fields, "kind": "A"}));
+        reads::<Flat<Adjacent<T>>>(json!({"body": fields, "kind": "A", "name": "x"}));
+        reads::<Either<u8, Adjacent<T>>>(json!({"body": fields, "kind": "A"}));
+        reads::<Tagged<In<Vec<T>>>>(json!({"kind": "A", "inner": vec![&fields; 40]}));
+        reads::<Either<In<u8>, T>>(fields.clone());
+        reads::<Either<T, New>>(fields.clone());
+        reads::<Flat<Either<T, New>>>(fields.clone());
+        reads::<Flat<Option<T>>>(fields.clone());
+        reads::<Flat<T>>(fields);
+    }
+    #[derive(Deserialize)]
+    #[serde(rename_all = "lowercase")]
+    enum Outer<T> {
+        Proof(T),
+    }
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Alias {
+        #[serde(alias = "proof")]
+        witness: u64,
+    }
+    let nested = || json!({"proof": {"steps": [{"rule": "cut"}], "by": null}});
+    everywhere::<Old>(json!({"proof": 1}));
+    everywhere::<Old>(json!({"proof": null}));
+    everywhere::<Alias>(json!({"proof": 1}));
+    everywhere::<Outer<u64>>(json!({"proof": 1}));
+    everywhere::<Both<u64>>(json!({"cost": 1, "proof": 1}));
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Nothing {}
+    reads::<Either<Nothing, Flat<Outer<u64>>>>(json!({"proof": 1}));
+    everywhere::<Json>(nested());
+    everywhere::<Old<ciborium::Value>>(nested());
+    everywhere::<Outer<ciborium::Value>>(nested());
+    everywhere::<BTreeMap<String, Json>>(nested());
+    everywhere::<BTreeMap<String, ciborium::Value>>(nested());
+}
+
+#[test]
+fn a_variant_that_is_there_for_anything_else_may_drop_it() {
+    let other = || json!({"kind": "Later", "name": "x", "proof": {"steps": 1}, "rule": "cut"});
+    reads::<Open<New>>(other());
+    reads::<Flat<Open<New>>>(other());
+    reads::<Either<u8, Flat<Open<New>>>>(other());
+    #[derive(Deserialize)]
+    #[serde(tag = "group")]
+    enum Groups {
+        First(Open<New>),
+        #[serde(other)]
+        Other,
+    }
+    reads::<Groups>(json!({"group": "First", "kind": "Later", "proof": 1}));
+    reads::<Groups>(json!({"group": "Second", "kind": "A", "proof": 1}));
+    reads::<Tagged<IgnoredAny>>(json!({"kind": "A", "proof": {"steps": 1}}));
+    reads::<Tagged<ciborium::Value>>(json!({"kind": "A", "proof": {"steps": 1}}));
+    reads::<Either<Cost, IgnoredAny>>(other());
+    reads::<Either<Tagged<New>, ciborium::Value>>(other());
+}
+
+#[test]
+fn a_variant_that_only_a_shorter_list_would_fit_lacks_nothing() {
+    #[derive(Deserialize)]
+    struct Small {
+        cost: u8,
+    }
+    let mut all = vec![json!({"cost": 1, "proof": 1}); 40];
+    all[20]["cost"] = json!(1000);
+    reads::<Either<Vec<Small>, Vec<Both<u64>>>>(json!(all));
+}
+
+#[test]
+fn a_type_that_panics_at_what_it_is_tried_with_is_accepted() {
+    struct Trusting;
+    impl<'de> Deserialize<'de> for Trusting {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            Cost::deserialize(from).unwrap();
+            Ok(Trusting)
+        }
+    }
+    reads::<Tagged<Trusting>>(json!({"kind": "A", "cost": 1}));
+}
+
+#[test]
+fn one_lacked_field_is_found_at_the_end_of_a_large_result() {
+    let item = |kind, n| json!({"kind": kind, "name": format!("goal {n}"), "proof": n});
+    let mut all: Vec<_> = (0..10_000).map(|n| item("B", n)).collect();
+    reads::<Vec<Tagged<Flat<New>, Flat<Old>>>>(json!(all));
+    all.push(item("A", 0));
+    lacks_proof::<Vec<Tagged<Flat<New>, Flat<Old>>>>(json!(all));
+
+    fn tree(depth: u32, n: u32) -> Json {
+        match (depth, n) {
+            (0, 1023) => json!({"kind": "A", "proof": 1}),
+            (0, _) => json!({"kind": "Leaf", "name": format!("x{n}")}),
+            _ => {
+                json!({"kind": "Pair", "left": tree(depth - 1, 2 * n), "right": tree(depth - 1, 2 * n + 1)})
+            }
+        }
+    }
+    reads::<Tree<Old>>(tree(10, 0));
+    lacks_proof::<Tree<New>>(tree(10, 0));
+}
+
+#[test]
+fn a_first_task_in_json_lacks_no_field_either() {
+    let json = br#"{"inner": {"kind": "A", "proof": 1}}"#;
+    assert!(decode_json::<In<Tagged<Old>>>(json).is_ok());
+    let error = decode_json::<In<Tagged<New>>>(json).err().unwrap();
+    assert_eq!(error.to_string(), "the type has no field `proof`");
+}
