@@ -142,6 +142,10 @@ impl Catalog {
         self.inherited.insert(bank);
     }
 
+    pub(crate) fn banks_inherited(&self) -> usize {
+        self.inherited.len()
+    }
+
     /// Until `bank` is [inherited](Catalog::inherit), takes each of its tables that has no record for
     /// an orphan.
     pub fn presume_orphans(&mut self, bank: BankId) {

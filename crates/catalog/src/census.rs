@@ -14,6 +14,8 @@ pub(crate) struct Census {
     pub short: u64,
     /// How many of the others have a copy on each disk.
     relying: BTreeMap<DiskId, u64>,
+    /// How many removed banks' tables were there when the sweep began. It may have missed those of later ones.
+    pub banks_inherited: usize,
 }
 
 impl Census {

@@ -283,7 +283,10 @@ impl Placer {
 
     /// How many saved tables have live copies in too few failure domains. Until a sweep has seen the
     /// last change, it may say too many.
-    pub fn short_of_copies(&self) -> u64 {
+    pub fn short_of_copies(&self, catalog: &Catalog) -> u64 {
+        if self.census.as_ref().is_some_and(|it| it.banks_inherited != catalog.banks_inherited()) {
+            return catalog.len() as u64;
+        }
         let counted = self.census.as_ref().map_or(0, |it| it.at_most(&self.disk_list));
         counted.max(self.sweep.census.short).min(self.tables)
     }
@@ -485,6 +488,9 @@ impl Placer {
     }
 
     fn sweep(&mut self, catalog: &Catalog, now: Time) {
+        if self.sweep.reached.is_none() {
+            self.sweep.census.banks_inherited = catalog.banks_inherited();
+        }
         let mut records = catalog.after(self.sweep.reached);
         for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
             self.sweep.reached = Some(table);

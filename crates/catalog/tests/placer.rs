@@ -227,7 +227,7 @@ fn two_copies_in_one_domain_count_as_one() {
     let mut bank = Bank::with_a_table();
     bank.disk_list(0..3, |n| n.min(1));
     bank.wait(Time::from_secs(5));
-    assert_eq!(bank.placer.short_of_copies(), 1);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
 }
 
 #[test]
@@ -305,9 +305,9 @@ fn a_new_leader_counts_every_table_as_short_until_it_has_looked() {
     bank.save(table(0), 1000, [0, 1, 2]);
     bank.disk_list(0..10, |n| n);
     bank.wait(Time::from_secs(1));
-    assert_eq!(bank.placer.short_of_copies(), 1);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
     bank.wait(Time::from_secs(5));
-    assert_eq!(bank.placer.short_of_copies(), 0);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
 }
 
 #[test]
@@ -316,10 +316,10 @@ fn tables_that_are_short_of_copies_are_counted() {
     bank.catalog.open(table(1));
     bank.disk_list(1..10, |n| n);
     bank.wait(Time::from_secs(5));
-    assert_eq!(bank.placer.short_of_copies(), 1);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
     bank.report_copy(table(0), 5);
     bank.wait(Time::from_secs(5));
-    assert_eq!(bank.placer.short_of_copies(), 0);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
 }
 
 #[test]
@@ -328,13 +328,13 @@ fn tables_count_as_short_as_soon_as_their_disk_has_left() {
     bank.save(table(1), 1000, [3, 4, 5]);
     bank.report_copy(table(1), 5);
     bank.wait(Time::ZERO);
-    assert_eq!(bank.placer.short_of_copies(), 0);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
     bank.disk_list(1..10, |n| n);
-    assert_eq!(bank.placer.short_of_copies(), 1);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
     bank.disk_list(1..5, |n| n);
-    assert_eq!(bank.placer.short_of_copies(), 2, "no sweep has seen the second");
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 2, "no sweep has seen the second");
     bank.disk_list(0..10, |n| n);
-    assert_eq!(bank.placer.short_of_copies(), 0);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
 }
 
 #[test]
@@ -470,6 +470,21 @@ fn a_copy_at_a_bank_that_is_away_does_not_keep_a_table_from_being_short() {
     for (away, short) in [(None, 0), (Some(BankId(1)), 1), (None, 0)] {
         bank.placer.handle_away(away);
         bank.wait(Time::from_secs(5));
-        assert_eq!(bank.placer.short_of_copies(), short);
+        assert_eq!(bank.placer.short_of_copies(&bank.catalog), short);
+    }
+}
+
+#[test]
+fn inherited_tables_count_as_short_until_a_whole_sweep_has_seen_them() {
+    let mut bank = Bank::with_a_table();
+    let record = bank.catalog.get(table(0)).cloned();
+    // A sweep of several steps is under way when they arrive.
+    (1..3000).for_each(|serial| bank.save(table(serial), 1000, [0, 1, 2]));
+    bank.wait(Time::from_secs(2));
+    bank.catalog.adopt(TableId::new(BankId(1), 0), record);
+    bank.catalog.inherit(BankId(1));
+    for (seconds, short) in [(0, 3001), (1, 3001), (5, 0)] {
+        bank.wait(Time::from_secs(seconds));
+        assert_eq!(bank.placer.short_of_copies(&bank.catalog), short);
     }
 }

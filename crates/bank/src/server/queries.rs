@@ -258,7 +258,11 @@ impl Leader {
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             machines: self.reports.machines(),
-            tables_short: self.placer.short_of_copies(),
+            // Nobody counts the tables that are on their way to the first bank, and operators go by a zero.
+            tables_short: self
+                .placer
+                .short_of_copies(&bank.catalog)
+                .max(bank.has_parted_with_tables().into()),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),

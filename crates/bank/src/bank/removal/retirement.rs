@@ -98,6 +98,12 @@ impl Bank {
             && self.removals.departure.may_call_off(self.directory.membership().hand_overs)
     }
 
+    /// Whether its catalog is on its way to the first bank, or has arrived.
+    pub(crate) fn has_parted_with_tables(&self) -> bool {
+        let departure = &self.removals.departure;
+        departure.is_transferring() || departure.stage() >= Stage::Transferred
+    }
+
     /// Whether its hand-over lacks a word from some bank other than the first.
     pub(crate) fn awaits_third_bank(&self) -> bool {
         let lanes = self.incoming_lanes().filter(|&(bank, _)| bank != BankId::FIRST);
