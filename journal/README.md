@@ -263,6 +263,7 @@ Each says what happened, what found it, and what fixed it.
 - [A new bank that the workers could not reach took them all away](bugs/new-bank-swallows-workers.md).
 - [With many tables, none was counted as short for 13 s after a worker had gone](bugs/short-count-is-stale.md).
 - [A retired bank's tables were not counted as short, and an operator who went by that lost them](bugs/inherited-tables-not-short.md).
+- [Just after a worker had left, none of its tables was counted as short](bugs/short-count-lagged-a-tick.md).
 - [Two waits whose cause `status` and `explain` did not give](bugs/unnamed-waits.md).
 - [A Python job that was submitted while its workers were away was shipped, and never ran](bugs/shipped-during-an-outage.md).
 - [A folder of an earlier build was taken for damaged](bugs/versions-not-raised.md).

@@ -141,7 +141,7 @@ impl Leader {
             }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {
-                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))
+                Answer::Status(Box::new(self.status(state, now)), waits::of(self, state, None))
             }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
@@ -225,7 +225,7 @@ impl Leader {
         bank
     }
 
-    fn status(&self, state: &ServerState) -> BankStatus {
+    fn status(&self, state: &ServerState, now: Time) -> BankStatus {
         let bank = &state.bank;
         let workers =
             bank.identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0);
@@ -258,11 +258,7 @@ impl Leader {
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             machines: self.reports.machines(),
-            // Nobody counts the tables that are on their way to the first bank, and operators go by a zero.
-            tables_short: self
-                .placer
-                .short_of_copies(&bank.catalog)
-                .max(bank.has_parted_with_tables().into()),
+            tables_short: self.tables_short(bank, now),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),

@@ -8,7 +8,11 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::ServerState;
 use super::leader::Leader;
+use crate::Bank;
 use crate::command::Command;
+
+/// By then the other banks have read a disk list, unless a link to one is down or very slow.
+const SPREADING: Time = Time::from_secs(2);
 
 impl Leader {
     /// Another bank's feed has changed. While a fleet starts, every bank's does in every tick, and to
@@ -23,9 +27,26 @@ impl Leader {
     }
 
     /// Once a tick: reads this bank's `own` disk list, and one other.
-    pub fn update_disk_lists(&mut self, own: BankId) {
-        self.update_disk_list(own);
+    pub fn update_disk_lists(&mut self, own: &Bank, now: Time) {
+        if self.lists_a_lost_disk(own) {
+            self.disk_loss_spreads_until = now + SPREADING;
+        }
+        self.update_disk_list(own.id);
         self.stale_disk_lists.pop_front().inspect(|&bank| self.update_disk_list(bank));
+    }
+
+    /// Operators take a zero from every bank as leave to wipe the next disk. So this is at least one while
+    /// its tables, or word of a disk that it has lost, are on their way to those who count.
+    pub fn tables_short(&self, own: &Bank, now: Time) -> u64 {
+        let is_unsure = own.has_parted_with_tables()
+            || self.lists_a_lost_disk(own)
+            || now < self.disk_loss_spreads_until;
+        self.placer.short_of_copies(&own.catalog).max(is_unsure.into())
+    }
+
+    fn lists_a_lost_disk(&self, own: &Bank) -> bool {
+        let mut listed = self.disk_lists.get(&own.id).into_iter().flatten();
+        listed.any(|(worker, _)| !own.identities.live.contains_key(worker))
     }
 
     /// Acts on any change among the disks in that bank's feed.

@@ -45,6 +45,7 @@ impl Leader {
             placer: Placer::new(bank.id, config.settings.copies, random.u64(..), now),
             disk_lists: BTreeMap::new(),
             stale_disk_lists: Default::default(),
+            disk_loss_spreads_until: Time::ZERO,
         };
         if bank.nonce.is_none() {
             leader
@@ -128,7 +129,7 @@ impl Leader {
             self.move_workers(state);
             self.frontier.tend(state, &mut self.proposals);
             self.feeds.publish(&state.bank, now);
-            self.update_disk_lists(state.bank.id);
+            self.update_disk_lists(&state.bank, now);
             let (disks, known, proposals) = self.duplicate_disks(state);
             disks.fence_duplicates(&known, proposals, now);
             self.tell_ended(state, now);

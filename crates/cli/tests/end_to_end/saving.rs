@@ -241,3 +241,28 @@ fn status_says_what_puts_wait_for_and_which_tables_lack_a_copy() {
     assert_eq!(&*client.map(&put.join().unwrap().unwrap()).unwrap(), b"after");
     eventually("all is well", || !shows("operator") && !shows("short of copies"));
 }
+
+#[test]
+fn no_status_that_lacks_a_worker_misses_that_its_tables_are_short() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 3");
+    let client = up.client();
+    let _table = client.put(vec![1; 1000]).unwrap();
+    for _ in 0..3 {
+        eventually("none is short", || total(&client, |bank| bank.tables_short) == 0);
+        let (old, began) = (up.pids("worker")[0], std::time::Instant::now());
+        signal(old, libc::SIGTERM);
+        // Without a pause, since the count once lagged by only a tick.
+        while began.elapsed().as_secs() < 120 {
+            let Some(bank) = client.status().unwrap().banks.pop() else { continue };
+            assert!(bank.workers.len() >= 3 || bank.tables_short > 0, "{bank:?}");
+            if bank.workers.len() == 3 && bank.workers.iter().all(|worker| worker.pid != old) {
+                break;
+            }
+        }
+        eventually("the new one is listed", || {
+            let pids = up.pids("worker");
+            pids.len() == 3 && !pids.contains(&old)
+        });
+    }
+}
