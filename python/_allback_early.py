@@ -13,7 +13,7 @@ from _imp import source_hash
 from _io import FileIO
 from _stat import S_ISREG
 from _weakref import ref
-from posix import stat
+from posix import environ, pwrite, readlink, stat
 from sys import base_prefix, prefix
 
 INSTALLED = f"{prefix}/lib/python", f"{base_prefix}/lib/python"
@@ -188,6 +188,24 @@ def _forget(key, tables=(_hashes, began, importers)):
         table.pop(key, None)
 
 
+def _tell_worker(path):
+    """If a task has started this process: marks a file that differs from the worker's. See `allback._children`."""
+    table = environ.get(b"ALLBACK_PYTHON_HASHES")
+    try:
+        # Another process may have the id of a worker that has ended.
+        if table and S_ISREG(stat(path)[0]) and b"/memfd:allback-hashes" in readlink(table):
+            os = sys.modules["os"]
+            with FileIO(table, "r+") as shared, FileIO(path) as file:
+                name = b"\0%b\0" % os.fsencode(os.path.realpath(path))
+                before, found, after = shared.read().partition(name)
+                if found and after[1:17] != source_hash(0, file.read()).hex().encode():
+                    pwrite(shared.fileno(), b"1", len(before + name))
+                    pwrite(shared.fileno(), b"1", 0)
+    except Exception:  # noqa: BLE001
+        # The program must not fail for this.
+        return
+
+
 def path_stats(loader, path, usual=SourceFileLoader.path_stats):
     """A loader calls this before it reads a file or its bytecode."""
     key, forget = id(loader), _forget
@@ -196,6 +214,7 @@ def path_stats(loader, path, usual=SourceFileLoader.path_stats):
         if key not in _hashes and not str(path).startswith(INSTALLED) and S_ISREG(stat(path)[0]):
             with FileIO(path) as file:
                 _hashes[key] = ref(loader, lambda _: forget(key)), source_hash(0, file.read())
+            _tell_worker(path)
             if (
                 "allback" not in sys.modules
                 and "-packages/" not in str(path)
@@ -210,3 +229,5 @@ def path_stats(loader, path, usual=SourceFileLoader.path_stats):
 
 
 SourceFileLoader.path_stats = path_stats
+# No loader reads a script.
+_tell_worker(next(iter(getattr(sys, "argv", ())), ""))

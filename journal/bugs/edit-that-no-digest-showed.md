@@ -31,9 +31,23 @@ A tester of the fix found that `system.modules` counted too: `test_modules_that_
 **So did another task's module that acts on the task's** as it is imported, for instance by filling a registry. That rule goes by what the client has loaded, and reads nothing: if the workers have one of its other task modules in another version,
 the job is shipped, and those modules with it. The test is `test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_client`. It costs two questions to the banks for each such module at `submit`, and a shipped job after any edit of one, which then lacks the data files beside its modules.
 
-**What is left.** The second rule needs the worker to see the edited file. Nothing sees a module that acts on the task's if the client has not imported it, or cannot ship. A worker could tell which import has changed
-which module, but not whether an edit touches that, so it would fail sound jobs at any edit, and still miss an edit that first makes a module act. A file that is read and given to `exec` is data.
+**What is left.** The second rule needs the worker to see the edited file. A module that acts on the task's, and that the client has not imported or cannot ship, is seen only [in plain cases](#a-module-that-acts-on-another-tasks).
+A file that is read and given to `exec` is data.
 
 **Regression tests.** `test_an_edit_changes_a_version_however_its_module_is_imported` and `test_a_module_that_is_in_no_version_never_runs_its_old_text`.
 
 **Cost.** Every Python task's digest has changed. Each file that is watched costs a `stat` for each task, and its edit fails a running job unless the tasks have a `version`.
+
+## A module that acts on another task's
+
+After an edit of `rules.N = 2` in `other.py`, a job of `work.py` from a client that had not imported `other` was `done` with 2.
+
+**Fix.** `_acting.py` finds the statements that an import runs and that assign into a module of the task's version, or call into it without using the value. A worker watches the modules that have any.
+If those statements have changed, or the variables, functions and classes of that file that they name, the task fails and names the file. Other edits fail nothing.
+
+**Test.** `test_another_tasks_module_that_acts_on_a_tasks_never_does_so_by_its_old_text`.
+
+**Cost.** A `stat` of each such file before each task. Such an edit also fails a job that began before it, unless the task has a `version`, and so does one of a call that changes nothing, such as a line for a shared log.
+
+**What is left.** A decorator, a base class, or a call whose value is kept: those read alike whether or not they register anything, so any edit of another task's subclass would fail sound jobs.
+A value that comes from a third module is not followed. An edit that first makes a module act is not seen, since that takes a `stat` of every other task's files before each task.

@@ -18,12 +18,24 @@
 **Cost.** Draws from a seeded generator are a change like any other: a file's task is shipped or else refused, and a `submit` cannot be repeated after them. Two methods of `random.Random` are wrapped at a prompt.
 A generator inside a list or a dictionary travels as a copy, whatever its import has seeded it with. So does one after `RandomState.seed()` without an argument.
 
-**What is left.** A state that is assigned to an unseeded numpy generator looks like draws, unless it has a stream as `default_rng`'s has: `known/programs/notebook_sets_a_generators_state.sh`.
-A seed of numpy's with over 96 bits is taken for the system's unless one of the user's modules spells it out, and then the notebook's draws stay behind.
-
 ## The fix lost draws that were made before `import allback`
 
 **Found by** a tester of the fix. After `from rules import G`, `G.random()` and `import allback`, a task drew the first number again. Such a generator had travelled as a copy, and now stood for the worker's own.
 One of a module that was imported first now gets the notebook's state if the notebook's own code names it: `test_a_generator_that_was_drawn_from_before_allback_goes_on`. If only the module does, those draws still stay behind.
 
 A generator whose class needs arguments was refused once it had been drawn from, though no copy is made of it: `test_a_generator_of_the_users_own_class_goes_on`.
+
+## Long seeds and assigned states
+
+A state that was assigned to an unseeded `RandomState`, `Philox` or `SFC64` looked like draws. A seed of over 96 bits was taken for the system's unless a module spelt it out. Both stayed behind.
+
+**Fix.** Once such an unseeded generator is met in a module, its class's `state` counts the assignments to it. And a prompt notes a hash of each long number that `secrets` gets from the system, as numpy's seeds are.
+Any other seed of a generator that an import has made is treated like a short one: the worker goes on from the notebook's state if its own import began alike.
+
+**Tests.** More cases of `test_a_seeded_generator_goes_on_where_the_notebook_has_left_it`, and `test_draws_from_a_long_seed_that_no_text_has_go_on`.
+
+**Cost.** A prompt replaces an attribute of a compiled class, behind Python's back, and wraps a private function of `random`. To restore a generator's own earlier state counts as seeding it, as it does for `random.Random`.
+A seed from `os.urandom` or `uuid` now counts like one from a process's id: draws are a change, and they fail the job if the generator is a `RandomState`.
+
+**What is left.** A generator in a list or a dictionary travels as a copy, so no worker can compare how it began. If a long seed counted there, one from `os.urandom` would have all workers draw alike: `known/programs/notebook_draws_from_a_long_seed.sh`.
+The old rule also holds for a module that was imported before `allback`, and after 100,000 numbers from the system. A state that a module's own import assigns is not seen.

@@ -123,10 +123,24 @@ All three now travel, as cases of `test_notebook_values.py` show.
 **Terms that remember their hash** were not found in their sets, since a text's hash differs in each process, and Python cannot be started with the notebook's secret. An attribute that is exactly the `hash` of another, or of a tuple of the others,
 is now made anew in the worker. So it is for a module's class. Any other formula is refused at the call, if a method both calls `hash` and sets an attribute, and the object has more than numbers: `test_no_term_arrives_with_a_stale_hash`.
 A Zobrist key passes. The cost is that a notebook is refused even if its tasks never compare such a term with a new one.
-Arguments and results are pickled as Python does it, and keep the stale hash: a look at each object would slow every `spawn`, and sound jobs whose terms never meet would fail. See `known/programs/argument_remembers_its_hash.sh`.
+Arguments and results are [another matter](#hashes-in-arguments-and-results).
 
 **A function under `functools.singledispatch`** could not be pickled, as that tester found, and what a notebook had registered with a module's stayed behind, as the fix's author did. It travels since [weak dictionaries do](notebook-state-stayed-behind.md), and a module's registry counts as one of its attributes: the cases "dispatch by type" and "a dispatcher".
 
 **A class lost its `__slots__` and its qualified name,** as that tester found too, so the notebook could not read its instances among the results. It is now made with both: `test_a_notebook_can_read_results_of_its_own_classes`.
 
 A tester of the fix for kept hashes found that it refused the commonest term, with `hash((op, *args))`, which had worked in a task that put none into a set. That form and `(op, tuple(args))` are now made anew too: `test_no_term_arrives_with_a_stale_hash`.
+
+## Hashes in arguments and results
+
+They are pickled as Python does it, so a term keeps the hash of the process that has made it.
+
+**Between workers** that is now right: Python workers and shipped programs are started with `PYTHONHASHSEED=0`, unless it is set. The test is `test_all_workers_hash_texts_alike`.
+The cost is that a set of texts has the same order in every worker and in the Pythons that tasks start, and that texts can be crafted to collide there.
+
+**From a client** it is still wrong: `known/programs/argument_remembers_its_hash.sh`. A Python that is running cannot change its seed.
+We had the pickler of arguments mend or refuse such objects as a notebook's does. That fixed `hash(name)` and refused `hash(name) ^ 1`, but it broke three jobs that had been right, and was not kept:
+
+- A goal among the arguments was no longer found in the axioms that the client had pickled into a table. Both had been stale alike, and now only one was. That is a new wrong answer.
+- Nor was it found in a dictionary whose keys were the terms' hashes.
+- A task that only looked for one of its arguments in another was refused.

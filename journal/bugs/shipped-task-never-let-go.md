@@ -14,5 +14,5 @@ since a loop may map one table again and again. A small table is copied, and so 
 
 **Still open.** A task that asks nothing more keeps what it has dropped until it ends. That cannot grow. To say it at once would take a thread that speaks in the middle of the task's own calls.
 
-A tester of the fix found that a `__del__` in a dead cycle can no longer use a table that only this cycle holds, since Python clears weak references first. The run fails, and no other table gets that number in it.
-We kept the fix, since the old bug needed only a plain loop. That tester measured 80 µs for each `map` by turns, and 400 µs for copies on disk.
+A tester of the fix found that a `__del__` in a dead cycle could no longer use a table that only this cycle holds, since Python clears weak references first. Now nothing is given up during a collection: `test_a_finalizer_in_a_dead_cycle_can_use_its_table`.
+A table that such a `__del__` rescues is still given up afterwards. The run fails if it uses that, and no other table gets that number in it. That tester measured 80 µs for each `map` by turns, and 400 µs for copies on disk.

@@ -1,9 +1,9 @@
-# Another task's module acts on one of this task's. It is in no version of this task, and the client has not imported it.
+# Another task's module acts on one of this task's by a decorator. It is in no version of this task, and the client has not imported it.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-echo "N = 0" >rules.py
-printf 'import allback, rules\nrules.N = 2\n@allback.task\ndef other(cx): pass\n' >other.py
-printf 'import allback, rules\n@allback.task\ndef solve(cx): return rules.N\n' >work.py
+echo "ALL = []" >rules.py
+printf 'import allback, rules\n@rules.ALL.append\ndef rule(): return 2\n@allback.task\ndef other(cx): pass\n' >other.py
+printf 'import allback, rules\n@allback.task\ndef solve(cx): return rules.ALL[0]()\n' >work.py
 cat >main.py <<'END'
 import allback, os
 

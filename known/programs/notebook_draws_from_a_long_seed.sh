@@ -1,15 +1,15 @@
-# A notebook draws from a module's generator, whose long seed is in no module's text. Its task draws the same number again.
+# A notebook draws from a generator in a module's list, whose long seed is in no module's text. Its task draws the same number again.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
-echo "import numpy; RANDOM = numpy.random.default_rng(3**70)" >rules.py
+echo "import numpy; RANDOM = [numpy.random.default_rng(3**70)]" >rules.py
 said=$(python - <<'END'
 import allback, rules
 
-first = rules.RANDOM.random()
+first = rules.RANDOM[0].random()
 
 @allback.task
 def draw(cx):
-    return rules.RANDOM.random()
+    return rules.RANDOM[0].random()
 
 with allback.LocalCluster(1) as cluster:
     print("the same again:", cluster.run(draw).results == [first])

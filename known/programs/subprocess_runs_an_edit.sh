@@ -1,4 +1,4 @@
-# A task starts another interpreter, which imports one of its modules. That has been edited since the job began.
+# A task starts another interpreter with an empty environment, which imports one of its modules. That has been edited since the job began.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
 echo "N = 1" >rules.py
@@ -10,7 +10,7 @@ def solve(cx):
     folder = os.path.dirname(rules.__file__)
     os.system(f"sed -i s/1/1000/ {folder}/rules.py")
     code = "import rules; print(rules.N)"
-    return rules.N, int(subprocess.check_output([sys.executable, "-c", code], cwd=folder))
+    return rules.N, int(subprocess.check_output([sys.executable, "-c", code], cwd=folder, env={}))
 END
 cat >main.py <<'END'
 import allback, work

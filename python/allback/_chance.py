@@ -3,14 +3,16 @@
 The state of the first must travel. That of the second must not, or all workers would draw alike.
 """
 
+import ctypes
 import functools
+import gc
 import itertools
 import json
 import random
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from . import _sources
 from .errors import AllbackError
@@ -21,6 +23,16 @@ MARK = "_allback_seeding"
 UNSEEN = 0
 # numpy takes 128 bits from the system, of which the first few may be zero.
 ENTROPY_BITS = 96
+# After so many, the system's seeds are no longer noted, and any long one is taken for such a one.
+MAX_SEEDS = 100_000
+
+_sees_seeds = False
+# Hashes of the seeds that the system has given, or may have before that.
+_from_system: set[int] = set()
+# The sequences of the modules' generators whose long seeds are not among those, by their identities.
+_chosen: dict[int, object] = {}
+# The unseeded bit generators that have no stream, each with how often a state has been assigned to it.
+_assigned: dict[int, tuple[object, int]] = {}
 
 
 class Seeding(NamedTuple):
@@ -33,7 +45,8 @@ class Seeding(NamedTuple):
 
 def note_seeds() -> None:
     """From now on. A state does not show how it came about."""
-    marks = itertools.count(UNSEEN + 1)
+    global _sees_seeds
+    _sees_seeds, marks = True, itertools.count(UNSEEN + 1)
 
     def noting(usual: Callable[..., None]) -> Callable[..., None]:
         @functools.wraps(usual)
@@ -46,6 +59,33 @@ def note_seeds() -> None:
 
     for name in "seed", "setstate":
         setattr(random.Random, name, noting(getattr(random.Random, name)))
+
+    # numpy asks `secrets`, which asks this.
+    usual_bytes = vars(random)["_urandom"]
+
+    def urandom(size: int, /) -> Any:
+        data = usual_bytes(size)
+        if 8 * len(data) > ENTROPY_BITS and len(_from_system) < MAX_SEEDS:
+            _from_system.add(_hash_of(int.from_bytes(data)))
+        return data
+
+    vars(random)["_urandom"] = urandom
+
+
+def note_import(generator: Any) -> None:
+    """Of one that a module's import has made. Only for such a one can a worker tell whether its seed is fixed."""
+    sequence = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None)
+    if type(entropy := getattr(sequence, "entropy", None)) is not int:
+        return
+    if not _sees_seeds:
+        _from_system.add(_hash_of(entropy))
+    elif len(_from_system) < MAX_SEEDS and _hash_of(entropy) not in _from_system:
+        _chosen[id(sequence)] = sequence
+
+
+def _hash_of(number: int) -> int:
+    """It may be a secret, and so is not kept."""
+    return hash(hex(number))
 
 
 def is_generator(value: object) -> bool:
@@ -93,7 +133,30 @@ def _mark_of(generator: Any) -> object:
     # `RandomState.seed` takes the sequence away, and another's state has another stream.
     sequence, stream = bits._seed_seq, _stream_of(bits)
     is_as_made = _is_from_system(sequence) and stream == _stream_of(type(bits)(sequence))
-    return None if is_as_made else (id(sequence), stream)
+    if is_as_made and stream is None and id(bits) not in _assigned:
+        _count_assignments(cast(Any, type(bits)))
+        _assigned[id(bits)] = bits, 0
+    _, assignments = _assigned.get(id(bits), (None, 0))
+    return None if is_as_made and not assignments else (id(sequence), stream, assignments)
+
+
+@functools.cache
+def _count_assignments(kind: type) -> None:
+    """Without a stream, another's state looks like draws. `RandomState.set_state` assigns it too."""
+    usual = vars(kind).get("state")
+    if usual is None or not kind.__module__.startswith("numpy.random"):
+        return
+
+    def assign(bits: object, state: object) -> None:
+        usual.__set__(bits, state)
+        if id(bits) in _assigned:
+            _assigned[id(bits)] = bits, _assigned[id(bits)][1] + 1
+
+    # A compiled class refuses `setattr`.
+    [attributes] = gc.get_referents(vars(kind))
+    modified = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))
+    attributes["state"] = property(usual.__get__, assign, doc=usual.__doc__)
+    modified(kind)
 
 
 def _stream_of(bits: Any) -> object:
@@ -101,7 +164,7 @@ def _stream_of(bits: Any) -> object:
 
 
 def _is_from_system(sequence: object) -> bool:
-    entropy = getattr(sequence, "entropy", None)
+    entropy = None if id(sequence) in _chosen else getattr(sequence, "entropy", None)
     return type(entropy) is int and entropy.bit_length() > ENTROPY_BITS and not _is_spelt(entropy)
 
 

@@ -501,6 +501,7 @@ def _note(module: str, is_imported: Callable[[Place, object], bool] = lambda *_:
                     if not known or known[0]() is not part:
                         _arrays[id(part)] = weakref.ref(part), at
                 if _chance.is_generator(part) and is_imported(at := (*place, name), part):
+                    _chance.note_import(part)
                     _generators.setdefault(id(part), (part, at, _chance.seeding_of(part)))
     # Only now, since a holder is digested by its identity.
     for holder in holders:

@@ -120,6 +120,8 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
     with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr, _texts() as texts:
         env = {
+            # So that an object that keeps its hash is found in a set on the next worker.
+            "PYTHONHASHSEED": "0",
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
             "ALLBACK_PYTHON": sys.executable,

@@ -19,14 +19,14 @@ import tempfile
 import threading
 import time
 import weakref
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, ClassVar
 
-from . import _modules, _output, _pickling, _shipping, _sources, _threads
+from . import _children, _modules, _output, _pickling, _shipping, _sources, _threads
 from ._context import Context
 from ._line import Line
 from ._pickling import word
@@ -44,18 +44,27 @@ MAX_OPEN_SCOPES = 100
 # Python keeps a file open for each mapping, so a table of up to this size is read instead.
 COPIED_BYTES = 1 << 16
 
+_BETWEEN_COLLECTIONS = OrderedDict.fromkeys(["start", "stop"])
+# The collector of cycles moves each to the end as it comes. That could disturb an iteration, but not `==`.
+_phases = _BETWEEN_COLLECTIONS.copy()
+
 
 def main(modules: list[str]) -> None:
+    # Its files are none of the worker's.
+    os.environ.pop(_children.VARIABLE, None)
     worker = Worker()
     faulthandler.enable()
     _output.capture()
     _threads.follow_starts()
+    # It runs no Python, in which the collector would swallow what a signal's handler raises.
+    gc.callbacks.append(_phases.move_to_end)  # type: ignore[arg-type]
+    os.register_at_fork(after_in_child=Writer.leave_to_parent)
     # Only the worker has real references. Tasks get these, under the same name.
     for module in sys.modules["allback"], _pickling:
         module.TableRef = TableRef  # type: ignore[attr-defined]
     sys.modules["allback"].PendingTable = PendingTable  # type: ignore[attr-defined]
     sys.path.insert(0, FOLDER)
-    _shipping.prefer_own_modules(Path(FOLDER))
+    _shipping.prefer_own_modules(Path(FOLDER), not modules)
     _modules.is_shipped = True
     notebook = Path(FOLDER, _shipping.NOTEBOOK)
     if notebook.exists():
@@ -101,8 +110,11 @@ def _watch(it: object, number: int, dead: deque[Watch]) -> Watch:
 
 
 def _reap(watches: dict[int, Watch], dead: deque[Watch]) -> Iterator[int]:
-    """Takes the dead out of `watches`, and gives their numbers."""
-    while dead:
+    """Takes the dead out of `watches`, and gives their numbers.
+
+    Not during a collection, which clears weak references before it runs the `__del__` that may use them.
+    """
+    while dead and _phases == _BETWEEN_COLLECTIONS:
         watch = dead.popleft()
         if watches.get(watch.number) is watch:
             del watches[watch.number]
@@ -176,9 +188,18 @@ class ShippedContext(Context):
 class Writer:
     """Keeps a table's bytes in a file, for the worker to read."""
 
+    _files: ClassVar[weakref.WeakSet[Any]] = weakref.WeakSet()
+    _inherited: ClassVar[list[object]] = []
+
     def __init__(self) -> None:
         with _without_blame():
             self._file = tempfile.NamedTemporaryFile(dir=FOLDER)  # noqa: SIM115
+        self._files.add(self._file)
+
+    @classmethod
+    def leave_to_parent(cls) -> None:
+        """In a forked child. A file that it dropped would write its buffer once more, and be deleted."""
+        cls._inherited += cls._files
 
     def write(self, data: bytes) -> None:
         self._check()

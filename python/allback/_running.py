@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _libraries, _native, _output, _pickling, _sources
+from . import _acting, _children, _context, _libraries, _native, _output, _pickling, _sources
 from ._context import Context
 from ._task import TASKS, check_needs
 
@@ -36,6 +36,8 @@ def run(
             _sources.forget_edited()
         if _sources.strays and not TASKS[name].version:
             _sources.refuse_edited(_sources.strays)
+        if _acting.watched and TASKS[name]._module in _acting.watched and not TASKS[name].version:
+            _acting.refuse_edited(TASKS[name]._module)
         if _libraries.watched and not TASKS[name].version:
             _libraries.refuse_rebuilt()
         args, kwargs, *needs = (
@@ -51,6 +53,8 @@ def run(
         if _sources.called_for and not TASKS[name].version:
             # Only now is it known what it has imported.
             _sources.refuse_edited(_sources.borrowed(TASKS[name]._module, len(_sources.called_for)))
+        if _children.table[0] == _children.MARK and not TASKS[name].version:
+            _children.refuse_edited(TASKS[name]._module)
         if result is not None:
             native.emit(result)
     except BaseException as error:  # noqa: BLE001

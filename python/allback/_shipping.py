@@ -127,11 +127,11 @@ def load_notebook(data: bytes) -> list[str]:
     return list(inner)
 
 
-def prefer_own_modules(folder: Path) -> None:
+def prefer_own_modules(folder: Path, is_whole: bool) -> None:
     """In a worker: a script may put its project first on the path, and this machine may have one there."""
-    _modules.repeat_in_children(prefer_own_modules, folder)
+    _modules.repeat_in_children(prefer_own_modules, folder, is_whole)
     if (folder / ORIGIN).exists():
-        _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder)
+        _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder, is_whole)
     if not (folder / MODULES).exists():
         return
     names = set(json.loads((folder / MODULES).read_bytes()))
@@ -149,8 +149,12 @@ def prefer_own_modules(folder: Path) -> None:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 
 
-def _stand_in_for(origin: Path, folder: Path) -> None:
-    """Wherever Python would look for a module in `origin`, it first looks at the copy in `folder`."""
+def _stand_in_for(origin: Path, folder: Path, is_whole: bool) -> None:
+    """Wherever Python would look for a module in `origin`, it first looks at the copy in `folder`.
+
+    Unless that `is_whole`, the data beside the modules have stayed behind. So one whose original is
+    the same still has that as its `__file__`.
+    """
 
     @functools.cache
     def with_copy(place: str) -> list[str]:
@@ -165,7 +169,18 @@ def _stand_in_for(origin: Path, folder: Path) -> None:
             given = [it for it in (sys.path if path is None else path) if isinstance(it, str)]
             places = [each for it in given for each in (with_copy(it) if it[:1] == "/" else [it])]
             spec = PathFinder.find_spec(name, places, target) if places != given else None
-            return spec if spec and Path(spec.origin or "").is_relative_to(folder) else None
+            if not spec or not (copy := Path(spec.origin or "")).is_relative_to(folder):
+                return None
+            if not is_whole and copy.parent == folder and copy.suffix == ".py":
+                usual = PathFinder.find_spec(name, given, target)
+                with suppress(OSError):
+                    if (
+                        usual
+                        and usual.origin
+                        and Path(usual.origin).read_bytes() == copy.read_bytes()
+                    ):
+                        spec.origin = usual.origin
+            return spec
 
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 

@@ -142,7 +142,7 @@ class Source:
                     # It is passed on or renamed, so its calls cannot be seen.
                     names.append(COMPUTED)
                 with suppress(ImportError):
-                    names += self._imported_by(node)
+                    names += self.imported_by(node)
         return with_parents(names)
 
     @functools.cached_property
@@ -161,7 +161,7 @@ class Source:
             return bool(uses)
         return False
 
-    def _imported_by(self, node: ast.AST) -> list[str]:
+    def imported_by(self, node: ast.AST) -> list[str]:
         match node:
             case ast.Import(names=aliases):
                 return [alias.name for alias in aliases]
@@ -505,17 +505,33 @@ def forget_edited() -> None:
         _look_at = began + 100 * (time.monotonic() - began)
 
 
-def refuse_edited(files: dict[Path, int]) -> None:
+def refuse_edited(
+    files: dict[Path, int], is_as_loaded: Callable[[Path, bytes], bool] | None = None
+) -> None:
     """In a worker: a task fails rather than use the old text of one of these, such as `strays`."""
     for path, changed_at in list(files.items()):
         with suppress(OSError):
             now = _changed_at(path)
-            if now != changed_at and not _is_as_loaded(path, _read_file(path)):
+            if now != changed_at and not (is_as_loaded or _is_as_loaded)(path, _read_file(path)):
                 raise AllbackError(
                     f"{path} has changed since this worker loaded it, and is not in this task's version, "
                     "since its module does not import it by a statement. Add one, or restart the workers"
                 )
             files[path] = now
+
+
+def is_edited(source: Source) -> bool:
+    """In a worker: whether its file has other code than its version, and no task was seen to write that."""
+    if source.module in rewritten or os.path.realpath(source.path) in (_written or ()):
+        return False
+    with suppress(OSError):
+        return not _has_same_code(source, _changed_at(source.path))
+    return True
+
+
+@functools.lru_cache(1024)
+def _has_same_code(source: Source, _changed_at: int) -> bool:
+    return _is_same_code(source.path.read_bytes(), source.text)
 
 
 @functools.lru_cache(1024)
@@ -550,13 +566,13 @@ def _effects(script: Source, text: bytes) -> tuple[list[str], list[Source]]:
         }
 
     whole = ast.parse(text)
-    top = _run_on_import(whole)
+    top = run_on_import(whole)
     in_top, anywhere = names_in(top), names_in([whole])
     used, acts = [], False
     for node in (node for it in top for node in ast.walk(it)):
         if isinstance(node, ast.Import | ast.ImportFrom):
             with suppress(ImportError):
-                sources = closure(filter(is_own, script._imported_by(node)))
+                sources = closure(filter(is_own, script.imported_by(node)))
                 are_tasks = [it.module.split(".")[0] in _task_packages for it in sources]
                 names = {(it.asname or it.name).split(".")[0] for it in node.names}
                 # One that nothing uses is imported for what it does.
@@ -584,7 +600,7 @@ def _without_unused_constants(top: list[ast.stmt]) -> list[ast.stmt]:
     return [it for it in top if not is_unused(it)]
 
 
-def _run_on_import(script: ast.Module) -> list[ast.stmt]:
+def run_on_import(script: ast.Module) -> list[ast.stmt]:
     """Its statements, but for the main block, and for functions that nothing else there names."""
     top = [it for it in script.body if not _is_main_block(it)]
     unused = {

@@ -16,7 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from . import _modules, _native, _output, _sources, _threads
+from . import _acting, _children, _modules, _native, _output, _sources, _threads
 from ._running import run
 from ._task import TASKS, modules_with_inner_tasks
 from .errors import AllbackError
@@ -61,7 +61,9 @@ def main(modules: list[str]) -> NoReturn:
         for it in modules
     ]
     _sources.begin_tasks({task._module for task in TASKS.values()}, named)
+    _acting.watch({task._module for task in TASKS.values()})
     _sources.pin_in_children()
+    _children.share(_sources.texts_of({task._module for task in TASKS.values()}))
     variables.append((OWN_TEXTS, str(keep_texts())))
     try:
         _native.work(types, run, restart)

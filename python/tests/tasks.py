@@ -777,3 +777,25 @@ def write_in_a_child(cx):
             os.execlp("true", "true")
         os.execlp("false", "false")
     return os.waitpid(child, 0)[1]
+
+
+def drop_a_writer_in_a_child(cx):
+    writer = cx.writer()
+    writer.write(b"once")
+    if not (child := os.fork()):
+        del writer
+        os._exit(0)
+    os.waitpid(child, 0)
+    return bytes(cx.map(cx.put(writer)))
+
+
+def use_a_table_in_a_dead_cycle(cx):
+    class Holder:
+        def __del__(self):
+            cx.emit(bytes(cx.map(self.table)))
+
+    holder = Holder()
+    holder.table, holder.itself = cx.put(b"abc"), holder
+    del holder
+    gc.collect()
+    cx.put(b"")

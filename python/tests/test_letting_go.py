@@ -33,3 +33,7 @@ def test_only_the_views_that_are_alive_count_toward_the_budget(client):
 @pytest.mark.parametrize("size", [10, 100_000])
 def test_a_view_and_a_reference_outlive_each_other(client, size):
     assert sorted(client.run(call, tasks.use_what_is_left, size).results) == [1, 2, 3]
+
+
+def test_a_finalizer_in_a_dead_cycle_can_use_its_table(client):
+    assert client.run(call, tasks.use_a_table_in_a_dead_cycle).results == [b"abc"]

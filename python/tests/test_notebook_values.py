@@ -886,6 +886,17 @@ SEEDED = [
             "np.random.default_rng()",
             "G.bit_generator.state = rules.KEPT[0].bit_generator.state = rules.np.random.PCG64(5).state",
         ),
+        (
+            "np.random.RandomState()",
+            "for it in G, *rules.KEPT: it.set_state(rules.np.random.RandomState(5).get_state())",
+        ),
+        *(
+            (
+                f"np.random.Generator(np.random.{it}())",
+                f"G.bit_generator.state = rules.KEPT[0].bit_generator.state = rules.np.random.{it}(5).state",
+            )
+            for it in ("Philox", "SFC64")
+        ),
     ],
 )
 def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generator, change):  # noqa: F811
@@ -905,6 +916,10 @@ def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generat
         ("", "np.random.default_rng()", ""),
         ("", "np.random.RandomState()", ""),
         ("", "np.random.default_rng(os.getpid())", ""),
+        ("", "np.random.RandomState()", "__import__('copy').deepcopy(rules.G).get_state()"),
+        ("", "np.random.default_rng(__import__('secrets').randbits(128))", ""),
+        ("", "np.random.default_rng(int.from_bytes(os.urandom(16)))", ""),
+        ("import rules", "np.random.default_rng()", ""),
         ("import rules", "random.Random()", ""),
         ("from rules import *", "random.Random()", ""),
         ("from rules import *", "np.random.default_rng(os.getpid())", ""),
@@ -926,6 +941,13 @@ rules.draw(), rules.KEPT[0].random()
 print(len({{*drawn, *here}}))
 """
     assert output("-c", code, env=join_env(bare)) == "4"
+
+
+@pytest.mark.parametrize("seed", ["3**70", "int.from_bytes(b'a long text' * 3)"])
+def test_draws_from_a_long_seed_that_no_text_has_go_on(bare, seed):  # noqa: F811
+    put({"rules.py": GENERATORS % (f"np.random.default_rng({seed})", "")})
+    code = "import rules\nrules.draw()\ndef answer(): return rules.G.random(), rules.draw()"
+    assert client(bare, code + END) == "True"
 
 
 def test_draws_from_an_unseeded_generator_do_not_make_a_job_another(bare):  # noqa: F811

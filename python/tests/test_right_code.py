@@ -3,6 +3,7 @@
 import importlib.metadata
 import os
 import py_compile
+import signal
 import subprocess
 import sys
 import textwrap
@@ -10,6 +11,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
+from support import pids, within
 from test_same_when_shipped import join_env
 from test_scripts import run, started
 
@@ -1018,6 +1020,39 @@ def test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_cli
         assert output("main.py", env=join_env(cluster)) == f"({3 if before else 4}, True)"
 
 
+@pytest.mark.parametrize(
+    "act",
+    [
+        "rules.ALL['n'] = 2",
+        "from rules import ALL\nN = 2\nALL.update(n=N)",
+        "def set_up(n): rules.ALL['n'] = n\nset_up(2)",
+    ],
+)
+def test_another_tasks_module_that_acts_on_a_tasks_never_does_so_by_its_old_text(act):
+    other = f"""import os, rules
+{act}
+SIZE = rules.same(5)
+class Part(rules.Base):
+    def size(self): rules.same(5)
+@rules.same
+def wrapped(): return 5
+def helper(): rules.same(5)
+{task("helper(); rules.same(5)", "other")}
+if __name__ == '__main__': rules.same(5)
+"""
+    put({"rules.py": "ALL = {}\nclass Base: pass\ndef same(it): return it", "other.py": other})
+    put({"work.py": "import rules\n" + task("return rules.ALL['n']")})
+    put({"apart.py": task("return 7", "apart")})
+    with allback.LocalCluster(1, modules=["./work.py", "./other.py", "./apart.py"]) as cluster:
+        for name, text in enumerate([other.replace("5", "6").replace("os,", "re,"), "def half("]):
+            put({"other.py": text})
+            assert list(cluster.submit_json(f"sound-{name}", "solve", None).results()) == [2]
+        put({"other.py": other.replace("2", "1000")})
+        reason = cluster.submit_json("edited", "solve", None).wait(check=False).reason
+        assert "other.py has changed" in (reason or "")
+        assert list(cluster.submit_json("apart", "apart", None).results()) == [7]
+
+
 def test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited():
     main = "import work\nSIZE = 1\nRULE = 3\nwork.RULES.append(RULE)\n"
     main += "if __name__ == '__main__': print(SIZE)\n"
@@ -1131,3 +1166,54 @@ def test_modules_that_are_not_pythons_fail_no_job_at_an_edit():
     with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
         put({"other.py": task("return 1", "other")})
         assert list(cluster.submit_json("job", "solve", None).results()) == [2]
+
+
+STARTS_A_PYTHON = """
+    import allback, os, subprocess, sys, rules
+    def value(words): return int(subprocess.check_output([sys.executable, *words]).split()[-1])
+    @allback.task
+    def solve(cx, edit, words):
+        before = value(words)
+        os.system(edit)
+        return before, value(words)
+"""
+
+
+@pytest.mark.parametrize(
+    "words", [["-c", "import rules; print(rules.N)"], ["-m", "rules"], ["rules.py"]]
+)
+def test_an_edit_that_a_tasks_interpreter_has_read_fails_the_job(words):
+    put({"rules.py": "N = 1\nif __name__ == '__main__': print(N)\n", "work.py": STARTS_A_PYTHON})
+    put({"other.py": task("return 7", "other")})
+    with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
+        job = cluster.submit_json("comment", "solve", ["echo '# note' >>rules.py", words])
+        assert list(job.results()) == [(1, 1)]
+        job = cluster.submit_json("edit", "solve", ["sed -i s/=.1$/=1000/ rules.py", words])
+        assert "rules.py has changed" in (job.wait(check=False).reason or "")
+        assert list(cluster.submit_json("other", "other", None).results()) == [7]
+
+
+def test_an_edit_that_no_interpreter_has_read_fails_no_job():
+    put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON, "tool.py": "print(2)"})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        job = cluster.submit_json("first", "solve", ["", ["-c", "import rules; print(rules.N)"]])
+        assert list(job.results()) == [(1, 1)]
+        edit = "echo N = 3 >rules.py; echo 'print(4)' >tool.py"
+        assert list(cluster.submit_json("edit", "solve", [edit, ["tool.py"]]).results()) == [(2, 4)]
+
+
+@pytest.mark.parametrize("flags", [None, ["--python", "work", "--count=1"], ["--allow-programs"]])
+def test_all_workers_hash_texts_alike(monkeypatch, tmp_path, flags):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    put({"work.py": task("return hash('p')")})
+    expected = output("-c", "print(hash('p'))", env={**os.environ, "PYTHONHASHSEED": "0"})
+    code = "import work; print(*client.run(work.solve).results)"
+    with allback.LocalCluster(1, modules=[] if flags else ["./work.py"]) as cluster:
+        if not flags:
+            assert client(cluster, code, ship=False) == expected
+            return
+        os.kill(*pids(cluster.dir, "worker"), signal.SIGSTOP)
+        words = "-m", "allback", "worker", "--dir=data", *flags
+        with started(*words, env=join_env(cluster), cwd=tmp_path):
+            within(60, lambda: cluster.status()["banks"][0]["totals"]["fenced"])
+            assert client(cluster, code, ship="--python" not in flags) == expected

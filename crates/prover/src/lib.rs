@@ -54,6 +54,14 @@ pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> 
     run_within(None, command, options)
 }
 
+/// Has a Python that runs tasks hash texts as every other does, unless the user has said how.
+/// Otherwise an object that keeps its hash would not be found in a set on the next worker.
+pub fn share_python_hashes(python: &mut std::process::Command) {
+    if std::env::var_os("PYTHONHASHSEED").is_none() {
+        python.env("PYTHONHASHSEED", "0");
+    }
+}
+
 /// Like [`run`], but kills a prover that has more than so many bytes of `memory`.
 pub fn run_within(
     memory: Option<u64>,

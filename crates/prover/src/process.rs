@@ -427,6 +427,9 @@ impl Process {
         if let Some(folder) = &launch.folder {
             prover.current_dir(folder).env("ALLBACK_SHIPPED", "true");
         }
+        if launch.is_own {
+            crate::share_python_hashes(&mut prover);
+        }
         // In a group of its own, it does not get the Ctrl-C that asks the worker to drain.
         prover.process_group(0);
         #[cfg(target_os = "linux")]

@@ -91,6 +91,7 @@ fn become_python_worker(args: &Args, logging: &LogOptions) -> anyhow::Error {
     let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
     let mut command = std::process::Command::new(&python);
     command.args(["-Pm", "allback._worker"]).args(&args.python);
+    allback_prover::share_python_hashes(&mut command);
     command.env("ALLBACK_ALLOW_PROGRAMS", args.allow_programs.to_string());
     command.envs(args.prover_memory.map(|size| ("ALLBACK_PROVER_MEMORY", size.0.to_string())));
     command.envs(logging.log.iter().map(|filter| ("ALLBACK_LOG", filter)));

@@ -1,0 +1,58 @@
+"""Tells a worker whether an interpreter that a task has started has read an edit of one of its files.
+
+Such a child imports from the disk. So the worker shares a table of its files' hashes, in which
+`_allback_early` marks each that the child has found otherwise. The child itself is left alone, since
+its task might take its failure for an answer.
+"""
+
+import functools
+import mmap
+import os
+from _imp import source_hash
+from pathlib import Path
+
+from . import _sources
+from .errors import AllbackError
+
+# The variable that has the table's path, and the table's name. `_allback_early` knows both.
+VARIABLE, NAME = "ALLBACK_PYTHON_HASHES", "allback-hashes"
+MARK = ord("1")
+
+# Its first byte is marked if any file is. Each file has a zero, its real path, a zero, a mark and a hash.
+table: mmap.mmap | bytes = b"0"
+# Where each file's mark is.
+_marks: dict[Path, int] = {}
+
+
+def share(texts: dict[Path, bytes]) -> None:
+    global table
+    data, by_real_path = bytearray(table), dict[str, int]()
+    for path, text in texts.items():
+        if (real := os.path.realpath(path)) not in by_real_path:
+            data += b"\0%b\0" % os.fsencode(real)
+            by_real_path[real] = len(data)
+            data += b"0" + source_hash(0, text).hex().encode()
+        _marks[path] = by_real_path[real]
+    descriptor = os.memfd_create(NAME)
+    with open(descriptor, "wb", closefd=False) as file:
+        file.write(data)
+    table = mmap.mmap(descriptor, 0)
+    # `subprocess` closes descriptors.
+    os.environ[VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
+
+
+def refuse_edited(module: str) -> None:
+    """After a task of that module. A mark stays, since the child may serve later tasks too."""
+    for source in _sources_of(module):
+        is_marked = source.path in _marks and table[_marks[source.path]] == MARK
+        if is_marked and _sources.is_edited(source):
+            raise AllbackError(
+                f"{source.path} has changed since this worker started, and a Python that a task has "
+                "started has read the new text. Restart the workers, or use Client(ship=True)"
+            )
+
+
+@functools.cache
+def _sources_of(module: str) -> list[_sources.Source]:
+    """Without guesses: a file that only lies beside it may be one that a task's child generates."""
+    return _sources.closure([module], with_guesses=False)
