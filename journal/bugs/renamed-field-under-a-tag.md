@@ -17,7 +17,11 @@ If serde has copied a field of a result, or of a first task in JSON, each map in
 
 What remains is the error that a plain struct gives: the type has no field of that name. Long lists are cut short for these tries, but only a try of the whole result can refuse it.
 
-**Tests.** `allback/src/payload/dropped/tests.rs`. Four of them fail without the fix, and the others hold it to sound types.
+**The fix first made a sound result take for ever,** as a tester of it found. If two variants of an untagged enum have the same recursive field, a try that fails deep in the tree makes each level above it read the rest again.
+A chain of 20 steps took 8 s, and each further step doubled that. Now a try is broken off, by unwinding, once it has made 16 times as many errors as the result has bytes and its own reading made errors, and 1,024 more. The result is then accepted.
+With `panic = "abort"` it cannot be broken off. The test is `a_deep_untagged_tree_is_read_though_a_try_would_backtrack_for_ever`.
+
+**Tests.** `allback/src/payload/dropped/tests.rs`. Five of them fail without the fix, and the others hold it to sound types.
 
 **Cost.** Other types are read once, as before. These are read several times for each field, with inputs that nobody sent. A `Deserialize` that panics at those is accepted, but its panic is printed.
 Measured once, in a build for tests:
@@ -31,12 +35,13 @@ Measured once, in a build for tests:
 | one of 32,767 | 685,000 | 84 ms | 3.7 s |
 
 A `ciborium::Value` or an `IgnoredAny` that is itself marked `flatten` takes any key and any value, just as a struct that drops them does, and is now refused. Flatten a map of those with `String` keys, or a `serde_json::Value`.
+A *struct* with `#[serde(tag)]` writes a tag that it never reads. It was refused before, and now is inside an untagged enum too. Make it an enum of one variant.
 
 **What is still open.** Where the tries cannot tell, the result is accepted, since a sound type must not be refused:
 
 - In a flattened enum with `#[serde(other)]`, a variant that reads none of the result's fields answers every try as that one does. `known/programs/renamed_field_under_a_tag.sh` shows this, and is expected to fail.
 - A variant of an untagged enum that is passed over may complain of a try in another way than of the result, and so seem to read the field.
-- Each try of a tree reads all of it, so the tries are bounded. Maps with new keys get 1 MiB and 64 times the result's size. The others get 32 KiB and 8 times, those with a new tag first. The rest are not tried.
+- Each try of a tree reads all of it, so the tries are bounded. Maps with new keys get 1 MiB and 64 times the result's size. The others get 32 KiB and 8 times, those with a new tag first. The rest are not tried, nor any after a try that was broken off.
 - Nor is a struct that is a map's key, or a first task in JSON with a part that is read otherwise from CBOR, such as an address.
 
 The type itself can always tell, with `#[serde(deny_unknown_fields)]`.

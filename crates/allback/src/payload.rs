@@ -20,7 +20,7 @@ use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
-use self::noted::Noted;
+use self::noted::{Noted, counting_complaints};
 use self::rewritten::Change;
 use crate::survey::{Form, Orders, Place, Places, Survey};
 use crate::table::{OpenPassage, with_tables};
@@ -233,7 +233,8 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    let (result, copied) = finite::noting_copies(|| decode_cbor(payload, &mut tables));
+    let read = || finite::noting_copies(|| decode_cbor(payload, &mut tables));
+    let ((result, copied), complaints) = counting_complaints(read);
     let result = result?;
     if copied.number || copied.field {
         let plain = decode_cbor(payload, &mut tables)?;
@@ -241,7 +242,7 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
         if copied.number {
             probe::check(&plain, &mut can_read)?;
         }
-        if let Some(field) = dropped::find(&plain, payload.len(), &mut can_read) {
+        if let Some(field) = dropped::find(&plain, payload.len(), complaints, &mut can_read) {
             return Err(encoding(lacks(field)));
         }
     }
@@ -250,13 +251,14 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
 
 /// A first task in JSON.
 pub(crate) fn decode_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let (task, copied) = finite::noting_copies(|| serde_json::from_slice(json));
+    let read = || finite::noting_copies(|| serde_json::from_slice(json));
+    let ((task, copied), complaints) = counting_complaints(read);
     let Strict(task) = task?;
     if copied.field {
         // JSON cannot hold what the type is tried with. Serde's copy is the same if it is made from CBOR.
         let plain = serde_json::from_slice(json)?;
         let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut Handles::new()).is_ok();
-        if let Some(field) = dropped::find(&plain, json.len(), &mut can_read) {
+        if let Some(field) = dropped::find(&plain, json.len(), complaints, &mut can_read) {
             return Err(de::Error::custom(lacks(field)));
         }
     }

@@ -4,7 +4,6 @@
 //! But a struct complains if it is given one of its own fields twice, and not if it is given another twice.
 
 use std::collections::{HashMap, HashSet};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use ciborium::Value;
 
@@ -17,12 +16,15 @@ const MAX_TRIED: usize = 256;
 type Entry = (Value, Value);
 
 /// The name of a field of `result`, which has `bytes`, that its reader drops. `can_read` says whether that takes some bytes.
+/// It has read the result with so many `complaints`.
 pub(super) fn find<'a>(
     result: &'a Value,
     bytes: usize,
+    complaints: usize,
     can_read: &mut dyn FnMut(&[u8]) -> bool,
 ) -> Option<&'a str> {
-    let mut reader = Reader { result, can_read, spent: 0 };
+    let most_complaints = 1024 + 16 * (bytes + complaints);
+    let mut reader = Reader { result, can_read, spent: 0, most_complaints, has_given_up: false };
     // Each try may read all of a tree again, so to try every node of a large one would take hours.
     let budgets = [(1 << 20) + 64 * bytes, (32 << 10) + 8 * bytes];
     for (maps, budget) in by_novelty(result).into_iter().zip(budgets) {
@@ -36,8 +38,12 @@ pub(super) fn find<'a>(
             // With shorter lists, `untagged` may have chosen another variant. So only the whole result is proof.
             if suspect.flatten().is_some()
                 && let Some(at) = reader.trial(&map, usize::MAX).and_then(Trial::dropped)
+                && !reader.has_given_up
             {
                 return map.entries[at].0.as_text();
+            }
+            if reader.has_given_up {
+                return None;
             }
         }
     }
@@ -109,6 +115,10 @@ struct Reader<'a> {
     can_read: &'a mut dyn FnMut(&[u8]) -> bool,
     /// How many bytes it has been given.
     spent: usize,
+    /// After an error deep in a tree, `untagged` may read each level again as another variant, in exponential time.
+    most_complaints: usize,
+    /// Whether a try has made more than those. It proves nothing, and no other follows.
+    has_given_up: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -127,12 +137,16 @@ impl<'a> Reader<'a> {
         instead: &Value,
         ends: usize,
     ) -> Option<Vec<Complaint>> {
+        if self.has_given_up {
+            return None;
+        }
         let mut payload = Vec::new();
         ciborium::into_writer(&with(self.result, Some(path), instead, ends), &mut payload).ok()?;
         self.spent += payload.len();
-        let read = AssertUnwindSafe(|| (self.can_read)(&payload));
-        let (is_read, complaints) = noting_complaints(|| catch_unwind(read).unwrap_or(false));
-        is_read.then_some(complaints)
+        let (is_read, complaints) =
+            noting_complaints(self.most_complaints, || (self.can_read)(&payload));
+        self.has_given_up = complaints.len() > self.most_complaints;
+        is_read?.then_some(complaints)
     }
 }
 

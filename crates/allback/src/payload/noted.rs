@@ -1,7 +1,9 @@
 //! Notes the errors that a type makes while it is read, also those that it then passes over, as `untagged` does.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::thread;
 
 use serde::de::{Error, Expected, Unexpected};
 
@@ -19,15 +21,37 @@ pub(super) enum Complaint {
 
 thread_local! {
     static MADE: RefCell<Option<Vec<Complaint>>> = const { RefCell::new(None) };
+    static MOST: Cell<usize> = const { Cell::new(usize::MAX) };
+    static EVER_MADE: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(super) fn noting_complaints<T>(read: impl FnOnce() -> T) -> (T, Vec<Complaint>) {
-    let outer = MADE.replace(Some(Vec::new()));
-    (read(), MADE.replace(outer).unwrap_or_default())
+pub(super) fn counting_complaints<T>(read: impl FnOnce() -> T) -> (T, usize) {
+    let before = EVER_MADE.get();
+    (read(), EVER_MADE.get() - before)
+}
+
+/// Gives nothing if `read` panics, or makes more than the `most` complaints, at which it is broken off.
+pub(super) fn noting_complaints<T>(
+    most: usize,
+    read: impl FnOnce() -> T,
+) -> (Option<T>, Vec<Complaint>) {
+    let outer = (MADE.replace(Some(Vec::new())), MOST.replace(most));
+    let read = catch_unwind(AssertUnwindSafe(read)).ok();
+    MOST.set(outer.1);
+    (read, MADE.replace(outer.0).unwrap_or_default())
 }
 
 fn note(complaint: Complaint) {
-    MADE.with_borrow_mut(|made| made.as_mut().map(|it| it.push(complaint)));
+    EVER_MADE.set(EVER_MADE.get() + 1);
+    let count = MADE.with_borrow_mut(|made| {
+        let made = made.as_mut()?;
+        made.push(complaint);
+        Some(made.len())
+    });
+    // An error would not stop it, since `untagged` passes over those.
+    if count > Some(MOST.get()) && cfg!(panic = "unwind") && !thread::panicking() {
+        resume_unwind(Box::new(()));
+    }
 }
 
 macro_rules! noted {

@@ -247,3 +247,19 @@ fn a_first_task_in_json_lacks_no_field_either() {
     let error = decode_json::<In<Tagged<New>>>(json).err().unwrap();
     assert_eq!(error.to_string(), "the type has no field `proof`");
 }
+
+#[test]
+fn a_deep_untagged_tree_is_read_though_a_try_would_backtrack_for_ever() {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Proof {
+        Step { from: Box<Proof>, rule: String },
+        Lemma { from: Box<Proof>, name: String },
+        Axiom { axiom: u64 },
+    }
+    let chain = |last| (0..50).fold(last, |from: Json, _| json!({"from": from, "rule": "cut"}));
+    reads::<Proof>(chain(json!({"axiom": 1})));
+    let mut top = chain(json!({"axiom": 1}));
+    top["proof"] = json!(1);
+    lacks_proof::<Proof>(top);
+}
