@@ -7,7 +7,8 @@
 
 **Tests.** `test_a_forked_child_is_refused_its_parents_writer` and `test_a_put_with_too_many_references_leaves_its_writer`.
 
-**Still open,** as a tester of the fix found. A shipped task fails if it puts too many references, instead of getting an error to catch.
+A tester of the fix found that a shipped task failed if it put too many references, since only its worker counted them, and that ends the run. The task now counts them first, and gets the same `ValueError` as any other.
+The second test runs shipped too. It costs one comparison.
 
 That tester also found that a shipped task could not put a writer that its forked child had dropped, since the child deleted the file. A child now keeps all of its parent's files until it ends:
 `test_a_writer_that_a_forked_child_has_dropped_can_be_put`.

@@ -221,11 +221,7 @@ class Context(Tables):
         with self._lock:
             if scope := self._scope_of_caller():
                 # Its members are spawned at its end, which is too late for the task to make a table.
-                if (size := len(child[0][1])) > _pickling.MAX_PAYLOAD_BYTES:
-                    raise ValueError(
-                        f"a payload of {size} bytes is over the limit of "
-                        f"{_pickling.MAX_PAYLOAD_BYTES}: put it in a table"
-                    )
+                _pickling.check_size(len(child[0][1]))
                 scope.members.append(child)
             else:
                 native.spawn(child)

@@ -33,6 +33,13 @@ MAX_PAYLOAD_BYTES = 1 << 20
 Likeness = Callable[[TableRef], bytes | None]
 
 
+def check_size(size: int) -> None:
+    if size > MAX_PAYLOAD_BYTES:
+        raise ValueError(
+            f"a payload of {size} bytes is over the limit of {MAX_PAYLOAD_BYTES}: put it in a table"
+        )
+
+
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     try:
         return pickle.dumps(value, PROTOCOL), ()

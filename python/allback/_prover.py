@@ -41,6 +41,8 @@ if TYPE_CHECKING:
 # The program's own, which goes with it. A task may move to another.
 FOLDER = os.getcwd()
 MAX_OPEN_SCOPES = 100
+# What a reference counts for toward the size of a payload.
+REFERENCE_BYTES = 10
 # Python keeps a file open for each mapping, so a table of up to this size is read instead.
 COPIED_BYTES = 1 << 16
 
@@ -355,6 +357,8 @@ class Conversation:
         self.ask(f"flush {_unsigned(name)}")
 
     def put(self, given: bytes | os.PathLike[str] | Writer, inner: Sequence[Any]) -> TableRef:
+        # The task may want to catch this, and the worker would end it.
+        _pickling.check_size(len(inner) * REFERENCE_BYTES)
         self._last_mapped = None
         if isinstance(given, Writer):
             with given.taken() as path:

@@ -347,6 +347,6 @@ def test_a_writer_that_a_forked_child_has_dropped_can_be_put(client):
     assert client.run(call, tasks.drop_a_writer_in_a_child).results == [b"once"]
 
 
-def test_a_put_with_too_many_references_leaves_its_writer(cluster):
-    assert cluster.run(call, tasks.put_after_a_refusal).results == [b"kept"]
-    assert tasks.put_after_a_refusal(cluster) == b"kept"
+def test_a_put_with_too_many_references_leaves_its_writer(client):
+    assert client.run(call, tasks.put_after_a_refusal).results == [b"kept"]
+    assert tasks.put_after_a_refusal(client) == b"kept"
