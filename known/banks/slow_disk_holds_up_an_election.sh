@@ -1,5 +1,5 @@
-# All disks are slow when the leader dies, and then all recover but that of the first candidate. It shows in
-# about one run of six, by how far the election has come.
+# All disks are slow when the leader dies, and then all recover but that of the first candidate. That is in the middle
+# of their third write, so the others still go by their slow pace. A job takes no time if all recover (STAYS=0).
 . "$(dirname "$0")/../rig.sh"
 printf 'echo allback 1 root\nwhile read -r _; do echo done; done\n' >"$top/prover"
 slow_bank 0 5
@@ -10,11 +10,11 @@ leader=$("$ALLBACK" status --json | jq -r '.banks[0].leader[-1:]') || exit 2
 for n in 0 1 2 3 4; do echo 3000 >"$top/slow-0$n"; done
 "$ALLBACK" submit load root >/dev/null 2>&1 &
 pids="$pids $!"
-sleep 14 && kill -KILL "${replicas[0$leader]}" && sleep 18
-for n in 0 1 2 3 4; do ((n == (leader == 0))) || rm "$top/slow-0$n"; done
+sleep 14 && kill -KILL "${replicas[0$leader]}" && sleep 2
+for n in 0 1 2 3 4; do ((n == (leader == 0) && ${STAYS:-1})) || rm "$top/slow-0$n"; done
 began=$(date +%s%3N)
-"$ALLBACK" submit job root --wait >/dev/null 2>&1 || exit 2
+"$ALLBACK" submit job root --wait --connect-timeout 60s >/dev/null 2>&1 || exit 2
 late=$(($(date +%s%3N) - began))
-rm "$top"/slow-0?
+rm -f "$top"/slow-0?
 echo "a job took $late ms"
 ((late <= 5000))

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use allback::{Context, Role, Task, TaskError, Worker};
+use allback::{Client, ClientOptions, Context, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +22,12 @@ enum Late {
 
 fn wait(cx: &mut Context, role: Role, key: u32, goal: Late) -> Result<(), allback::Error> {
     cx.wait_as(role, key.to_le_bytes(), &goal)
+}
+
+fn await_go() {
+    while !std::env::temp_dir().join("go").exists() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 fn now_ms() -> Result<u64, TaskError> {
@@ -39,11 +46,7 @@ impl Task for Late {
                 return Ok(());
             }
             Late::Ask(goal) => cx.scope(&after, |cx| wait(cx, Role::Plain, 0, *goal))?,
-            Late::Dense { at, goals } if at == goals => {
-                while !std::env::temp_dir().join("go").exists() {
-                    std::thread::sleep(Duration::from_millis(10));
-                }
-            }
+            Late::Dense { at, goals } if at == goals => await_go(),
             Late::Dense { at, goals } => {
                 let hash = |k| BuildHasherDefault::<DefaultHasher>::new().hash_one((at, k)) as u32;
                 let random = (0..128).map(|k| at + 1 + hash(k) % (goals - at));
@@ -187,12 +190,95 @@ impl Task for Renamed {
     }
 }
 
-fn main() -> std::process::ExitCode {
+/// Cancels a scope that has very many tasks in it.
+#[derive(Serialize, Deserialize)]
+enum Glut {
+    /// Opens that scope, which `Late::After` follows.
+    Open(Box<Glut>),
+    /// Opens so many scopes of 20 members each, with so many priorities among them, and then cancels.
+    Scopes {
+        scopes: u32,
+        priorities: u32,
+    },
+    /// Spawns so many children, and then cancels.
+    Children(u32),
+    /// Waits until there is a file `go`, and cancels.
+    Cancel,
+    Leaf(i32),
+}
+
+impl Task for Glut {
+    const NAME: &str = "glut";
+
+    fn priority(&self) -> i32 {
+        if let Glut::Leaf(priority) = self { *priority } else { i32::MAX }
+    }
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Glut::Open(first) => cx.scope(&Late::After(String::new()), |cx| cx.spawn(&*first))?,
+            Glut::Scopes { scopes: 0, .. } => cx.spawn(&Glut::Cancel)?,
+            Glut::Scopes { scopes, priorities } => {
+                let later = scopes.saturating_sub(2000);
+                cx.spawn(&Glut::Scopes { scopes: later, priorities })?;
+                for at in later..scopes {
+                    let hash = |k| BuildHasherDefault::<DefaultHasher>::new().hash_one((at, k));
+                    let leaf = |k| Glut::Leaf((hash(k) as u32 % priorities) as i32);
+                    cx.scope(&leaf(20), |cx| (0..20).try_for_each(|k| cx.spawn(&leaf(k))))?;
+                }
+            }
+            Glut::Children(children) => {
+                (0..children).try_for_each(|_| cx.spawn(&Glut::Leaf(0)))?;
+                cx.spawn(&Glut::Cancel)?;
+            }
+            Glut::Cancel => {
+                std::fs::write(std::env::temp_dir().join("full"), "")?;
+                await_go();
+                cx.cancel_scope()?;
+            }
+            Glut::Leaf(_) => std::thread::sleep(Duration::from_millis(5)),
+        }
+        Ok(())
+    }
+}
+
+/// A binary tree with a hash table in each node.
+#[derive(Serialize, Deserialize)]
+struct Tree(HashSet<u8>, Option<Box<(Tree, Tree)>>);
+
+impl Tree {
+    fn new(levels: u32) -> Tree {
+        let below = || Box::new((Tree::new(levels - 1), Tree::new(levels - 1)));
+        Tree((0..4).collect(), (levels > 1).then(below))
+    }
+}
+
+impl Task for Tree {
+    const NAME: &str = "tree";
+
+    fn run(self, _: &mut Context) -> Result<(), TaskError> {
+        Ok(())
+    }
+}
+
+/// Only a client in Rust encodes a first task itself.
+fn submit_tree(levels: &str) -> Result<(), Box<dyn std::error::Error>> {
+    let client = Client::connect(ClientOptions::new(std::env::var("ALLBACK_JOIN")?.split(',')))?;
+    client.submit("job", &Tree::new(levels.parse()?))?;
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    if let Ok(levels) = std::env::var("SUBMIT_TREE") {
+        let submitted = submit_tree(&levels).inspect_err(|error| eprintln!("{error}"));
+        return submitted.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     Worker::new()
         .task::<Late>()
         .task::<Clause>()
         .task::<Moves>()
         .task::<Frontier>()
         .task::<Renamed>()
+        .task::<Glut>()
         .main()
 }
