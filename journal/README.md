@@ -342,3 +342,5 @@ Each says what happened, what found it, and what fixed it.
 - [`submit --program` ran the worker's files](bugs/program-on-the-path.md).
 - [A script with a dot in its name could not pass its own objects](bugs/scripts-odd-names.md).
 - [Python's writers lost bytes](bugs/writers-lost-bytes.md).
+- [A script's settings and command line did not reach its job](bugs/script-settings.md).
+- [A notebook's subclasses, cleared caches and changes to a database stayed behind](bugs/changes-that-no-digest-showed.md).

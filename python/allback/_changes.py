@@ -8,6 +8,7 @@ a cache from a setting. If one cannot travel, the job is refused, unless its mod
 
 from __future__ import annotations
 
+import _abc  # type: ignore[import-not-found]
 import ast
 import copyreg
 import enum
@@ -18,9 +19,11 @@ import importlib
 import io
 import pickle
 import sys
+import threading
 import traceback
 import warnings
 import weakref
+from abc import ABCMeta
 from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -30,7 +33,7 @@ from logging import Handler
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 
-from . import _chance, _modules, _sources
+from . import _chance, _modules, _script, _sources
 from ._by_value import (
     CACHE,
     MARKERS,
@@ -45,6 +48,7 @@ from ._by_value import (
     register,
 )
 from ._pickling import PROTOCOL
+from ._task import TASKS
 from .errors import AllbackError
 
 # The variable in which a module names those of its own that a worker is to make for itself.
@@ -57,6 +61,8 @@ MAX_RECURSION = 5000
 DEFAULTS = "__defaults__", "__kwdefaults__"
 # Where `abc` and `functools.singledispatch` remember what they have looked up.
 PYTHONS_CACHES = "_abc_impl", "_clear_cache"
+# The attribute that stands for the classes which are registered with an abstract one.
+REGISTERED = "register()"
 # Calling any other method of a value may change it.
 READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
 
@@ -83,6 +89,22 @@ class _Holder:
         self._left: dict[Any, object] = {}
         # The identities of the attributes that the import has made.
         self.made = {name: id(value) for name, value in _attributes(it).items()}
+        # The numbers and texts that the import has left in caches.
+        caches = [cache for cache in _attributes(it).values() if type(cache) is CACHE]
+        self.cached = [
+            Entry(cache, key, result)
+            for cache in caches
+            for key, result in [*_entries_of(cache).items()]
+            if type(result) in SCALARS and _is_plain_data(key)
+        ]
+
+    def cleared(self) -> Iterator[Entry]:
+        """The entries of `cached` that are gone, with `Entry` as their result, or that differ now."""
+        caches = {id(it) for it in _attributes(self.it).values()}
+        for cache, key, result in (it for it in self.cached if id(it.cache) in caches):
+            now = _entries_of(cache).get(key, Entry)
+            if now is not result and not (type(now) is type(result) and now == result):
+                yield Entry(cache, key, now if type(now) in SCALARS else Entry)
 
     def digests(self, *, to_keep: bool, parts: Parts | None = None) -> dict[Any, bytes | None]:
         """They change with all that would travel, and mean nothing in another process."""
@@ -186,6 +208,8 @@ _holders: dict[int, _Holder] = {}
 _arrays: dict[int, tuple[weakref.ref[Any], Place]] = {}
 # Likewise their random generators, each as it was then.
 _generators: dict[int, tuple[object, Place, _chance.Seeding]] = {}
+# What `_inner_state` has found, by each object's identity.
+_last_read: dict[int, object] = {}
 # The modules that were imported before this package.
 _noted_early: set[str] = set()
 # The modules that have been imported by one which is still running.
@@ -214,6 +238,8 @@ def note_imports() -> None:
             with _harmless(arguments[0]):
                 _note(arguments[0])
                 _settle()
+        elif message == "import {!r} # {!r}":
+            _script.note(arguments[0])
 
     def around_reload(spec: Any, module: ModuleType) -> Any:
         changes = [it for it in _changes([spec.name]) if it.place == (spec.name,)]
@@ -225,6 +251,8 @@ def note_imports() -> None:
                 _note(spec.name, lambda place, _: place[1] not in left)
                 _settle()
                 _holders[id(module)].doubt(left)
+        else:
+            _script.note(spec.name)
         return reloaded
 
     has_changes = False
@@ -236,6 +264,8 @@ def note_imports() -> None:
                 if has_changes:
                     _doubt_what_follows([name])
                 has_changes |= any(None in it.settled.values() for it in _noted[name])
+        elif not _is_running(sys.modules.get(name)):
+            _script.note(name, is_early=True)
     _unsettled.clear()
     if _noted and _has_others_running(""):
         with suppress(Exception):
@@ -251,10 +281,34 @@ def since_settled(modules: Iterable[str], *, in_any_order: bool = False) -> list
 
     `in_any_order` leaves out what one's import has done to another that the notebook had imported before.
     """
-    if not _noted or _sources.of("__main__"):
+    if _sources.of("__main__"):
+        return _since_script_began([*modules], in_any_order)
+    if not _noted:
         return []
     used = {it.module for it in _sources.closure(modules)}
     return _changes(used, settled_by=used if in_any_order else set())
+
+
+def _since_script_began(modules: list[str], is_unshipped: bool) -> list[Change]:
+    """Workers may have been given the script, and so have run its top. That is likely only if it has tasks."""
+    has_tasks = any(task._module == "__main__" for task in TASKS.values())
+    changes = [Change((it[0],), it[1], it[2:3]) for it in of_script(modules, has_tasks)]
+    if changes and is_unshipped:
+        sure = [Change((it[0],), it[1], it[2:3]) for it in of_script(modules, True)]
+        if not sure:
+            warnings.warn(
+                f"this script sets `{changes[0]}`, and its job is not shipped, so only workers "
+                "that were given the script have that value",
+                stacklevel=5,
+            )
+        return sure
+    return changes
+
+
+def of_script(modules: Iterable[str], is_imported: bool) -> list[_script.Setting]:
+    """Those that travel. `is_imported` says that the worker runs the script's top."""
+    settings = (it for it in _script.settings(modules, is_imported) if it[1] != STAYS)
+    return [it for it in settings if not Change((it[0],), it[1], ()).stays_behind()]
 
 
 class Travelling:
@@ -290,6 +344,7 @@ class Travelling:
                 parts: Parts = {}
                 for change in self._take(holder.changes(holder.imported, parts), CHANGED, holder):
                     parts.pop(change.name, None)
+                self.entries += holder.cleared()
                 values = _attributes(holder.it)
                 self._caches |= {id(it): it for it in values.values() if type(it) is CACHE}
                 for name in parts.keys() & values.keys():
@@ -350,6 +405,12 @@ def refuse(changes: list[Change], why: str, need: str = CHANGED) -> NoReturn:
     )
 
 
+def classes_of(modules: Iterable[str]) -> list[type]:
+    """Those that their imports have made."""
+    made = (holder.it for module in sorted(modules) for holder in _noted.get(module, ()))
+    return [cast(type, it) for it in made if issubclass(type(it), type)]
+
+
 def _staying(module: str) -> list[str]:
     named = getattr(sys.modules.get(module), "__dict__", {}).get(STAYS, ())
     return [named] if isinstance(named, str) else [*named]
@@ -406,13 +467,19 @@ def apply(changes: list[Change], entries: Iterable[Entry] = ()) -> None:
         base: Any = type if isinstance(holder, type) else object
         if values and name == "registry" and is_dispatcher(holder):
             register(holder, cast(Any, values[0]))
+        elif values and name == REGISTERED:
+            for cls in cast(Any, values[0]):
+                ABCMeta.register(holder, cls)
         elif values:
             base.__setattr__(holder, name, *values)
         else:
             with suppress(AttributeError):
                 base.__delattr__(holder, name)
     for cache, key, result in entries:
-        _entries_of(cache)[_swapped(key, Entry, KEYWORDS)] = result
+        if result is Entry:
+            _entries_of(cache).pop(key, None)
+        else:
+            _entries_of(cache)[_swapped(key, Entry, KEYWORDS)] = result
 
 
 class Settings:
@@ -775,6 +842,10 @@ def _attributes(holder: Any) -> dict[Any, Any]:
             found[name] = value
     if is_dispatcher(holder):
         found["registry"] = {**holder.registry}
+    if issubclass(type(holder), ABCMeta) and "_abc_impl" in own:
+        classes = (it() for it in _abc._get_dump(holder)[0])
+        if registered := sorted((it for it in classes if it is not None), key=type.__repr__):
+            found[REGISTERED] = tuple(registered)
     if type(holder) is FunctionType:
         found |= {name: getattr(holder, name) for name in DEFAULTS}
         cells: tuple[CellType, ...] = holder.__closure__ or ()
@@ -848,7 +919,41 @@ class _Digester(pickle.Pickler):
                 reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)
                 if not isinstance(reduced, str):
                     return reduced
-        return int, (self.identity(value, True),)
+        return int, (self.identity(value, True), _inner_state(value))
+
+
+def _inner_state(value: Any) -> object:
+    """What can be read of an object that cannot be pickled. If that fails, as on another thread, it is as it was."""
+    with suppress(Exception):
+        if type(value) is getattr(sys.modules.get("sqlite3"), "Connection", None):
+            cursor = value.cursor()
+            cursor.row_factory = None
+            # A worker reads a file for itself.
+            has_file = any([it[2] for it in cursor.execute("pragma database_list")])  # noqa: C419
+            _last_read[id(value)] = 0 if has_file else value.total_changes
+        elif (
+            type(value) is threading.local and threading.current_thread() is threading.main_thread()
+        ):
+            # What functions assign there is more likely a connection or a counter than a setting.
+            sources = filter(None, map(_sources.of, list(_noted)))
+            written = {name for it in sources for name in _assigned_in_functions(it.text)}
+            last = _last_read.get(id(value))
+            names = last if type(last) is dict else sorted(vars(value).keys() - written)
+            now = {it: vars(value).get(it) for it in names if it not in written}
+            plain = {name: repr(it) if type(it) in SCALARS else "" for name, it in now.items()}
+            _last_read[id(value)] = (last if type(last) is dict else {}) | plain
+        elif type(value) is threading.local:
+            _last_read.setdefault(id(value), {})
+        else:
+            return None
+    return repr(_last_read.get(id(value)))
+
+
+@functools.lru_cache(1024)
+def _assigned_in_functions(text: bytes) -> set[str]:
+    functions = (it for it in ast.walk(ast.parse(text)) if isinstance(it, ast.FunctionDef))
+    nodes = (it for function in functions for it in ast.walk(function))
+    return {it.attr for it in nodes if type(it) is ast.Attribute and type(it.ctx) is ast.Store}
 
 
 class _Copy:

@@ -15,7 +15,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from . import _modules, _output, _sources
+from . import _modules, _output, _script, _sources
 from ._client import Client, check_not_loading
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -117,6 +117,7 @@ def _texts() -> IO[bytes]:
 
 def _up(arguments: list[str], cleanup: ExitStack) -> str:
     """Starts `allback up`, and returns its addresses once the cluster is ready."""
+    sources = _sources.closure({task._module for task in TASKS.values()})
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
     with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr, _texts() as texts:
         env = {
@@ -125,6 +126,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
             "ALLBACK_PYTHON": sys.executable,
+            _script.ARGUMENTS: json.dumps(_script.arguments(sources)),
             _output.STDOUT: str(stdout.fileno()),
             _output.STDERR: str(stderr.fileno()),
             _sources.TEXTS: str(texts.fileno()),

@@ -68,6 +68,7 @@ def main(modules: list[str]) -> None:
     sys.path.insert(0, FOLDER)
     _shipping.prefer_own_modules(Path(FOLDER), not modules)
     _modules.is_shipped = True
+    _shipping.load_arguments(Path(FOLDER))
     notebook = Path(FOLDER, _shipping.NOTEBOOK)
     if notebook.exists():
         _modules.load(modules, list)
@@ -75,6 +76,7 @@ def main(modules: list[str]) -> None:
         _modules.load([], lambda: [*inner, *modules_with_inner_tasks()])
     else:
         _modules.load(modules or modules_with_tasks(), modules_with_inner_tasks)
+    _shipping.load_settings(Path(FOLDER))
     if not TASKS:
         sys.exit("error: the program defines no task")
     _shipping.check_loaded(Path(FOLDER))

@@ -25,7 +25,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import _by_value, _changes, _modules, _pickling, _sources
+from . import _by_value, _changes, _modules, _pickling, _script, _sources
 from ._native import TableRef
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -36,6 +36,8 @@ NOTEBOOK = "__notebook__.pickle"
 INSTALLED = "__installed__.json"
 # The one that lists the modules which have travelled as the client has them.
 MODULES = "__modules__.json"
+# Those that have a script's command line, and what it has set in its modules.
+ARGUMENTS, SETTINGS = "__arguments__.json", "__settings__.pickle"
 # The one that names the folder from which `submit --program` has taken the files.
 ORIGIN = ".allback-origin"
 
@@ -98,6 +100,10 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         python = _python() if any(type(it) is CodeType for it in met) else b""
         settings = _changes.Settings(more.changes)
         files[NOTEBOOK] = python + b"\n" + _dumps((settings, whole), None, named=more.named)
+    if (command_line := _script.arguments(own)) is not None:
+        files[ARGUMENTS] = json.dumps(command_line).encode()
+    if of_script := _changes.of_script([*modules, *inner], "__main__" in modules):
+        files[SETTINGS] = _dumps(of_script, None)
     installed = {
         name: task._type_now()
         for name, task in sorted(TASKS.items())
@@ -125,6 +131,18 @@ def load_notebook(data: bytes) -> list[str]:
     _by_value.finish(subclasses)
     _changes.apply(*more)
     return list(inner)
+
+
+def load_arguments(folder: Path) -> None:
+    """In a worker, before it imports the program."""
+    if (folder / ARGUMENTS).exists():
+        sys.argv[1:] = json.loads((folder / ARGUMENTS).read_bytes())
+
+
+def load_settings(folder: Path) -> None:
+    """In a worker, after it has imported the program."""
+    if (folder / SETTINGS).exists():
+        _script.apply(_pickling.OrderedSets.loads((folder / SETTINGS).read_bytes()))
 
 
 def prefer_own_modules(folder: Path, is_whole: bool) -> None:
@@ -206,8 +224,17 @@ def check_loaded(folder: Path) -> None:
 
 
 def _families(met: list[Any]) -> list[list[type]]:
-    """The subclasses of each of a notebook's classes, if its code looks for any. No class refers to them."""
-    if not any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met):
+    """A notebook's subclasses of each class that travels, if any code looks for them. No class refers to them."""
+    if not is_in_notebook("__main__"):
+        return []
+    names = {
+        it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
+        for it in met
+    }
+    names.update(name for it in met for name in _imported_by(it))
+    own = [it for it in _sources.closure(filter(_sources.is_own, names)) if not it.is_installed]
+    is_sought = any(type(it) is CodeType and "__subclasses__" in it.co_names for it in met)
+    if not (is_sought or any(b"__subclasses__" in it.text for it in own)):
         return []
     # A class that has been defined anew lingers until then.
     gc.collect()
@@ -215,7 +242,8 @@ def _families(met: list[Any]) -> list[list[type]]:
     def typed_in(values: list[Any]) -> list[type]:
         return [it for it in values if isinstance(it, type) and is_in_notebook(it.__module__)]
 
-    return [typed_in(type.__subclasses__(it)) for it in typed_in(met)]
+    bases = [*typed_in(met), *_changes.classes_of(it.module for it in own)]
+    return [typed_in(type.__subclasses__(it)) for it in bases]
 
 
 def _meet_subclasses(met: list[Any]) -> list[type]:

@@ -4,6 +4,7 @@ It takes its options from the environment.
 """
 
 import gc
+import json
 import os
 import pickle
 import posix
@@ -16,7 +17,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from . import _acting, _children, _modules, _native, _output, _sources, _threads
+from . import _acting, _children, _modules, _native, _output, _script, _sources, _threads
 from ._running import run
 from ._task import TASKS, modules_with_inner_tasks
 from .errors import AllbackError
@@ -44,6 +45,8 @@ def main(modules: list[str]) -> NoReturn:
     _sources.pin(read_texts(given) | read_texts(own))
     if own:
         os.close(int(own))
+    if (arguments := json.loads(os.environ.pop(_script.ARGUMENTS, "null"))) is not None:
+        sys.argv[1:] = arguments
     _threads.follow_starts()
     # Elsewhere, a task that is imported inside another may be meant for other workers.
     _modules.load(modules, modules_with_inner_tasks if given else list)

@@ -1,0 +1,26 @@
+# A script changes its task's module through a function.
+dir=$(mktemp -d) && cd "$dir" || exit 2
+trap 'rm -rf "$dir"' EXIT
+cat >work.py <<'END'
+import allback
+
+DEPTH = 1
+
+def configure(depth):
+    global DEPTH
+    DEPTH = depth
+
+@allback.task
+def solve(cx):
+    return DEPTH
+END
+cat >main.py <<'END'
+import allback, work
+
+work.configure(9)
+with allback.LocalCluster(1) as cluster:
+    print(*cluster.run(work.solve).results)
+END
+said=$(python main.py) || exit 2
+echo "the script has 9, and the job gave $said"
+[ "$said" = 9 ]

@@ -1,0 +1,142 @@
+"""A job has what its script has set in its modules, and a notebook's has what that has added to them."""
+
+import pytest
+from test_notebook_values import END
+from test_right_code import bare, client, output, put  # noqa: F401
+from test_same_when_shipped import join_env
+from test_scripts import run
+
+import allback
+
+WORK = """
+import allback, config, pathlib
+from config import RULES
+@allback.task
+def solve(cx): return [config.DEPTH, RULES]
+@allback.task
+def read(cx): return pathlib.Path(__file__).with_name("data.txt").read_text()
+"""
+FILES = {"work.py": WORK, "config.py": "DEPTH = 1\nRULES = []", "data.txt": "data"}
+OWN_TASK = "@allback.task\ndef own(cx): pass"
+MAIN = """
+{before}
+import allback, config, work
+{top}
+if __name__ == "__main__":
+    {main}
+    with allback.LocalCluster(1) as cluster:
+        shipping = allback.Client(cluster.join, credentials=cluster.dir / "credentials", ship=True)
+        print({said})
+"""
+BOTH = "*cluster.run(work.solve).results, *shipping.run(work.solve).results"
+SET = "config.DEPTH = 9; config.RULES.append(2)"
+
+
+@pytest.mark.parametrize(
+    "before, top, main",
+    [
+        ("", SET, "pass"),
+        ("", "", SET),
+        ("", OWN_TASK, SET),
+        ("", f"{SET}\n{OWN_TASK}", "pass"),
+        ("import config; config.DEPTH = 9", "config.RULES.append(2)", "pass"),
+    ],
+)
+def test_what_a_script_sets_in_a_module_reaches_its_job(before, top, main):
+    put({**FILES, "main.py": MAIN.format(before=before, top=top, main=main, said=BOTH)})
+    assert output("main.py") == "[9, [2]] [9, [2]]"
+
+
+@pytest.mark.parametrize(
+    "top, main",
+    [
+        ("", "config.DEPTH = 1"),
+        (f"{SET}\n{OWN_TASK}", "pass"),
+        ("", "config.DEPTH = 9; config.__stays_behind__ = ['DEPTH']"),
+    ],
+)
+def test_a_job_is_not_shipped_for_what_its_workers_have_or_need_not_have(top, main):
+    said = "*cluster.run(work.read).results"
+    put({**FILES, "main.py": MAIN.format(before="", top=top, main=main, said=said)})
+    assert output("main.py") == "data"
+
+
+def test_a_scripts_setting_that_cannot_be_shipped_is_not_dropped_in_silence():
+    start = "import allback, config, work\n"
+    submit = "if __name__ == '__main__': %s; allback.Client(ship=False).run(work.solve)"
+    put({**FILES, "late.py": start + submit % SET, "top.py": f"{start}{SET}\n{submit % 0}"})
+    with allback.LocalCluster(1, modules=["work"]) as cluster:
+        late, top = (run(it, env=join_env(cluster), timeout=120) for it in ("late.py", "top.py"))
+    assert late.returncode and "`config.DEPTH` has changed" in late.stderr
+    assert not top.returncode and "this script sets `config.DEPTH`" in top.stderr
+
+
+@pytest.mark.parametrize(
+    "top",
+    [
+        "DEPTH = 9 if '--deep' in sys.argv else 1",
+        "from options import DEPTH",
+        "def parse(): return 9 if '--deep' in sys.argv else 1\nDEPTH = parse()",
+    ],
+)
+def test_a_scripts_top_has_its_command_line_in_a_worker(top):
+    options = """
+        import argparse
+        parser = argparse.ArgumentParser()
+        parser.add_argument("--deep", action="store_true")
+        DEPTH = 9 if parser.parse_known_args()[0].deep else 1
+    """
+    top = f"import sys\n{top}\n@allback.task\ndef own(cx): return DEPTH"
+    main = MAIN.format(before="", top=top, main="pass", said=BOTH.replace("work.solve", "own"))
+    put({**FILES, "options.py": options, "main.py": main})
+    assert output("main.py", "--deep") == "9 9"
+
+
+RULES = """
+import abc, functools, sqlite3, threading
+class Rule(abc.ABC): pass
+class Resolution(Rule): pass
+WEIGHT = 1
+@functools.cache
+def cost(n): return n * WEIGHT
+UNIT = cost(1)
+FACTS, FILE = sqlite3.connect(":memory:"), sqlite3.connect(%r)
+for it in FACTS, FILE: it.execute("create table if not exists facts (name)")
+FACTS.execute("insert into facts values (0)")
+def add(to): to.execute("insert into facts values (1)"); to.commit()
+def count(of): return of.execute("select count(*) from facts").fetchone()[0]
+LOCAL = threading.local()
+LOCAL.depth, LOCAL.lock = 1, None
+def lock(): LOCAL.lock = LOCAL.lock or threading.Lock()
+"""
+NAMES = "def names(): return [it.__name__ for it in Rule.__subclasses__()]"
+MINE = "class Mine(rules.Rule): pass"
+
+
+@pytest.mark.parametrize(
+    "more, cell, answer",
+    [
+        ("", "rules.Rule.register(tuple)", "isinstance((), rules.Rule)"),
+        ("", "@rules.Rule.register\nclass Mine: pass", "isinstance(Mine(), rules.Rule)"),
+        ("", MINE, "[it.__name__ for it in rules.Rule.__subclasses__()]"),
+        (NAMES, MINE, "rules.names()"),
+        ("", f"{MINE}\nMine.lock = rules.threading.Lock()", "rules.UNIT"),
+        ("", "rules.WEIGHT = 5; rules.cost.cache_clear()", "rules.cost(1)"),
+        ("", "rules.WEIGHT = 5; rules.cost.cache_clear(); rules.cost(1)", "rules.cost(1)"),
+        ("", "rules.WEIGHT = 5", "rules.cost(1)"),
+        ("", "rules.add(rules.FILE)", "rules.count(rules.FILE)"),
+        ("", "rules.count(rules.FACTS); rules.FACTS.close(); rules.lock()", "rules.LOCAL.depth"),
+    ],
+)
+def test_a_notebooks_job_has_its_subclasses_and_caches(bare, tmp_path, more, cell, answer):  # noqa: F811
+    put({"rules.py": RULES % str(tmp_path / "facts.db") + more})
+    assert client(bare, f"import rules\n{cell}\ndef answer(): return {answer}{END}") == "True"
+
+
+@pytest.mark.parametrize(
+    "cell, name", [("rules.add(rules.FACTS)", "FACTS"), ("rules.LOCAL.depth = 9", "LOCAL")]
+)
+def test_a_change_inside_what_cannot_be_pickled_is_refused(bare, tmp_path, cell, name):  # noqa: F811
+    put({"rules.py": RULES % str(tmp_path / "facts.db")})
+    code = f"import rules\n{cell}\ndef answer(): return rules.UNIT{END}"
+    assert f"`rules.{name}` has changed" in client(bare, code)
