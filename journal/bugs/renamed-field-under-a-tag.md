@@ -20,6 +20,7 @@ What remains is the error that a plain struct gives: the type has no field of th
 **The fix first made a sound result take for ever,** as a tester of it found. If two variants of an untagged enum have the same recursive field, a try that fails deep in the tree makes each level above it read the rest again.
 A chain of 20 steps took 8 s, and each further step doubled that. Now a try is broken off, by unwinding, once it has made 16 times as many errors as the result has bytes and its own reading made errors, and 1,024 more. The result is then accepted.
 With `panic = "abort"` it cannot be broken off. The test is `a_deep_untagged_tree_is_read_though_a_try_would_backtrack_for_ever`.
+The older tries for an infinity in such a tree had the same flaw. One of those that is broken off counts as refused: `an_infinity_deep_in_an_untagged_tree_is_read_or_refused_without_backtracking_for_ever`.
 
 **Tests.** `allback/src/payload/dropped/tests.rs`. Five of them fail without the fix, and the others hold it to sound types.
 

@@ -20,7 +20,7 @@ use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
-use self::noted::{Noted, counting_complaints};
+use self::noted::{Noted, counting_complaints, most_complaints, noting_complaints};
 use self::rewritten::Change;
 use crate::survey::{Form, Orders, Place, Places, Survey};
 use crate::table::{OpenPassage, with_tables};
@@ -240,7 +240,9 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
         let plain = decode_cbor(payload, &mut tables)?;
         let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut tables).is_ok();
         if copied.number {
-            probe::check(&plain, &mut can_read)?;
+            // A try that backtracks without end has been refused by the type that got the number.
+            let most = most_complaints(payload.len(), complaints);
+            probe::check(&plain, |it| noting_complaints(most, || can_read(it)).0 == Some(true))?;
         }
         if let Some(field) = dropped::find(&plain, payload.len(), complaints, &mut can_read) {
             return Err(encoding(lacks(field)));

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use ciborium::Value;
 
-use super::noted::{Complaint, noting_complaints};
+use super::noted::{Complaint, most_complaints, noting_complaints};
 use super::probe::{ENDS, LONG, LONG_TEXT, with};
 
 /// How many of a map's entries are tried to find its tag, and to see what that names.
@@ -23,7 +23,7 @@ pub(super) fn find<'a>(
     complaints: usize,
     can_read: &mut dyn FnMut(&[u8]) -> bool,
 ) -> Option<&'a str> {
-    let most_complaints = 1024 + 16 * (bytes + complaints);
+    let most_complaints = most_complaints(bytes, complaints);
     let mut reader = Reader { result, can_read, spent: 0, most_complaints, has_given_up: false };
     // Each try may read all of a tree again, so to try every node of a large one would take hours.
     let budgets = [(1 << 20) + 64 * bytes, (32 << 10) + 8 * bytes];

@@ -30,6 +30,11 @@ pub(super) fn counting_complaints<T>(read: impl FnOnce() -> T) -> (T, usize) {
     (read(), EVER_MADE.get() - before)
 }
 
+/// How many a try may make, if the result has these `bytes` and was read with these `complaints`.
+pub(super) fn most_complaints(bytes: usize, complaints: usize) -> usize {
+    1024 + 16 * (bytes + complaints)
+}
+
 /// Gives nothing if `read` panics, or makes more than the `most` complaints, at which it is broken off.
 pub(super) fn noting_complaints<T>(
     most: usize,

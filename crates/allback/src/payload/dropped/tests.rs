@@ -263,3 +263,19 @@ fn a_deep_untagged_tree_is_read_though_a_try_would_backtrack_for_ever() {
     top["proof"] = json!(1);
     lacks_proof::<Proof>(top);
 }
+
+#[test]
+fn an_infinity_deep_in_an_untagged_tree_is_read_or_refused_without_backtracking_for_ever() {
+    #[derive(serde::Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Proof<T> {
+        Step { from: Box<Proof<T>>, rule: u8 },
+        Lemma { from: Box<Proof<T>>, name: u8 },
+        Axiom { cost: T },
+    }
+    let last = Proof::Axiom { cost: f64::INFINITY };
+    let chain = (0..50).fold(last, |from, rule| Proof::Step { from: from.into(), rule });
+    let payload = encode_result(&chain).unwrap().payload;
+    assert!(decode_result::<Proof<f64>>(&payload, Handles::new()).is_ok());
+    assert!(decode_result::<Proof<Json>>(&payload, Handles::new()).is_err());
+}
