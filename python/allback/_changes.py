@@ -89,22 +89,26 @@ class _Holder:
         self._left: dict[Any, object] = {}
         # The identities of the attributes that the import has made.
         self.made = {name: id(value) for name, value in _attributes(it).items()}
-        # The numbers and texts that the import has left in caches.
-        caches = [cache for cache in _attributes(it).values() if type(cache) is CACHE]
-        self.cached = [
-            Entry(cache, key, result)
-            for cache in caches
-            for key, result in [*_entries_of(cache).items()]
-            if type(result) in SCALARS and _is_plain_data(key)
-        ]
+        # The numbers and texts that the import has left in caches, by those attributes' names.
+        self.cached = {
+            name: [
+                (key, result)
+                for key, result in [*_results_of(value).items()]
+                if type(result) in SCALARS and _is_plain_data(key)
+            ]
+            for name, value in _attributes(it).items()
+            if _results_of(value)
+        }
 
     def cleared(self) -> Iterator[Entry]:
-        """The entries of `cached` that are gone, with `Entry` as their result, or that differ now."""
-        caches = {id(it) for it in _attributes(self.it).values()}
-        for cache, key, result in (it for it in self.cached if id(it.cache) in caches):
-            now = _entries_of(cache).get(key, Entry)
-            if now is not result and not (type(now) is type(result) and now == result):
-                yield Entry(cache, key, now if type(now) in SCALARS else Entry)
+        """Those that are gone, with `Entry` as their result, or that differ now. Each has its cache's place."""
+        values = _attributes(self.it) if self.cached else {}
+        for name, entries in self.cached.items():
+            results = _results_of(values.get(name))
+            for key, result in entries if id(values.get(name)) == self.made.get(name) else ():
+                now = results.get(key, Entry)
+                if now is not result and not (type(now) is type(result) and now == result):
+                    yield Entry((*self.place, name), key, now if type(now) in SCALARS else Entry)
 
     def digests(self, *, to_keep: bool, parts: Parts | None = None) -> dict[Any, bytes | None]:
         """They change with all that would travel, and mean nothing in another process."""
@@ -476,8 +480,11 @@ def apply(changes: list[Change], entries: Iterable[Entry] = ()) -> None:
             with suppress(AttributeError):
                 base.__delattr__(holder, name)
     for cache, key, result in entries:
-        if result is Entry:
-            _entries_of(cache).pop(key, None)
+        if type(cache) is tuple:
+            with suppress(KeyError):
+                results = _results_of(_find(importlib.import_module(cache[0]), cache[1:]))
+                results.pop(key, None)
+                results |= {} if result is Entry else {key: result}
         else:
             _entries_of(cache)[_swapped(key, Entry, KEYWORDS)] = result
 
@@ -795,6 +802,12 @@ def _entries_of(cache: object) -> dict[Any, object]:
     """Only one without a limit has its results there."""
     tables = (it for it in gc.get_referents(cache) if type(it) is dict and it is not vars(cache))
     return next(tables, {})
+
+
+def _results_of(value: Any) -> dict[Any, object]:
+    """Of an attribute that may be such a cache."""
+    cache = value.__func__ if type(value) in (staticmethod, classmethod) else value
+    return _entries_of(cache) if type(cache) is CACHE else {}
 
 
 def _swapped(key: Any, old: object, new: object) -> object:

@@ -110,6 +110,8 @@ LOCAL.depth, LOCAL.lock = 1, None
 def lock(): LOCAL.lock = LOCAL.lock or threading.Lock()
 """
 NAMES = "def names(): return [it.__name__ for it in Rule.__subclasses__()]"
+UNNAMED = "fast = functools.cache(lambda n: n * WEIGHT); fast(1)"
+STATIC = "class A: fast = staticmethod(functools.cache(lambda n: n * WEIGHT))\nA.fast(1)"
 MINE = "class Mine(rules.Rule): pass"
 
 
@@ -124,6 +126,8 @@ MINE = "class Mine(rules.Rule): pass"
         ("", "rules.WEIGHT = 5; rules.cost.cache_clear()", "rules.cost(1)"),
         ("", "rules.WEIGHT = 5; rules.cost.cache_clear(); rules.cost(1)", "rules.cost(1)"),
         ("", "rules.WEIGHT = 5", "rules.cost(1)"),
+        (UNNAMED, "rules.WEIGHT = 5; rules.fast.cache_clear()", "rules.fast(1)"),
+        (STATIC, "rules.WEIGHT = 5; rules.A.fast.cache_clear()", "rules.A.fast(1)"),
         ("", "rules.add(rules.FILE)", "rules.count(rules.FILE)"),
         ("", "rules.count(rules.FACTS); rules.FACTS.close(); rules.lock()", "rules.LOCAL.depth"),
     ],
