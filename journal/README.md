@@ -344,3 +344,7 @@ Each says what happened, what found it, and what fixed it.
 - [Python's writers lost bytes](bugs/writers-lost-bytes.md).
 - [A script's settings and command line did not reach its job](bugs/script-settings.md).
 - [A notebook's subclasses, cleared caches and changes to a database stayed behind](bugs/changes-that-no-digest-showed.md).
+- [A job ran old code, or a mix, depending on which workers were there](bugs/shipping-and-absent-workers.md).
+- [An installed task lost `getcontext().prec = 50`](bugs/installed-task-lost-its-context.md).
+- [A package on `PYTHONPATH` was taken for the user's own](bugs/package-on-pythonpath.md).
+- [A worker's second script could not pass its own objects](bugs/second-script.md).

@@ -243,8 +243,11 @@ class Client(Tables):
         # One that only stands for a task of the workers has no code to ship.
         is_in_file = task._is_defined and not _shipping.is_in_notebook(task._module)
         changes = _changes.since_settled(used) if is_in_file else []
-        others = self._neighbours(task) if self._ship is None and task._is_defined else []
-        differs = bool(changes) or not all(self._can_run(it._type_now()) for it in others)
+        decides = self._ship is None and task._is_defined
+        # First, since workers that are away for a moment would seem to have no other code.
+        is_alone = decides and (is_in_file or bool(_others(task))) and self._is_alone(first)
+        others = self._neighbours(task) if decides else []
+        differs = bool(changes) or not all(self._runs_beside(task, it) for it in others)
         folder = None if isinstance(self._ship, bool) else self._ship
 
         def shipped(others: list[Task[...]]) -> Call:
@@ -255,7 +258,7 @@ class Client(Tables):
 
         if self._ship is None:
             must_ship = differs and self._native.allows_programs()
-            must_ship = must_ship or self._must_ship(task, first, needs)
+            must_ship = must_ship or self._must_ship(task, first, needs, is_alone)
         else:
             must_ship = bool(self._ship)
         if changes and not must_ship and (lost := _changes.since_settled(used, in_any_order=True)):
@@ -272,14 +275,12 @@ class Client(Tables):
                 yield shipped([])
                 yield from [shipped(known)] if (known := self._neighbours(task)) else []
 
-    def _must_ship(self, task: Task[...], first: Call, needs: Needs) -> bool:
+    def _must_ship(self, task: Task[...], first: Call, needs: Needs, is_alone: bool) -> bool:
         if not task._is_defined:
             return False
         if _shipping.is_in_notebook(task._module):
             return True
-        if not (
-            self._native.can_run(first) or self._native.allows_programs() or self._has_workers()
-        ):
+        if is_alone:
             return self._must_ship_to_newcomers(task)
         is_in_doubt = _sources.edits > self._edits or not self._workers_have(task, needs)
         if is_in_doubt and self._native.allows_programs():
@@ -292,17 +293,25 @@ class Client(Tables):
         warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=5)
         return False
 
+    def _is_alone(self, first: Call) -> bool:
+        native = self._native
+        return not (native.can_run(first) or native.allows_programs() or self._has_workers())
+
     def _neighbours(self, task: Task[...]) -> list[Task[...]]:
         """A task of each module that both this program and the workers have, and that is not in its version.
 
         The import of such a module may have acted on those that are, as by filling a registry.
         """
-        if task.version or len({it._module for it in TASKS.values()}) < 2:
-            return []
-        own = _sources.closure([task._module])
-        by_module = {it._module: it for it in TASKS.values()}
-        others = [it for name, it in by_module.items() if _sources.of(name) not in (None, *own)]
-        return [it for it in others if self._can_run((it.name, ANY_SHAPE))]
+        return [it for it in _others(task) if self._can_run((it.name, ANY_SHAPE))]
+
+    def _runs_beside(self, task: Task[...], other: Task[...]) -> bool:
+        """Whether a worker has `other` as it is here, and none that may get `task` has it otherwise."""
+        type = other._type_now()
+        if not self._can_run(type):
+            return False
+        return type == task._type or not self._native.runs_beside_another(
+            (task._type, b"", (), 0, None), (type, b"", (), 0, None)
+        )
 
     def _can_run(self, type: tuple[str, str]) -> bool:
         return self._native.can_run((type, b"", (), 0, None))
@@ -311,7 +320,7 @@ class Client(Tables):
         """Whether the versions of their tasks show that they have all that the arguments need."""
 
         def runs(other: Task[...]) -> bool:
-            return self._can_run(other._type_now())
+            return self._runs_beside(task, other)
 
         def shows(other: Task[...], source: _sources.Source | None) -> bool:
             imports = source in _sources.closure([other._module])
@@ -573,6 +582,15 @@ class Outcome:
     counters: Counter[str]
     tasks: int
     best: dict[str, Best] = field(default_factory=dict)
+
+
+def _others(task: Task[...]) -> list[Task[...]]:
+    """A task of each of this program's modules that is not in its version."""
+    if task.version or len({it._module for it in TASKS.values()}) < 2:
+        return []
+    own = _sources.closure([task._module])
+    by_module = {it._module: it for it in TASKS.values()}
+    return [it for name, it in by_module.items() if _sources.of(name) not in (None, *own)]
 
 
 def _settle(future: Future[T], work: Callable[[], T]) -> None:

@@ -119,11 +119,12 @@ class _StandIn:
         return frozenset, (tuple(self._members),)
 
 
-def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
-    if not tables:
+def loads(data: bytes, tables: Sequence[TableRef], main: str | None = None) -> Any:
+    """`main` names the module that is meant by `__main__`, if that is not this process's."""
+    if not tables and not main:
         return pickle.loads(data)
     unpickler = _Unpickler(io.BytesIO(data))
-    unpickler.tables = tables
+    unpickler.tables, unpickler.main = tables, main
     return unpickler.load()
 
 
@@ -290,8 +291,9 @@ class _OrderlyPickler(_Slow):  # type: ignore[misc]
 
 class _Unpickler(pickle.Unpickler):
     tables: Sequence[TableRef]
+    main: str | None
 
     def find_class(self, module: str, name: str) -> Any:
         if name == "table" and module == __name__:
             return self.tables.__getitem__
-        return super().find_class(module, name)
+        return super().find_class(self.main if self.main and module == "__main__" else module, name)

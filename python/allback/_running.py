@@ -6,7 +6,8 @@ import reprlib
 import sys
 import traceback
 from collections.abc import Sequence
-from typing import NoReturn
+from contextlib import suppress
+from typing import Any, NoReturn
 
 from . import _acting, _children, _context, _libraries, _native, _output, _pickling, _sources
 from ._context import Context
@@ -40,11 +41,16 @@ def run(
             _acting.refuse_edited(TASKS[name]._module)
         if _libraries.watched and not TASKS[name].version:
             _libraries.refuse_rebuilt()
-        args, kwargs, *needs = (
-            _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
-        )
-        if needs:
-            check_needs(*needs)
+        try:
+            args, kwargs, *needs = (
+                _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
+            )
+            if needs:
+                check_needs(*needs)
+        except Exception:
+            if not (found := from_another_script(arguments, tables)):
+                raise
+            args, kwargs = found
         cx = context(native)
         result = TASKS[name].function(cx, *args, **kwargs)
         if process is not _context.process:
@@ -69,6 +75,18 @@ def run(
     finally:
         if _output.unfinished:
             _output.end_lines()
+    return None
+
+
+def from_another_script(arguments: bytes, tables: Sequence[_native.TableRef]) -> Any:
+    """Only a worker's first script is its `__main__`. The versions tell if the client's is another."""
+    if _sources.is_pinned and b"__main__" in arguments:
+        for main in sorted({task._module for task in TASKS.values()}):
+            with suppress(Exception):
+                args, kwargs, needs = _pickling.loads(arguments, tables, main)
+                if any(name == "__main__" for _, name in needs):
+                    check_needs(needs, main=main)
+                    return args, kwargs
     return None
 
 

@@ -272,10 +272,10 @@ def note_loads() -> None:
     from_disk, start_extension = SourceFileLoader.get_code, ExtensionFileLoader.exec_module
 
     def is_users(path: Path) -> bool:
-        return not str(path).startswith(installed)
+        return not _lies_in(installed, str(path))
 
     def note(module: object, file: str, *, is_early: bool = False) -> None:
-        if type(module) is ModuleType and not file.startswith((*installed, f"{OWN}{os.sep}")):
+        if type(module) is ModuleType and not _lies_in((*installed, f"{OWN}{os.sep}"), file):
             with suppress(OSError):
                 path = Path(file).absolute()
                 text = path.read_bytes()
@@ -420,7 +420,7 @@ def _pin_child(texts: dict[Path, bytes], imported: set[Path]) -> None:
 def is_users(variables: dict[str, Any]) -> bool:
     """Whether they are those of a module of the user's. Nothing is read."""
     file, installed = variables.get("__file__"), (*_folders_at_import, f"{OWN}{os.sep}")
-    return type(file) is str and not file.startswith(installed)
+    return type(file) is str and not _lies_in(installed, file)
 
 
 def loaded_texts() -> list[bytes]:
@@ -432,7 +432,7 @@ def loaded_texts() -> list[bytes]:
 def _users_file(variables: dict[str, Any]) -> Path | None:
     """The file of the module that has them, if that is the user's."""
     file = variables.get("__file__")
-    if type(file) is not str or file.startswith((*_installed_folders(), f"{OWN}{os.sep}")):
+    if type(file) is not str or _lies_in((*_installed_folders(), f"{OWN}{os.sep}"), file):
         return None
     return Path(file).absolute()
 
@@ -798,7 +798,34 @@ def _installed_folders() -> tuple[str, ...]:
 
 
 def _is_installed(module: str, path: Path) -> bool:
-    return module.split(".")[0] == "allback" or str(path).startswith(_installed_folders())
+    return module.split(".")[0] == "allback" or _lies_in(_installed_folders(), str(path))
+
+
+def _lies_in(installed: tuple[str, ...], file: str) -> bool:
+    """Or is installed elsewhere, as by `pip install --target`."""
+    return file.startswith(installed) or _is_recorded(file)
+
+
+@functools.lru_cache(1 << 16)
+def _is_recorded(file: str) -> bool:
+    with suppress(OSError):
+        folder = file = os.path.abspath(file)
+        while folder != (folder := os.path.dirname(folder)):
+            if file in _recorded_in(folder):
+                return True
+    return False
+
+
+@functools.lru_cache(1 << 12)
+def _recorded_in(folder: str) -> set[str]:
+    """The files that an installer has put there, and their folders. An editable package has none."""
+    files: set[str] = set()
+    with suppress(OSError, ValueError):
+        for name in (it for it in os.listdir(folder) if it.endswith(".dist-info")):
+            with suppress(OSError):
+                lines = os.fsdecode(Path(folder, name, "RECORD").read_bytes()).splitlines()
+                files.update(os.path.join(folder, it.rsplit(",", 2)[0]) for it in lines)
+    return files | {*map(os.path.dirname, files)}
 
 
 def _last_word(node: ast.AST) -> str:

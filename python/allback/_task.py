@@ -281,9 +281,10 @@ def _has_own_version(module: str) -> bool:
     return _sources.of(module) in _sources.closure(modules)
 
 
-def check_needs(needs: Needs, what: str = "arguments") -> None:
+def check_needs(needs: Needs, what: str = "arguments", main: str = "__main__") -> None:
     for (kind, name), version in needs.items():
-        if not _modules.is_shipped and _version(kind, name) != version:
+        own = main if name == "__main__" else name
+        if not _modules.is_shipped and _version(kind, own) != version:
             raise AllbackError(
                 f"the {what} refer to the {kind} {name}, of which this worker has other code. "
                 "Restart the workers, or send the code along with Client(ship=True)"

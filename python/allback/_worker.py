@@ -3,6 +3,7 @@
 It takes its options from the environment.
 """
 
+import contextvars
 import gc
 import json
 import os
@@ -13,9 +14,10 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from . import _acting, _children, _modules, _native, _output, _script, _sources, _threads
 from ._running import run
@@ -69,13 +71,31 @@ def main(modules: list[str]) -> NoReturn:
     _children.share(_sources.texts_of({task._module for task in TASKS.values()}))
     variables.append((OWN_TEXTS, str(keep_texts())))
     try:
-        _native.work(types, run, restart)
+        _native.work(types, with_this_context(run), restart)
     except AllbackError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(1)
     sys.stdout.flush()
     # Threads may still be in tasks that were handed back, so the interpreter must not be finalized.
     os._exit(0)
+
+
+def with_this_context(function: Callable[..., str | None]) -> Callable[..., str | None]:
+    """Gives each thread that calls it what imports have set for this one, like `decimal`'s precision."""
+    values, thread = dict(contextvars.copy_context()), threading.local()
+    if not values:
+        return function
+    # It is changed in place, so threads must not share one.
+    decimals = getattr(sys.modules.get("_decimal") or sys.modules.get("_pydecimal"), "Context", ())
+
+    def call(*args: Any) -> str | None:
+        if not hasattr(thread, "has_context"):
+            thread.has_context = True
+            for variable, value in values.items():
+                variable.set(value.copy() if isinstance(value, decimals) else value)
+        return function(*args)
+
+    return call
 
 
 def read_texts(descriptor: str | None) -> dict[Path, bytes]:

@@ -121,6 +121,11 @@ impl Client {
         self.call(py, move |client| client.can_run(&task))
     }
 
+    fn runs_beside_another(&self, py: Python, call: Call, other: Call) -> PyResult<bool> {
+        let (task, other) = (call.into_task(), other.into_task());
+        self.call(py, move |client| client.runs_beside_another(&task, &other))
+    }
+
     fn allows_programs(&self, py: Python) -> PyResult<bool> {
         let task = DynamicTask { shape: DynamicTask::SHIPPED.into(), ..Default::default() };
         self.call(py, move |client| client.can_run(&task))

@@ -481,6 +481,8 @@ pub enum Query {
     Lemma(JobId, GoalKey),
     /// How many log entries the bank has applied.
     Position,
+    /// Whether one of this bank's workers knows both of two task types, but not a third.
+    CanRunWithout([Kind; 2], Kind),
 }
 
 /// The answer to a [`Query`].

@@ -46,6 +46,7 @@ pub(crate) fn ask_now_and_then(server: &mut Server, rng: &mut Rng, now: Time) ->
         Query::Lines { job, after: Cursor { position: from, lines: from } },
         Query::Activity(vec![job, account]),
         Query::CanRun(Kind(from)),
+        Query::CanRunWithout([Kind(from); 2], Kind(0)),
         Query::Waits(job),
         Query::Explain(job),
         Query::Explain(account),

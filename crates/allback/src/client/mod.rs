@@ -126,6 +126,14 @@ impl Client {
         self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
     }
 
+    /// Whether some live worker that could run `task` has the type of `other` in another shape.
+    #[doc(hidden)]
+    pub fn runs_beside_another<T: Task>(&self, task: &T, other: &T) -> Result<bool, Error> {
+        let (name, kind) = shape::type_of(other)?;
+        let query = Query::CanRunWithout([shape::type_of(task)?.1, Kind::of_json(name)], kind);
+        self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
+    }
+
     /// The job that was submitted under `name`, by any client.
     pub fn job(&self, name: &str) -> Result<Job, Error> {
         check_name(name)?;

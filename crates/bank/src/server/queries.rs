@@ -132,6 +132,12 @@ impl Leader {
             &Query::CanRun(kind) => Answer::CanRun(
                 bank.identities.live.values().any(|it| it.profile.types.contains(kind)),
             ),
+            &Query::CanRunWithout(known, unknown) => {
+                let mut all = bank.identities.live.values().map(|it| &it.profile.types);
+                Answer::CanRun(all.any(|types| {
+                    known.iter().all(|&kind| types.contains(kind)) && !types.contains(unknown)
+                }))
+            }
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
