@@ -98,7 +98,7 @@ They took 18% more processor time. Some things that worked no longer do:
 - A Python prompt in an environment with `allback` takes 0.1 to 0.4 s more for large imports of your own.
 - Under `up --tls`, no worker of your own can use `sudo` or another setuid program. `credentials --add` needs a cluster with `--tls`.
 - `restore` leaves out symbolic links, and fails if one may have stood for data.
-- A module that `--program FILE.py` ships no longer finds the data beside its original, once that has been edited.
+- A module that `--program FILE.py` ships no longer finds the data beside its original.
 
 ## Formats
 

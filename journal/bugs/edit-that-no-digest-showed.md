@@ -49,5 +49,9 @@ If those statements have changed, or the variables, functions and classes of tha
 
 **Cost.** A `stat` of each such file before each task. Such an edit also fails a job that began before it, unless the task has a `version`, and so does one of a call that changes nothing, such as a line for a shared log.
 
+**A tester of the fix** found that jobs failed at an edit of code that had never run: a function that was only put into a dictionary or given to `allback.task`, a task under an `if`, and a module that nothing had imported yet.
+Those no longer count: `test_an_edit_of_what_no_import_has_run_fails_no_other_tasks_job`. And the reading took quadratic time. A cluster needed 14 s to start with 40 modules of tasks, and 27 s with one of 20,000 calls, instead of 2 s.
+Each file is now read once: `test_a_worker_reads_what_modules_act_on_in_steps_that_grow_like_their_texts`.
+
 **What is left.** A decorator, a base class, or a call whose value is kept: those read alike whether or not they register anything, so any edit of another task's subclass would fail sound jobs.
 A value that comes from a third module is not followed. An edit that first makes a module act is not seen, since that takes a `stat` of every other task's files before each task.

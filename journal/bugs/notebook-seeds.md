@@ -36,6 +36,7 @@ Any other seed of a generator that an import has made is treated like a short on
 
 **Cost.** A prompt replaces an attribute of a compiled class, behind Python's back, and wraps a private function of `random`. To restore a generator's own earlier state counts as seeding it, as it does for `random.Random`.
 A seed from `os.urandom` or `uuid` now counts like one from a process's id: draws are a change, and they fail the job if the generator is a `RandomState`.
+A tester found that hashing made `secrets.token_bytes` of 200 MB five times as slow, with four times the memory. Over 4 KiB are no longer taken for a seed: `test_a_prompt_makes_no_copies_of_much_data_from_the_system`.
 
 **What is left.** A generator in a list or a dictionary travels as a copy, so no worker can compare how it began. If a long seed counted there, one from `os.urandom` would have all workers draw alike: `known/programs/notebook_draws_from_a_long_seed.sh`.
 The old rule also holds for a module that was imported before `allback`, and after 100,000 numbers from the system. A state that a module's own import assigns is not seen.

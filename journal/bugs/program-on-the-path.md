@@ -12,6 +12,7 @@ So the program now says which folder it was taken from, and wherever Python woul
 A tester of the fix found that a child which `multiprocessing` starts anew still imported the worker's files, also in a job from Python's client. It now looks where its parent does: `test_a_shipped_tasks_child_imports_the_jobs_files`.
 
 **Cost.** A program whose Python mentions `sys.path` is another program when it is submitted from another folder, so such a repeat under the same name is refused. One that changes the path without those words gets no such help.
+A module that came from the worker's folder also found the data beside it there. Its copy does not, as in any other `--program FILE.py`: give the folder as the program.
 
-**The fix took a module away from its data,** which `--program FILE.py` does not send. If the file that Python would have found has the very text that has travelled, the module now has that as its `__file__` again,
-and so finds the worker's data as they are then. After an edit of that module it is the copy once more, without data. A folder's modules always have the data that travelled. The test is `test_a_module_on_the_path_finds_the_data_beside_it`.
+**An attempt to give it its data back was undone.** A module whose original had the very text that had travelled got that as its `__file__`. A tester then had a task start `python` on that `__file__` after an edit,
+and the job was `done` with the edit's answer. A missing file is the lesser evil, since the job fails. The test is `test_the_file_of_a_module_on_the_path_is_the_one_that_has_travelled`.

@@ -22,6 +22,12 @@ Nor is it given the old text, which would be wrong if a task had written the new
 
 **Tests.** `test_an_edit_that_a_tasks_interpreter_has_read_fails_the_job` and `test_an_edit_that_no_interpreter_has_read_fails_no_job`.
 
-**Cost.** From then on all tasks of that version fail on that worker, until it restarts or the edit is undone, unless they have a `version`. That may also happen if a task itself rewrites a module that its own module imports, and has a child read it.
+**Cost.** From then on all tasks of that version fail on that worker, until it restarts or the edit is undone, unless they have a `version`. That includes those that start no child.
+
+**A tester of the fix** found two faults. An edit that was undone before the task's end went unseen, as after `git stash` and `git stash pop`, and the job was `done` with its answer. Now a run fails if a marked file has got its text back during it, and the next attempt is sound.
+And a task that rewrote one of its modules for its child, which had worked, failed with all later tasks of its version. A worker now watches what tasks write if their modules name `subprocess`, `os.system` or `os.popen`.
+That slows each call that Python audits there by 0.3 µs, such as `open` and `id`: `copy.deepcopy` takes 2.4 times as long. A module that a child rewrites still looks like an edit.
+The tests are `test_a_run_whose_interpreter_has_read_an_edit_does_not_count_once_that_is_undone` and `test_a_task_may_write_one_of_its_modules_for_its_interpreter`.
 
 **What is left.** A child that lacks the variable or does not run the `.pth` file marks nothing: `known/programs/subprocess_runs_an_edit.sh`. Compiled extensions are not marked. A module that is in the version only because a name is computed does not count, since it may be generated.
+A child that outlives its task keeps an edit that has since been undone. Nor is it noticed if the undoing leaves other comments.

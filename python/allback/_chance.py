@@ -25,6 +25,8 @@ UNSEEN = 0
 ENTROPY_BITS = 96
 # After so many, the system's seeds are no longer noted, and any long one is taken for such a one.
 MAX_SEEDS = 100_000
+# More is data, and would be slow to hash.
+MAX_SEED_BITS = 1 << 15
 
 _sees_seeds = False
 # Hashes of the seeds that the system has given, or may have before that.
@@ -65,7 +67,7 @@ def note_seeds() -> None:
 
     def urandom(size: int, /) -> Any:
         data = usual_bytes(size)
-        if 8 * len(data) > ENTROPY_BITS and len(_from_system) < MAX_SEEDS:
+        if ENTROPY_BITS < 8 * len(data) <= MAX_SEED_BITS and len(_from_system) < MAX_SEEDS:
             _from_system.add(_hash_of(int.from_bytes(data)))
         return data
 

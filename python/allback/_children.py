@@ -41,11 +41,11 @@ def share(texts: dict[Path, bytes]) -> None:
     os.environ[VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
 
 
-def refuse_edited(module: str) -> None:
+def refuse_edited(module: str, began_ns: int) -> None:
     """After a task of that module. A mark stays, since the child may serve later tasks too."""
     for source in _sources_of(module):
         is_marked = source.path in _marks and table[_marks[source.path]] == MARK
-        if is_marked and _sources.is_edited(source):
+        if is_marked and _sources.is_edited(source, began_ns):
             raise AllbackError(
                 f"{source.path} has changed since this worker started, and a Python that a task has "
                 "started has read the new text. Restart the workers, or use Client(ship=True)"

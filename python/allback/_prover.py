@@ -66,7 +66,7 @@ def main(modules: list[str]) -> None:
         module.TableRef = TableRef  # type: ignore[attr-defined]
     sys.modules["allback"].PendingTable = PendingTable  # type: ignore[attr-defined]
     sys.path.insert(0, FOLDER)
-    _shipping.prefer_own_modules(Path(FOLDER), not modules)
+    _shipping.prefer_own_modules(Path(FOLDER))
     _modules.is_shipped = True
     _shipping.load_arguments(Path(FOLDER))
     notebook = Path(FOLDER, _shipping.NOTEBOOK)

@@ -7,6 +7,7 @@ import sys
 import traceback
 from collections.abc import Sequence
 from contextlib import suppress
+from time import time_ns
 from typing import Any, NoReturn
 
 from . import _acting, _children, _context, _libraries, _native, _output, _pickling, _sources
@@ -31,7 +32,7 @@ def run(
     """Returns its traceback if it fails."""
     # No JSON begins as a pickle does.
     is_pickle = arguments.startswith(b"\x80")
-    process = _context.process
+    process, began_ns = _context.process, time_ns()
     try:
         if _sources.unversioned:
             _sources.forget_edited()
@@ -60,7 +61,7 @@ def run(
             # Only now is it known what it has imported.
             _sources.refuse_edited(_sources.borrowed(TASKS[name]._module, len(_sources.called_for)))
         if _children.table[0] == _children.MARK and not TASKS[name].version:
-            _children.refuse_edited(TASKS[name]._module)
+            _children.refuse_edited(TASKS[name]._module, began_ns)
         if result is not None:
             native.emit(result)
     except BaseException as error:  # noqa: BLE001

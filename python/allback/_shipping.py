@@ -145,11 +145,11 @@ def load_settings(folder: Path) -> None:
         _script.apply(_pickling.OrderedSets.loads((folder / SETTINGS).read_bytes()))
 
 
-def prefer_own_modules(folder: Path, is_whole: bool) -> None:
+def prefer_own_modules(folder: Path) -> None:
     """In a worker: a script may put its project first on the path, and this machine may have one there."""
-    _modules.repeat_in_children(prefer_own_modules, folder, is_whole)
+    _modules.repeat_in_children(prefer_own_modules, folder)
     if (folder / ORIGIN).exists():
-        _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder, is_whole)
+        _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder)
     if not (folder / MODULES).exists():
         return
     names = set(json.loads((folder / MODULES).read_bytes()))
@@ -167,12 +167,8 @@ def prefer_own_modules(folder: Path, is_whole: bool) -> None:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 
 
-def _stand_in_for(origin: Path, folder: Path, is_whole: bool) -> None:
-    """Wherever Python would look for a module in `origin`, it first looks at the copy in `folder`.
-
-    Unless that `is_whole`, the data beside the modules have stayed behind. So one whose original is
-    the same still has that as its `__file__`.
-    """
+def _stand_in_for(origin: Path, folder: Path) -> None:
+    """Wherever Python would look for a module in `origin`, it first looks at the copy in `folder`."""
 
     @functools.cache
     def with_copy(place: str) -> list[str]:
@@ -187,18 +183,7 @@ def _stand_in_for(origin: Path, folder: Path, is_whole: bool) -> None:
             given = [it for it in (sys.path if path is None else path) if isinstance(it, str)]
             places = [each for it in given for each in (with_copy(it) if it[:1] == "/" else [it])]
             spec = PathFinder.find_spec(name, places, target) if places != given else None
-            if not spec or not (copy := Path(spec.origin or "")).is_relative_to(folder):
-                return None
-            if not is_whole and copy.parent == folder and copy.suffix == ".py":
-                usual = PathFinder.find_spec(name, given, target)
-                with suppress(OSError):
-                    if (
-                        usual
-                        and usual.origin
-                        and Path(usual.origin).read_bytes() == copy.read_bytes()
-                    ):
-                        spec.origin = usual.origin
-            return spec
+            return spec if spec and Path(spec.origin or "").is_relative_to(folder) else None
 
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 

@@ -47,6 +47,7 @@ IMPORTERS = {
     "__import__": ["name", "globals", "locals", "fromlist", "level"],
 }
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+MAY_START_A_CHILD = re.compile(rb"\b(subprocess|os\.system|os\.popen)\b")
 
 # How often a module has been found with other code. Workers that imported it may have the old.
 edits = 0
@@ -460,6 +461,9 @@ def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
     for path in {*_imported, *(Path(file).absolute() for file in files)}:
         _note_stray(path)
     _watch_unimported()
+    if any(MAY_START_A_CHILD.search(it.text) for it in sources if not it.is_installed):
+        # A task may write a module for its child to import.
+        _watch_writes()
     _watch_libraries()
 
 
@@ -520,12 +524,17 @@ def refuse_edited(
             files[path] = now
 
 
-def is_edited(source: Source) -> bool:
-    """In a worker: whether its file has other code than its version, and no task was seen to write that."""
+def is_edited(source: Source, since_ns: int) -> bool:
+    """In a worker: whether its file has other code than its version, or has got its text back since then.
+
+    What a task was seen to write is no edit.
+    """
     if source.module in rewritten or os.path.realpath(source.path) in (_written or ()):
         return False
     with suppress(OSError):
-        return not _has_same_code(source, _changed_at(source.path))
+        changed_at = _changed_at(source.path)
+        is_undone = changed_at > since_ns and source.path.read_bytes() == source.text
+        return is_undone or not _has_same_code(source, changed_at)
     return True
 
 
@@ -602,7 +611,7 @@ def _without_unused_constants(top: list[ast.stmt]) -> list[ast.stmt]:
 
 def run_on_import(script: ast.Module) -> list[ast.stmt]:
     """Its statements, but for the main block, and for functions that nothing else there names."""
-    top = [it for it in script.body if not _is_main_block(it)]
+    top = [it for it in script.body if not is_main_block(it)]
     unused = {
         it: it.name for it in top if isinstance(it, ast.FunctionDef) and not it.decorator_list
     }
@@ -615,7 +624,7 @@ def run_on_import(script: ast.Module) -> list[ast.stmt]:
     return [it for it in top if it not in unused]
 
 
-def _is_main_block(node: ast.stmt) -> bool:
+def is_main_block(node: ast.stmt) -> bool:
     test = isinstance(node, ast.If) and not node.orelse and ast.unparse(node.test)
     return test == "__name__ == '__main__'"
 
@@ -625,11 +634,16 @@ def _watch_unimported() -> None:
 
     Otherwise it does not, since the hook slows every call that Python audits.
     """
-    global _written
     unimported = (path for path in list(_texts) if path not in _imported)
-    if _written is not None or all(
+    if _written is None and not all(
         _is_installed("", path) or OWN in path.parents for path in unimported
     ):
+        _watch_writes()
+
+
+def _watch_writes() -> None:
+    global _written
+    if _written is not None:
         return
     written = _written = set()
 

@@ -950,6 +950,16 @@ def test_draws_from_a_long_seed_that_no_text_has_go_on(bare, seed):  # noqa: F81
     assert client(bare, code + END) == "True"
 
 
+def test_a_prompt_makes_no_copies_of_much_data_from_the_system():
+    code = """
+import allback, secrets, tracemalloc
+tracemalloc.start()
+secrets.token_bytes(10**7)
+print(tracemalloc.get_traced_memory()[1] // 10**7)
+"""
+    assert output("-c", code) == "1"
+
+
 def test_draws_from_an_unseeded_generator_do_not_make_a_job_another(bare):  # noqa: F811
     put({"rules.py": GENERATORS % ("np.random.default_rng()", "random.Random()")})
     code = f"""

@@ -1026,6 +1026,8 @@ def test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_cli
         "rules.ALL['n'] = 2",
         "from rules import ALL\nN = 2\nALL.update(n=N)",
         "def set_up(n): rules.ALL['n'] = n\nset_up(2)",
+        "def set_up(n): rules.ALL['n'] = n\nNOTHING = set_up(2)",
+        "def set_up(): rules.ALL['n'] = 2\nSTEPS = [set_up]\nfor step in STEPS: step()",
     ],
 )
 def test_another_tasks_module_that_acts_on_a_tasks_never_does_so_by_its_old_text(act):
@@ -1051,6 +1053,43 @@ if __name__ == '__main__': rules.same(5)
         reason = cluster.submit_json("edited", "solve", None).wait(check=False).reason
         assert "other.py has changed" in (reason or "")
         assert list(cluster.submit_json("apart", "apart", None).results()) == [7]
+
+
+@pytest.mark.parametrize(
+    ("file", "text"),
+    [
+        ("other.py", "def fast(): rules.check(5)\nWAYS = {'fast': fast}"),
+        ("other.py", "def more(cx): rules.check(5)\nmore = allback.task(more)"),
+        ("other.py", "if rules:\n    @allback.task\n    def more(cx): rules.check(5)"),
+        ("later.py", "rules.check(5)"),
+    ],
+)
+def test_an_edit_of_what_no_import_has_run_fails_no_other_tasks_job(file, text):
+    files = {"rules.py": "def check(it): pass", "work.py": "import rules\n" + task("return 2")}
+    files |= {"other.py": task("import later", "other"), "later.py": ""}
+    files[file] = f"import allback, rules\n{text}\n{files[file]}"
+    put(files)
+    with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
+        put({file: files[file].replace("5", "6")})
+        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
+
+
+def test_a_worker_reads_what_modules_act_on_in_steps_that_grow_like_their_texts():
+    text = "import rules\n" + "rules.ALL.append(1)\n" * 20
+    put({"rules.py": "ALL = []"} | {f"m{n}.py": text for n in range(40)})
+    code = """
+import cProfile, pstats
+from allback import _acting, _sources
+def calls(count):
+    modules = {f"m{n}" for n in range(count)}
+    _sources.closure(modules)
+    with cProfile.Profile() as profile:
+        _acting.watch(modules)
+    return pstats.Stats(profile).total_calls
+print(calls(40) // calls(4), len(_acting.watched))
+"""
+    growth, watched = map(int, output("-c", code).split())
+    assert growth < 20 and watched == 40
 
 
 def test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited():
@@ -1191,6 +1230,37 @@ def test_an_edit_that_a_tasks_interpreter_has_read_fails_the_job(words):
         job = cluster.submit_json("edit", "solve", ["sed -i s/=.1$/=1000/ rules.py", words])
         assert "rules.py has changed" in (job.wait(check=False).reason or "")
         assert list(cluster.submit_json("other", "other", None).results()) == [7]
+
+
+def test_a_run_whose_interpreter_has_read_an_edit_does_not_count_once_that_is_undone():
+    work = """
+    @allback.task
+    def undo(cx):
+        is_first = not os.path.exists("kept")
+        if is_first:
+            os.system("cp rules.py kept; echo N = 1000 >rules.py")
+        found = value(["-Bc", "import rules; print(rules.N)"])
+        if is_first:
+            os.system("sleep 0.1; cp kept rules.py")
+        return found
+    """
+    put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON + work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert list(cluster.submit_json("job", "undo", None).results()) == [1]
+
+
+def test_a_task_may_write_one_of_its_modules_for_its_interpreter():
+    work = """
+    @allback.task
+    def write(cx):
+        with open(rules.__file__, "w") as file:
+            file.write("N = 1000")
+        return value(["-c", "import rules; print(rules.N)"])
+    """
+    put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON + work})
+    # A cluster of this process would have other tests' files, and watch writes for their sake.
+    code = "import allback, work\nwith allback.LocalCluster(1) as it: print(it.run(work.write).results)"
+    assert output("-c", code) == "[1000]"
 
 
 def test_an_edit_that_no_interpreter_has_read_fails_no_job():

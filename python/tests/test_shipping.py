@@ -229,26 +229,23 @@ def test_the_commands_files_stand_in_for_their_folder_on_the_path(bare, tmp_path
     assert ran.stdout.startswith('"sent sent other"'), ran.stdout + ran.stderr
 
 
-WITH_DATA = """
-import pathlib, sys, allback
+RUNS_A_FILE = """
+import subprocess, sys, allback
 sys.path.insert(0, %r)
+import beside
 
 @allback.task
 def read(cx, edited):
-    open(edited, "w").write("later")
-    import beside
-    return pathlib.Path(beside.__file__).with_name("axioms").read_text()
+    open(edited, "w").write("print('edited')")
+    return subprocess.check_output([sys.executable, beside.__file__], text=True).strip()
 """
 
 
-@pytest.mark.parametrize(("program", "expected"), [("work.py", '"later"'), (".", '"sent"')])
-def test_a_module_on_the_path_finds_the_data_beside_it(bare, tmp_path, program, expected):
-    write(tmp_path, WITH_DATA % str(tmp_path), "work.py")
-    write(tmp_path, "", "beside.py")
-    edited = json.dumps([str(write(tmp_path, "sent", "axioms"))])
-    name = f"data-{len(program)}"
-    ran = command(bare, "submit", name, "read", edited, f"--program={program}", "--wait")
-    assert ran.stdout.startswith(expected), ran.stdout + ran.stderr
+def test_the_file_of_a_module_on_the_path_is_the_one_that_has_travelled(bare, tmp_path):
+    write(tmp_path, RUNS_A_FILE % str(tmp_path), "work.py")
+    edited = json.dumps([str(write(tmp_path, "print('sent')", "beside.py"))])
+    ran = command(bare, "submit", "its-file", "read", edited, "--program=work.py", "--wait")
+    assert ran.stdout.startswith('"sent"'), ran.stdout + ran.stderr
 
 
 WITH_A_CHILD = """
