@@ -11,3 +11,17 @@
 **Test.** `no_status_that_lacks_a_worker_misses_that_its_tables_are_short`.
 
 **Cost.** For 2 s, `status` can count one table that is not short, or not there.
+
+## An election, or a link that is down
+
+**Found by** a tester who tried to break that fix.
+
+**How it showed.** A worker left the second bank, whose leader was then killed or paused at once. The new leader listed no such worker, and for up to a second no bank counted any of the first bank's ten tables as short.
+
+**Cause.** Only the old leader knew that word was on its way. The 2 s also ran out while another bank could not be reached.
+
+**Fix.** A new leader with other banks counts at least one too, and the 2 s begin anew whenever one of them is silent.
+
+**Test.** `a_bank_counts_a_table_as_short_until_the_others_can_know_of_a_lost_disk`.
+
+**Cost.** While a bank is down, the others can count one each that is not short. A feed that takes over 2 s to be read, on a link that answers, is still not waited for.

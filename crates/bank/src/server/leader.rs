@@ -55,8 +55,8 @@ pub(super) struct Leader {
     pub disk_lists: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
     /// The other banks whose feeds have changed since, in the order of their turns.
     pub stale_disk_lists: VecDeque<BankId>,
-    /// Until then, other banks may still count on a disk that has left this one.
-    pub disk_loss_spreads_until: Time,
+    /// While other banks may still count on a disk that has left this one: until when, at least.
+    pub disk_loss_spreads_until: Option<Time>,
 }
 
 /// When work may next be moved to where it is needed.

@@ -147,7 +147,7 @@ impl Leader {
             }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {
-                Answer::Status(Box::new(self.status(state, now)), waits::of(self, state, None))
+                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))
             }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
@@ -231,7 +231,7 @@ impl Leader {
         bank
     }
 
-    fn status(&self, state: &ServerState, now: Time) -> BankStatus {
+    fn status(&self, state: &ServerState) -> BankStatus {
         let bank = &state.bank;
         let workers =
             bank.identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0);
@@ -264,7 +264,7 @@ impl Leader {
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             machines: self.reports.machines(),
-            tables_short: self.tables_short(bank, now),
+            tables_short: self.tables_short(bank),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),

@@ -11,8 +11,8 @@ use super::leader::Leader;
 use crate::Bank;
 use crate::command::Command;
 
-/// By then the other banks have read a disk list, unless a link to one is down or very slow.
-const SPREADING: Time = Time::from_secs(2);
+/// By then the other banks have read a disk list, if they have answered all along.
+pub(super) const SPREADING: Time = Time::from_secs(2);
 
 impl Leader {
     /// Another bank's feed has changed. While a fleet starts, every bank's does in every tick, and to
@@ -28,19 +28,22 @@ impl Leader {
 
     /// Once a tick: reads this bank's `own` disk list, and one other.
     pub fn update_disk_lists(&mut self, own: &Bank, now: Time) {
-        if self.lists_a_lost_disk(own) {
-            self.disk_loss_spreads_until = now + SPREADING;
+        let is_held_up = self.disk_loss_spreads_until.is_some()
+            && self.peers.values().any(|peer| !peer.is_heard(now));
+        if is_held_up || self.lists_a_lost_disk(own) {
+            self.disk_loss_spreads_until = Some(now + SPREADING);
         }
+        self.disk_loss_spreads_until.take_if(|until| now >= *until);
         self.update_disk_list(own.id);
         self.stale_disk_lists.pop_front().inspect(|&bank| self.update_disk_list(bank));
     }
 
     /// Operators take a zero from every bank as leave to wipe the next disk. So this is at least one while
     /// its tables, or word of a disk that it has lost, are on their way to those who count.
-    pub fn tables_short(&self, own: &Bank, now: Time) -> u64 {
+    pub fn tables_short(&self, own: &Bank) -> u64 {
         let is_unsure = own.has_parted_with_tables()
             || self.lists_a_lost_disk(own)
-            || now < self.disk_loss_spreads_until;
+            || self.disk_loss_spreads_until.is_some();
         self.placer.short_of_copies(&own.catalog).max(is_unsure.into())
     }
 

@@ -15,6 +15,7 @@ use super::planner::Planner;
 use super::proposals::{Proposals, Waiter};
 use super::readers::Readers;
 use super::spread;
+use super::tables::SPREADING;
 use crate::Bank;
 use crate::bank::Effect;
 use crate::command::Command;
@@ -45,7 +46,9 @@ impl Leader {
             placer: Placer::new(bank.id, config.settings.copies, random.u64(..), now),
             disk_lists: BTreeMap::new(),
             stale_disk_lists: Default::default(),
-            disk_loss_spreads_until: Time::ZERO,
+            // The last leader may not have lived to tell of one.
+            disk_loss_spreads_until: (bank.directory.ids().any(|id| id != bank.id))
+                .then_some(now + SPREADING),
         };
         if bank.nonce.is_none() {
             leader

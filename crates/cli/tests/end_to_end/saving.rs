@@ -266,3 +266,38 @@ fn no_status_that_lacks_a_worker_misses_that_its_tables_are_short() {
         });
     }
 }
+
+#[test]
+fn a_bank_counts_a_table_as_short_until_the_others_can_know_of_a_lost_disk() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 4 --slots 1");
+    let client = up.client();
+    let first = || client.status().ok()?.banks.into_iter().find(|bank| bank.id.0 == 0);
+    let counts_one = || {
+        eventually("the first bank answers", || {
+            first().inspect(|bank| assert_eq!(bank.tables_short, 1, "{bank:?}")).is_some()
+        })
+    };
+    let mut workers = Vec::new();
+    eventually("it has a worker", || {
+        workers = first().map_or(Vec::new(), |bank| bank.workers);
+        !workers.is_empty()
+    });
+    let [replica, other] = up.pids("bank")[..] else { panic!("{:?}", up.processes()) };
+
+    signal(other, libc::SIGSTOP);
+    signal(workers[0].pid, libc::SIGTERM);
+    eventually("the worker has left", || {
+        first().is_some_and(|bank| bank.workers.iter().all(|it| it.id != workers[0].id))
+    });
+    thread::sleep(Duration::from_secs(3));
+    counts_one();
+
+    // Nor can a new leader know that the last has told them.
+    signal(replica, libc::SIGKILL);
+    eventually("the leader is gone", || is_gone(replica));
+    counts_one();
+
+    signal(other, libc::SIGCONT);
+    eventually("none is short", || total(&client, |bank| bank.tables_short) == 0);
+}
