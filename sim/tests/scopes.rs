@@ -132,3 +132,34 @@ fn a_cancellation_catches_up_with_a_branch_that_opens_scopes_at_one_bank_after_a
     let report = world.settle();
     assert!(report.done == 1 && report.runs < DEPTH / 4, "{report:#?}");
 }
+
+#[test]
+fn a_job_is_paused_for_a_cancellation_that_is_far_behind_and_then_goes_on() {
+    const LINES: u64 = 32;
+    const DEPTH: u64 = 450;
+    let workers = vec![Some(0), Some(1), Some(2)];
+    let shape = Shape { banks: vec![1; 3], workers, keepers: 3, slots: 32, ..Shape::default() };
+    let mut world = World::new(Shape { sync_time: ms(40), snapshot_after_bytes: 1 << 20, ..shape });
+    world.run(ms(3000));
+    // The continuation outlasts the pause, so it must be let go on.
+    let mut then = world.task([]);
+    for _ in 0..80 {
+        then = world.task([Step::Work(ms(100)), Step::spawn(then)]);
+    }
+    let canceller = world.task([Step::Work(ms(10_000)), Step::Cancel]);
+    let mut steps = vec![Step::scope(then, LINES as u32 + 1), Step::spawn(canceller)];
+    for line in 0..LINES {
+        let mut branch = world.task([]);
+        for key in line * DEPTH..(line + 1) * DEPTH {
+            let then = world.task([]);
+            branch = world.task([Step::scope(then, 1), Step::spawn_at(Place::Key(key), branch)]);
+        }
+        steps.push(Step::spawn(branch));
+    }
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    world.run(ms(10_000));
+    let report = world.settle();
+    // Without the pause there are 4,600.
+    assert!(report.done == 1 && report.runs < 4400, "{report:#?}");
+}

@@ -71,6 +71,8 @@ pub(super) enum Item {
     RemovalMessage(Box<RemovalMessage>),
     /// From the first bank: the jobs for whose [early results](super::early_results) it has no room.
     Crowded(Crowding),
+    /// [Pause](super::pauses) the job, so that a cancellation can catch up.
+    Pause(JobId),
 }
 
 impl Item {
@@ -106,7 +108,9 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
-            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
+            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) | Item::Pause(_) => {
+                Vec::new()
+            }
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => Vec::new(),
         }
     }

@@ -106,6 +106,7 @@ impl Bank {
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
+            Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
             Item::Shared(message) => self.handle_graph_message(*message),
             Item::RemoteCall(remote_call) => self.run_remote_call(from, remote_call),
             Item::Return(credit) => {

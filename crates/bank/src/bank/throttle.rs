@@ -44,14 +44,14 @@ impl Throttle {
 
     /// In a channel that is over its limit, throttles each job that has more than an equal part of that.
     /// A job goes on at half of its part, since each stop has the workers hand back its tasks.
-    /// Those that fill their [graphs of waits](super::shared) are throttled too.
+    /// So are `also` those that fill their [graphs of waits](super::shared), or are [paused](super::pauses).
     pub(super) fn review(
         &mut self,
         channels: &Channels,
         directory: &Directory,
-        by_graphs: &[JobId],
+        also: impl Iterator<Item = JobId>,
     ) {
-        let mut jobs = BTreeSet::from_iter(by_graphs.iter().copied());
+        let mut jobs = BTreeSet::from_iter(also);
         for (bank, outbox) in channels.work().filter(|(_, it)| it.backlog_bytes() > 0) {
             let (total, limit) = (outbox.backlog_bytes(), limit(bank, channels, directory));
             if total <= limit / 2 {

@@ -38,12 +38,15 @@ const BATCH_INTERVAL: PerLane<Duration> = [Duration::from_millis(4), Duration::f
 const SAVINGS: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(4)];
 /// Batches that the bank seals out of turn must not hold the others back for longer than this.
 const MAX_DEBT: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(12)];
+/// While a job is paused, an entry tells the bank the time at least this often.
+const PAUSE_TICK: Duration = Duration::from_millis(50);
 
 pub(super) struct Proposals {
     gathering: VecDeque<NextEntry>,
     in_flight: VecDeque<Vec<Waiter>>,
     /// Until then, only an entry that is full or catches up on deferred work is proposed.
     linger_until: Time,
+    proposed_at: Time,
     paces: PerLane<Pace>,
     /// How many batches each lane had sealed after the last entry.
     sealed: PerLane<u64>,
@@ -68,9 +71,16 @@ pub(super) enum Waiter {
 
 impl Proposals {
     pub fn new(bank: &Bank) -> Self {
-        let (gathering, in_flight, linger_until) = Default::default();
+        let (gathering, in_flight, linger_until, proposed_at) = Default::default();
         let sealed = Lane::ALL.map(|lane| bank.channels.sealed(lane));
-        Proposals { gathering, in_flight, linger_until, paces: Default::default(), sealed }
+        Proposals {
+            gathering,
+            in_flight,
+            linger_until,
+            proposed_at,
+            paces: Default::default(),
+            sealed,
+        }
     }
 
     pub fn push(&mut self, command: &Command) {
@@ -113,6 +123,7 @@ impl Proposals {
         {
             codec::append(&mut entry, &Command::Seal(lane));
         }
+        self.proposed_at = now;
         self.in_flight.push_back(next_entry.waiters);
         Some(entry.into())
     }
@@ -127,7 +138,8 @@ impl Proposals {
             None if self.in_flight.is_empty() => {
                 let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
                 let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
-                seals.min().map_or(Time::MAX, |seal_at| seal_at.max(self.linger_until))
+                let tick = (!bank.pauses.is_empty()).then(|| self.proposed_at + PAUSE_TICK);
+                seals.chain(tick).min().map_or(Time::MAX, |due_at| due_at.max(self.linger_until))
             }
             None => Time::MAX,
         }
