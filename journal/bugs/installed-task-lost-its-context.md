@@ -8,4 +8,12 @@ Each of those threads now begins with the values that the imports have left, and
 
 **Cost.** One more Python call for each task, if the imports have set any. As in one program, what one of a worker's modules sets now holds for the tasks of all.
 
-**Still open.** What an import puts in a `threading.local` is not seen by tasks: `known/programs/import_fills_a_thread_local.sh`. A module that a task imports late sets a `ContextVar` for that thread only. No fix was built for either.
+**Still open.** What an import puts in a `threading.local` is not seen by tasks: `known/programs/import_fills_a_thread_local.sh`. A module that a task imports late sets a `ContextVar` for that thread only. No fix was built for that.
+
+**Tried, and not kept,** for the `threading.local`. Each thread for tasks began with what the importing thread had in those that are globals of the user's modules. The script then saw 50. Each of three rules for what to copy broke a job that is right without it:
+
+- **Everything.** A module that opens one SQLite connection for each thread, and uses it as it is imported, failed its job with `ProgrammingError`.
+- **Only if all its values are plain and immutable.** A module that numbers each thread at first use, to give it scratch space, gave four slots one number. 31 of 32 tasks read another's value, with no error.
+- **Only if, besides, the top of a module sets them and no function does.** That spared those two, but it is just how a program marks its main thread. With `local.id = "main"`, 31 of 32 were wrong again. With `local.is_main = True`, a task called `signal.signal` and failed.
+
+Nothing in the text tells a setting for all threads from a fact about one. For the same reason, to refuse such a module would refuse right jobs.
