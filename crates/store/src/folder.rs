@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
+use allback_net::FolderLock;
 use allback_protocol::tables::{Digest, DiskId};
 use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
@@ -52,7 +53,7 @@ pub(crate) struct Folder {
     /// Locked while a copy's name is given or taken, so that the wrong copy is never deleted.
     names: Mutex<()>,
     dedicated: OnceCell<()>,
-    _lock: File,
+    _lock: FolderLock,
 }
 
 /// A copy being written. Unless it is saved, dropping it leaves nothing behind.
@@ -98,9 +99,8 @@ impl Folder {
         let failed = |cause| StoreError::Folder { path: root.into(), cause };
         allback_net::make_private(root).map_err(failed)?;
         fs::create_dir_all(root.join("tables")).map_err(failed)?;
-        let lock = File::create(root.join("lock")).map_err(failed)?;
-        match lock.try_lock() {
-            Ok(()) => Folder::scan(root, budget, lock).map_err(failed),
+        match FolderLock::take(&root.join("lock")) {
+            Ok(lock) => Folder::scan(root, budget, lock).map_err(failed),
             Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(root.into())),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
@@ -323,7 +323,7 @@ impl Folder {
         self.unlink(table);
     }
 
-    fn scan(root: &Path, budget: u64, lock: File) -> io::Result<(Folder, Option<ClusterId>)> {
+    fn scan(root: &Path, budget: u64, lock: FolderLock) -> io::Result<(Folder, Option<ClusterId>)> {
         let id = find_disk(root)?.unwrap_or_else(|| DiskId(random_id()));
         let tables = root.join("tables");
         let mut saved = FxHashMap::default();
@@ -615,6 +615,11 @@ fn random_id() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
 }
 
+#[cfg(test)]
+fn unrelated_lock() -> FolderLock {
+    FolderLock::take(tempfile::NamedTempFile::new().unwrap().path()).unwrap()
+}
+
 #[tokio::test]
 async fn a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound() {
     let (dir, bytes) = (tempfile::tempdir().unwrap(), vec![7; 1000]);
@@ -624,7 +629,7 @@ async fn a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound() {
         fs::write(dir.path().join("tables/0.17"), copy).unwrap();
     };
     // A lock on the folder would outlive it for a moment, on the drive's threads.
-    let open = || Arc::new(Folder::scan(dir.path(), 0, tempfile::tempfile().unwrap()).unwrap().0);
+    let open = || Arc::new(Folder::scan(dir.path(), 0, unrelated_lock()).unwrap().0);
     fs::create_dir(dir.path().join("tables")).unwrap();
     File::create(dir.path().join("cluster-1")).unwrap();
     save(8);
@@ -641,7 +646,7 @@ fn a_bad_sector_keeps_a_copy_aside_through_a_restart_and_a_wrong_permission_does
     let table = TableId::new(allback_protocol::BankId::FIRST, 17);
     for (error, aside) in [(Errno::IO, vec![table]), (Errno::ACCESS, vec![])] {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Folder::scan(dir.path(), 0, tempfile::tempfile().unwrap()).unwrap().0;
+        let open = || Folder::scan(dir.path(), 0, unrelated_lock()).unwrap().0;
         fs::create_dir(dir.path().join("tables")).unwrap();
         for name in ["cluster-1", "tables/0.17"] {
             File::create(dir.path().join(name)).unwrap();

@@ -26,14 +26,13 @@ impl From<Error> for ReadError {
     }
 }
 
-pub fn lock(dir: &Path) -> Result<File, Error> {
+pub fn lock(dir: &Path) -> Result<allback_net::FolderLock, Error> {
     allback_net::make_private(dir).at(dir)?;
     // Without this, a power loss could take the whole of a new folder.
     dir.canonicalize().at(dir)?.ancestors().skip(1).for_each(|parent| _ = sync_dir(parent));
     let path = dir.join("lock");
-    let file = File::create(&path).at(&path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
+    match allback_net::FolderLock::take(&path) {
+        Ok(lock) => Ok(lock),
         Err(TryLockError::WouldBlock) => Err(Error::InUse(dir.into())),
         Err(TryLockError::Error(cause)) => Err(cause).at(&path),
     }

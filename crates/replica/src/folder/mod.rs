@@ -52,7 +52,7 @@ pub struct Folder {
     unsaved: Option<Snapshot>,
     has_litter: bool,
     scrub: Option<Scrub>,
-    _lock: File,
+    _lock: allback_net::FolderLock,
 }
 
 /// How long the log may grow, beyond a few times the snapshot, while one snapshot waits for another.
