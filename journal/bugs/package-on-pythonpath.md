@@ -4,6 +4,9 @@
 
 Only Python's own folders had counted as installed. Now a file also does if the `RECORD` of a `.dist-info` in a folder above it lists it. An editable package's does not. A package without a `RECORD`, such as an egg, still counts as the user's.
 
-**Test.** `test_a_package_that_is_installed_on_the_path_does_not_travel`.
+A tester of that fix found two faults after `pip install --target . six`. A job failed on workers without `six`, to which it used to travel. And after an edit of `six.py`, a job ran the old text.
+So a package now stays the user's if it has only modules, since it then travels whole, or if one of its modules no longer has the hash in its `RECORD`.
 
-**Cost.** The folders above the user's modules are listed once. Like any installed package, such a one must be on the workers, and an edit of it changes no version of a task that imports it.
+**Tests.** The last three in `python/tests/test_installed_tasks.py`.
+
+**Cost.** The folders above the user's modules are listed once. So are the modules of each such package that is imported, and those that are no older than its `RECORD` are hashed. One with data or extensions is like any installed package: it must be on the workers, and to install it anew changes no version of a task that imports it. Nor does a first edit of it, for a client that has already imported it.

@@ -8,6 +8,7 @@ a worker also watches each module of the user's that it has loaded and that is i
 from __future__ import annotations
 
 import ast
+import binascii
 import ctypes
 import functools
 import hashlib
@@ -825,21 +826,51 @@ def _is_recorded(file: str) -> bool:
     with suppress(OSError):
         folder = file = os.path.abspath(file)
         while folder != (folder := os.path.dirname(folder)):
-            if file in _recorded_in(folder):
-                return True
+            if record := _recorded_in(folder).get(file):
+                return _stays_behind(record)
     return False
 
 
 @functools.lru_cache(1 << 12)
-def _recorded_in(folder: str) -> set[str]:
-    """The files that an installer has put there, and their folders. An editable package has none."""
-    files: set[str] = set()
+def _recorded_in(folder: str) -> dict[str, str]:
+    """The files that an installer has put there and their folders, each with its `RECORD`.
+
+    An editable package has none.
+    """
+    files: dict[str, str] = {}
     with suppress(OSError, ValueError):
-        for name in (it for it in os.listdir(folder) if it.endswith(".dist-info")):
-            with suppress(OSError):
-                lines = os.fsdecode(Path(folder, name, "RECORD").read_bytes()).splitlines()
-                files.update(os.path.join(folder, it.rsplit(",", 2)[0]) for it in lines)
-    return files | {*map(os.path.dirname, files)}
+        for name in sorted(it for it in os.listdir(folder) if it.endswith(".dist-info")):
+            record = os.path.join(folder, name, "RECORD")
+            files |= dict.fromkeys(_listed_in(record), record)
+    return files | {os.path.dirname(file): record for file, record in files.items()}
+
+
+def _listed_in(record: str) -> dict[str, str]:
+    """A package's files with their hashes, without its commands and its metadata."""
+    folder, files = os.path.dirname(os.path.dirname(record)), {}
+    with suppress(OSError):
+        for line in os.fsdecode(Path(record).read_bytes()).splitlines():
+            name, hash, *_ = *line.rsplit(",", 2), ""
+            if not name.split("/")[0].endswith(("..", ".dist-info")):
+                files[os.path.join(folder, name)] = hash
+    return files
+
+
+@functools.cache
+def _stays_behind(record: str) -> bool:
+    """A package that is only modules can travel whole. One that has been edited is the user's."""
+    files = _listed_in(record)
+
+    def is_edited(file: str, hash: str) -> bool:
+        with suppress(OSError):
+            if hash.startswith("sha256=") and os.path.getmtime(file) >= os.path.getmtime(record):
+                now = binascii.b2a_base64(hashlib.sha256(Path(file).read_bytes()).digest()).decode()
+                return hash != "sha256=" + now.rstrip("=\n").replace("+", "-").replace("/", "_")
+        return False
+
+    if all(it.endswith((".py", ".pyc", ".pyi", "/py.typed")) for it in files):
+        return False
+    return not any(is_edited(*it) for it in files.items() if it[0].endswith(".py"))
 
 
 def _last_word(node: ast.AST) -> str:

@@ -4,6 +4,7 @@ It takes its options from the environment.
 """
 
 import contextvars
+import copy
 import gc
 import json
 import os
@@ -17,6 +18,7 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NoReturn
 
 from . import _acting, _children, _modules, _native, _output, _script, _sources, _threads
@@ -85,14 +87,30 @@ def with_this_context(function: Callable[..., str | None]) -> Callable[..., str 
     values, thread = dict(contextvars.copy_context()), threading.local()
     if not values:
         return function
-    # It is changed in place, so threads must not share one.
-    decimals = getattr(sys.modules.get("_decimal") or sys.modules.get("_pydecimal"), "Context", ())
+    # A lazy module would be imported for any of its attributes.
+    modules = [vars(it) for it in list(sys.modules.values()) if type(it) is ModuleType]
+    # What a module has under a name is shared anyway, and may be told by its identity.
+    named = {id(it): it for module in modules for it in list(module.values())}
+
+    def own(value: Any) -> Any:
+        """It may be changed in place, so threads must not share it."""
+        shared = dict(named)
+        if hasattr(type(value), "copy"):
+            # As after `context = decimal.getcontext()`.
+            shared.pop(id(value), None)
+        try:
+            return copy.deepcopy(value, shared)
+        except TypeError:
+            # That is how numpy keeps its settings, which it only ever replaces.
+            return value if type(value).__name__ == "PyCapsule" else value.copy()
 
     def call(*args: Any) -> str | None:
         if not hasattr(thread, "has_context"):
             thread.has_context = True
             for variable, value in values.items():
-                variable.set(value.copy() if isinstance(value, decimals) else value)
+                # One that cannot be copied, such as a connection, is left for the thread to make.
+                with suppress(Exception):
+                    variable.set(own(value))
         return function(*args)
 
     return call

@@ -1,5 +1,8 @@
 """A task that the workers have imported finds things as its client does."""
 
+import base64
+import hashlib
+
 import pytest
 from test_right_code import client, output, put, task
 from test_same_when_shipped import join_env
@@ -13,6 +16,30 @@ def test_a_task_has_the_context_that_its_import_has_set():
     put({"work.py": top + task("return int(decimal.Decimal(7) ** 40) % 1000, MODE.get()")})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         assert list(cluster.submit_json("job", "solve", None).results()) == [(1, "strict")]
+
+
+CONTEXT = """
+    import allback, contextvars, sqlite3, threading
+    STRICT, BOTH = object(), threading.Barrier(2)
+    MODE, TRAIL, BASE = map(contextvars.ContextVar, "mtb")
+    MODE.set(STRICT), TRAIL.set(["top"]), BASE.set(sqlite3.connect(":memory:"))
+    @allback.task
+    def step(cx, name):
+        TRAIL.get().append(name)
+        BOTH.wait(60)
+        return TRAIL.get(), MODE.get() is STRICT, BASE.get(None) is None
+    @allback.task
+    def solve(cx):
+        for name in "ab":
+            cx.spawn(step, name)
+"""
+
+
+def test_threads_do_not_share_what_an_import_has_put_in_a_context():
+    put({"work.py": CONTEXT})
+    with allback.LocalCluster(1, slots=2, modules=["./work.py"]) as cluster:
+        results = sorted(cluster.submit_json("job", "solve", None).results())
+    assert results == [(["top", name], True, True) for name in "ab"]
 
 
 SCRIPT = """
@@ -48,3 +75,34 @@ def test_a_package_that_is_installed_on_the_path_does_not_travel(monkeypatch, tm
     with allback.LocalCluster(1, modules=[]) as cluster:
         code = "import sys; sys.path.append('lib'); import work\n"
         assert client(cluster, code + "print(*client.run(work.solve).results)") == "('pqr', True)"
+
+
+def install(*others):
+    """As `pip install --target .` would."""
+    files = {"solver/__init__.py": "from .rules import ANSWER", "solver/rules.py": "ANSWER = 'old'"}
+    files |= dict.fromkeys(others, "")
+    record = "solver-1.0.dist-info/RECORD,,\n../../bin/solver,,\n"
+    for name, text in files.items():
+        hash = base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode()
+        record += f"{name},sha256={hash.rstrip('=')},{len(text)}\n"
+    put({"solver-1.0.dist-info/RECORD": record, **files})
+    body = "return solver.ANSWER, 'allback-program-' in __file__"
+    put({"work.py": "import solver\n" + task(body)})
+
+
+SOLVE = "import work; print(*client.run(work.solve).results)"
+
+
+def test_a_package_of_only_modules_that_is_installed_in_a_project_travels():
+    install("solver/py.typed")
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        assert client(cluster, SOLVE) == "('old', True)"
+
+
+@pytest.mark.parametrize("others", [[], ["solver/axioms"]])
+def test_an_edit_of_a_package_that_is_installed_in_a_project_is_run(others):
+    install(*others)
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, SOLVE) == "('old', False)"
+        put({"solver/rules.py": "ANSWER = 'edited'"})
+        assert client(cluster, SOLVE) == "('edited', True)"
