@@ -8,6 +8,7 @@ Left, and not tried: a task in a file, a subclass in a module that no task impor
 
 **`cache_clear()`.** The worker's import filled a `functools.cache` with results of the old setting. Those that the notebook no longer has are now dropped there.
 That goes for numbers and texts under plain keys, in a cache without a limit, in a job that is shipped. Other results may be objects that the import has interned.
+A tester found that the search for caches compared types by `==`. With a metaclass whose `__eq__` raises, no change of that module travelled. It now compares by identity: `test_no_value_harms_the_import_of_its_module`.
 
 **An object that cannot be pickled** was known by its identity alone. Now the rows changed in an SQLite database in memory count, and so do the numbers and texts that an import has put in a `threading.local` and that no module's function assigns.
 Such a change has the job refused, also if that database is only a cache and not in `__stays_behind__`.

@@ -806,7 +806,9 @@ def _entries_of(cache: object) -> dict[Any, object]:
 
 def _results_of(value: Any) -> dict[Any, object]:
     """Of an attribute that may be such a cache."""
-    cache = value.__func__ if type(value) in (staticmethod, classmethod) else value
+    # Not by `in`, which would call a metaclass's `__eq__`.
+    is_wrapped = type(value) is staticmethod or type(value) is classmethod
+    cache = value.__func__ if is_wrapped else value
     return _entries_of(cache) if type(cache) is CACHE else {}
 
 
