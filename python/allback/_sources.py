@@ -859,6 +859,9 @@ def _listed_in(record: str) -> dict[str, str]:
 @functools.cache
 def _stays_behind(record: str) -> bool:
     """A package that is only modules can travel whole. One that has been edited is the user's."""
+    if Path(record).parent.name.startswith("cloudpickle-"):
+        # It comes with this package, and changes as it pickles.
+        return True
     files = _listed_in(record)
 
     def is_edited(file: str, hash: str) -> bool:

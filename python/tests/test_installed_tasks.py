@@ -1,8 +1,12 @@
 """A task that the workers have imported finds things as its client does."""
 
 import base64
+import glob
 import hashlib
+import os
+import shutil
 
+import cloudpickle
 import pytest
 from test_right_code import client, output, put, task
 from test_same_when_shipped import join_env
@@ -106,3 +110,14 @@ def test_an_edit_of_a_package_that_is_installed_in_a_project_is_run(others):
         assert client(cluster, SOLVE) == "('old', False)"
         put({"solver/rules.py": "ANSWER = 'edited'"})
         assert client(cluster, SOLVE) == "('edited', True)"
+
+
+def test_a_notebook_can_have_cloudpickle_on_the_path():
+    shutil.copytree(os.path.dirname(cloudpickle.__file__), "lib/cloudpickle")
+    record = "".join(
+        f"cloudpickle/{name},,\n" for name in glob.glob("*.py", root_dir="lib/cloudpickle")
+    )
+    put({"lib/cloudpickle-3.0.dist-info/RECORD": record})
+    code = "import sys; sys.path.insert(0, 'lib')\n" + task("return 7")
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        assert client(cluster, code + "print(*client.run(solve).results)") == "7"
