@@ -12,12 +12,26 @@ If the import of a job's files names `argv`, `parse_args` or `parse_known_args`,
 
 **Tests.** `test_script_values.py`.
 
-**Cost.** Such a job is shipped, and so lacks the data files beside its modules, or is refused, even if no task needs the setting. `__stays_behind__` spares it that.
+**Cost.** Such a job is shipped, or is refused if its files name the setting, even if no task needs that. `__stays_behind__` spares it that.
 A `submit` is not the same as an earlier one if such a setting differs, or if it is shipped with another command line that its files read.
 
 **What is left.** None of these was tried:
 
-- A change through a function, or inside a class or an object, and a value that is not plain. To watch all, as in a notebook, would ship or refuse the job of every script that has filled a cache.
+- A change through a function that does more than set variables to its arguments, or inside a class or an object, and a value that is not plain. To watch all, as in a notebook, would ship or refuse the job of every script that has filled a cache.
 - A setting is made after the worker's imports, so what another module has made of it as it was imported is as before.
 - The top of a script with tasks is taken to have run in the workers, though they may not have been given it.
 - Workers that were started with `--python` keep their own command line. To ship or refuse every job of a script that reads one would harm those that read only the cluster's address there.
+
+## What the fix broke
+
+A second tester found that these scripts, which had worked or failed clearly, no longer did. Each has a test in the same file.
+
+- **A job that was shipped for a setting lost its data.** A `glob` beside `__file__` found nothing, and what a task wrote to a relative path went with the program's folder.
+  Now such a program runs in its Python worker's folder, and a module whose text that worker has too gets that `__file__` and those resources.
+- **A flag travelled without the object that it stood for,** so a task skipped its own loading. Now what the script's tasks and their helpers assign is left to them,
+  and so is a variable that a function of its module sets along with one that is not plain. Such a setting stays behind as it did before.
+- **A job was refused for a variable that only the script used.** Now that is a warning, unless the job's files name it or look variables up.
+- **A `LocalCluster` did not start with a command line of over 128 KiB,** which was in a variable. It is now in a file.
+- **`sys.argv.pop(1)` at the top gave a worker the next argument.** Now it gets them as they were given.
+
+The same change finds a main block under another form of the guard, and what a script gives to a function that only sets variables to its arguments.

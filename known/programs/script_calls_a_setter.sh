@@ -1,4 +1,4 @@
-# A script changes its task's module through a function.
+# A script changes its task's module through a function that does more than set a variable.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
 cat >work.py <<'END'
@@ -8,7 +8,7 @@ DEPTH = 1
 
 def configure(depth):
     global DEPTH
-    DEPTH = depth
+    DEPTH = max(depth, 1)
 
 @allback.task
 def solve(cx):

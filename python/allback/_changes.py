@@ -299,6 +299,7 @@ def _since_script_began(modules: list[str], is_unshipped: bool) -> list[Change]:
     changes = [Change((it[0],), it[1], it[2:3]) for it in of_script(modules, has_tasks)]
     if changes and is_unshipped:
         sure = [Change((it[0],), it[1], it[2:3]) for it in of_script(modules, True)]
+        sure = [it for it in sure if _script.is_named(it.name, modules)]
         if not sure:
             warnings.warn(
                 f"this script sets `{changes[0]}`, and its job is not shipped, so only workers "

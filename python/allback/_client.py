@@ -252,6 +252,8 @@ class Client(Tables):
 
         def shipped(others: list[Task[...]]) -> Call:
             modules, files = _shipping.gather(task, (args, kwargs, others))
+            if changes and decides and _shipping.SETTINGS in files:
+                files[_shipping.AT_HOME] = b""
             name = _pickling.word(task.name)
             type, with_program = self._native.ship(modules, files, folder, name, list(tables))
             return type, arguments, with_program, priority, key

@@ -119,6 +119,9 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
     """Starts `allback up`, and returns its addresses once the cluster is ready."""
     sources = _sources.closure({task._module for task in TASKS.values()})
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
+    # A variable has no room for a long one.
+    command_line = cleanup.enter_context(tempfile.TemporaryFile("w+"))  # noqa: SIM115
+    print(json.dumps(_script.arguments(sources)), file=command_line, flush=True)
     with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr, _texts() as texts:
         env = {
             # So that an object that keeps its hash is found in a set on the next worker.
@@ -126,7 +129,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
             "ALLBACK_PYTHON": sys.executable,
-            _script.ARGUMENTS: json.dumps(_script.arguments(sources)),
+            _script.ARGUMENTS: str(command_line.fileno()),
             _output.STDOUT: str(stdout.fileno()),
             _output.STDERR: str(stderr.fileno()),
             _sources.TEXTS: str(texts.fileno()),
@@ -138,7 +141,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             stdout=subprocess.PIPE,
             stderr=errors,
             env=env,
-            pass_fds=[stdout.fileno(), stderr.fileno(), texts.fileno()],
+            pass_fds=[stdout.fileno(), stderr.fileno(), texts.fileno(), command_line.fileno()],
             start_new_session=True,
         )
     cleanup.enter_context(up)

@@ -68,7 +68,7 @@ def main(modules: list[str]) -> None:
     sys.path.insert(0, FOLDER)
     _shipping.prefer_own_modules(Path(FOLDER))
     _modules.is_shipped = True
-    _shipping.load_arguments(Path(FOLDER))
+    _shipping.prepare(Path(FOLDER))
     notebook = Path(FOLDER, _shipping.NOTEBOOK)
     if notebook.exists():
         _modules.load(modules, list)

@@ -20,7 +20,7 @@ import sys
 from collections.abc import Container, Iterator
 from contextlib import suppress
 from graphlib import TopologicalSorter
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
@@ -38,6 +38,8 @@ INSTALLED = "__installed__.json"
 MODULES = "__modules__.json"
 # Those that have a script's command line, and what it has set in its modules.
 ARGUMENTS, SETTINGS = "__arguments__.json", "__settings__.pickle"
+# The one that says that a job would have run on its workers' own code, but for such a setting.
+AT_HOME = "__at_home__"
 # The one that names the folder from which `submit --program` has taken the files.
 ORIGIN = ".allback-origin"
 
@@ -133,10 +135,30 @@ def load_notebook(data: bytes) -> list[str]:
     return list(inner)
 
 
-def load_arguments(folder: Path) -> None:
+def prepare(folder: Path) -> None:
     """In a worker, before it imports the program."""
     if (folder / ARGUMENTS).exists():
         sys.argv[1:] = json.loads((folder / ARGUMENTS).read_bytes())
+    for home in _home(folder)[:1]:
+        with suppress(OSError):
+            os.chdir(home)
+
+
+def _home(folder: Path) -> list[str]:
+    """The worker's folder and `sys.path`, if the program is to have the data that the worker has."""
+    return json.loads(os.environ.get(_script.HOME, "[]")) if (folder / AT_HOME).exists() else []
+
+
+def _put_at_home(spec: ModuleSpec, folder: Path) -> None:
+    """A shipped module gets the `__file__` of the worker's own, if that has the same text."""
+    copy = Path(spec.origin or "")
+    for place in _home(folder)[1:] if copy.suffix == ".py" else ():
+        with suppress(OSError, ValueError):
+            if (own := Path(place, copy.relative_to(folder))).read_bytes() == copy.read_bytes():
+                spec.origin = str(own)
+                reader = SourceFileLoader(spec.name, spec.origin).get_resource_reader
+                vars(spec.loader)["get_resource_reader"] = reader
+                return
 
 
 def load_settings(folder: Path) -> None:
@@ -162,7 +184,10 @@ def prefer_own_modules(folder: Path) -> None:
             places = (it for it in path or sys.path if isinstance(it, str))
             own = [it for it in places if Path(os.path.abspath(it)).is_relative_to(folder)]
             spec = PathFinder.find_spec(name, own if path else [*own, str(folder)], target)
-            return spec if spec and spec.origin else None
+            if not spec or not spec.origin:
+                return None
+            _put_at_home(spec, folder)
+            return spec
 
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)
 
@@ -200,6 +225,8 @@ def check_loaded(folder: Path) -> None:
     # Python prefers any package that it has to a folder without an `__init__.py`.
     for name, module in list(sys.modules.items()):
         file = getattr(module, "__file__", None) if "." in name else None
+        if file and _home(folder):
+            file = getattr(getattr(module, "__loader__", None), "path", file)
         shipped = Path(folder, *name.split("."))
         is_shipped = file and (
             shipped.with_suffix(".py").exists() or (shipped / "__init__.py").exists()

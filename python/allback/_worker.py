@@ -49,13 +49,16 @@ def main(modules: list[str]) -> NoReturn:
     _sources.pin(read_texts(given) | read_texts(own))
     if own:
         os.close(int(own))
-    if (arguments := json.loads(os.environ.pop(_script.ARGUMENTS, "null"))) is not None:
-        sys.argv[1:] = arguments
+    if descriptor := os.environ.pop(_script.ARGUMENTS, None):
+        arguments = json.loads(os.pread(int(descriptor), os.fstat(int(descriptor)).st_size, 0))
+        sys.argv[1:] = sys.argv[1:] if arguments is None else arguments
     _threads.follow_starts()
     # Elsewhere, a task that is imported inside another may be meant for other workers.
     _modules.load(modules, modules_with_inner_tasks if given else list)
     if modules and not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
+    places = [os.path.abspath(it) for it in sys.path if isinstance(it, str)]
+    os.environ[_script.HOME] = json.dumps([restart[1], *places])
     # The worker drains on SIGINT by itself.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     prepare_for_forks()

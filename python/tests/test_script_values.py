@@ -144,3 +144,96 @@ def test_a_change_inside_what_cannot_be_pickled_is_refused(bare, tmp_path, cell,
     put({"rules.py": RULES % str(tmp_path / "facts.db")})
     code = f"import rules\n{cell}\ndef answer(): return rules.UNIT{END}"
     assert f"`rules.{name}` has changed" in client(bare, code)
+
+
+def test_a_job_that_is_shipped_for_a_setting_keeps_its_workers_folder_and_data():
+    work = """
+        import allback, config, importlib.resources, pathlib
+        @allback.task
+        def solve(cx):
+            pathlib.Path("out.txt").write_text("kept")
+            beside = pathlib.Path(__file__).parent, importlib.resources.files("pack")
+            return config.DEPTH, [len([*it.glob("*.txt")]) for it in beside]
+    """
+    said = "*cluster.run(work.solve).results, open('out.txt').read()"
+    main = MAIN.format(before="", top="", main=SET, said=said)
+    main = main.replace("config, work", "config, pack.work as work")
+    put({**FILES, "pack/__init__.py": "", "pack/work.py": work, "pack/a.txt": "", "main.py": main})
+    assert output("main.py") == "(9, [1, 1]) kept"
+
+
+LAZY = """
+IS_READY, TABLE = False, None
+def load():
+    global IS_READY, TABLE
+    if not IS_READY: IS_READY, TABLE = True, iter([7])
+"""
+PREPARE = """
+def prepare():
+    if not config.IS_READY: config.IS_READY, config.TABLE = True, iter([7])
+"""
+
+
+@pytest.mark.parametrize(
+    "top, load, main",
+    [
+        (PREPARE, "prepare()", "prepare()"),
+        ("", "config.load()", "config.IS_READY = 0; config.load()"),
+    ],
+)
+def test_a_flag_does_not_travel_without_what_it_says_has_been_made(top, load, main):
+    top += f"@allback.task\ndef own(cx): {load}; return type(config.TABLE).__name__"
+    main = MAIN.format(before="", top=top, main=main, said=BOTH.replace("work.solve", "own"))
+    put({**FILES, "config.py": FILES["config.py"] + LAZY, "main.py": main})
+    assert output("main.py") == "list_iterator list_iterator"
+
+
+def test_a_job_is_not_refused_for_a_setting_that_none_of_its_files_names():
+    main = """
+        import allback, config, work
+        if __name__ == "__main__":
+            config.OUT = "there"
+            print(*allback.Client(ship=False).run(work.solve).results)
+    """
+    put({**FILES, "config.py": FILES["config.py"] + "\nOUT = 'here'", "main.py": main})
+    with allback.LocalCluster(1, modules=["work"]) as cluster:
+        assert output("main.py", env=join_env(cluster)) == "[1, []]"
+
+
+@pytest.mark.parametrize("how", [["main.py"], ["-m", "main"]])
+@pytest.mark.parametrize("more", [1, 2000])
+def test_a_worker_has_the_whole_command_line_as_it_was_given(how, more):
+    top = "import sys\nDEPTH = sys.argv.pop(1)\n@allback.task\ndef own(cx): return DEPTH"
+    main = MAIN.format(before="", top=top, main="pass", said=BOTH.replace("work.solve", "own"))
+    put({**FILES, "main.py": main})
+    assert output(*how, "9", *["4" * 100] * more) == "9 9"
+
+
+def test_a_module_has_the_command_line_that_its_script_has_made():
+    config = "import sys\nDEPTH, RULES = sys.argv[1], []"
+    main = MAIN.format(before="import sys; sys.argv[1:] = ['9']", top="", main="pass", said=BOTH)
+    put({**FILES, "config.py": config, "main.py": main})
+    assert output("main.py", "4") == "['9', []] ['9', []]"
+
+
+@pytest.mark.parametrize("guard", ["'__main__' == __name__", "__name__ == '__main__' and work"])
+def test_a_main_block_may_have_another_guard(guard):
+    main = MAIN.format(before="", top=OWN_TASK, main=SET, said=BOTH)
+    put({**FILES, "main.py": main.replace('__name__ == "__main__"', guard)})
+    assert output("main.py") == "[9, [2]] [9, [2]]"
+
+
+@pytest.mark.parametrize(
+    "top, main",
+    [
+        ("", "config.configure(9)"),
+        ("from config import configure\nconfigure(9)", "pass"),
+        (f"config.configure(5)\n{OWN_TASK}", "config.configure(9)"),
+        (f"config.configure(9)\n{OWN_TASK}", "pass"),
+    ],
+)
+def test_what_a_script_gives_to_a_plain_setter_reaches_its_job(top, main):
+    setter = "\ndef configure(depth):\n    global DEPTH\n    DEPTH = depth"
+    main = MAIN.format(before="", top=top, main=main, said=BOTH)
+    put({**FILES, "config.py": FILES["config.py"] + setter, "main.py": main})
+    assert output("main.py") == "[9, []] [9, []]"
