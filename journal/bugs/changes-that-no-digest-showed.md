@@ -12,7 +12,9 @@ A tester found that the search for caches compared types by `==`. With a metacla
 
 **An object that cannot be pickled** was known by its identity alone. Now the rows changed in an SQLite database in memory count, and so do the numbers and texts that an import has put in a `threading.local` and that no module's function assigns.
 Such a change has the job refused, also if that database is only a cache and not in `__stays_behind__`.
-Left: all others, such as a z3 solver, a `ContextVar` and a generator. Nothing general can read them, and to refuse every one that a notebook has reached would refuse locks, connections and solvers that were only asked.
+So do the assertions of a z3 `Solver` or `Optimize`, the number or text in a `ContextVar`, and a generator's place with the numbers and texts in its variables.
+That too refuses jobs which would not have needed the change, and those whose solver rewrites its assertions when it is only asked, as z3's for `QF_FD` does.
+Left: all others, such as other solvers, z3's options and objectives, and a generator that has only moved within what it draws from. Nothing general can read them, and to refuse every one that a notebook has reached would refuse locks, connections and solvers that were only asked.
 
 **Not tried.** A module's list that is made of a set of texts has another order in each process with another `PYTHONHASHSEED`. To compare the worker's plain data with the client's would fail jobs whose modules note a time, a path or a host.
 A constant that is hashed by its value arrives as a copy inside a notebook's variable, and a numpy view comes apart from its array.

@@ -13,6 +13,7 @@ If the import of a job's files names `argv`, `parse_args` or `parse_known_args`,
 **Tests.** `test_script_values.py`.
 
 **Cost.** Such a job is shipped, or is refused if its files name the setting, even if no task needs that. `__stays_behind__` spares it that.
+Each `submit` reads every variable that the script may change, which takes long for a large table.
 A `submit` is not the same as an earlier one if such a setting differs, or if it is shipped with another command line that its files read.
 
 **What is left.** None of these was tried:

@@ -27,10 +27,19 @@ from abc import ABCMeta
 from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from importlib.machinery import SourceFileLoader
 from itertools import chain
 from logging import Handler
-from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
+from types import (
+    BuiltinMethodType,
+    CellType,
+    CodeType,
+    FunctionType,
+    GeneratorType,
+    MethodType,
+    ModuleType,
+)
 from typing import Any, NamedTuple, NoReturn, cast
 
 from . import _chance, _modules, _script, _sources
@@ -94,7 +103,9 @@ class _Holder:
             name: [
                 (key, result)
                 for key, result in [*_results_of(value).items()]
-                if type(result) in SCALARS and _is_plain_data(key)
+                if _script.is_plain((key, result))
+                and type(result) in SCALARS
+                and _is_plain_data(key)
             ]
             for name, value in _attributes(it).items()
             if _results_of(value)
@@ -929,7 +940,7 @@ class _Digester(pickle.Pickler):
         is_own = (
             kind.__name__ == "memmap" or issubclass(kind, Handler) or kind is ThreadPoolExecutor
         )
-        if not self.identity(value, is_own or _is_code(value)):
+        if not self.identity(value, is_own or _is_code(value) or bool(_reader_of(kind))):
             with suppress(Exception):
                 own = reduce_weak_table if kind in WEAK_TABLES else copyreg.dispatch_table.get(kind)
                 reduced = own(value) if own else value.__reduce_ex__(PROTOCOL)
@@ -956,13 +967,42 @@ def _inner_state(value: Any) -> object:
             last = _last_read.get(id(value))
             names = last if type(last) is dict else sorted(vars(value).keys() - written)
             now = {it: vars(value).get(it) for it in names if it not in written}
-            plain = {name: repr(it) if type(it) in SCALARS else "" for name, it in now.items()}
+            plain = {name: _shown(it) for name, it in now.items()}
             _last_read[id(value)] = (last if type(last) is dict else {}) | plain
         elif type(value) is threading.local:
             _last_read.setdefault(id(value), {})
+        elif reader := _reader_of(type(value)):
+            if threading.current_thread() is threading.main_thread() or id(value) not in _last_read:
+                _last_read[id(value)] = reader(value)
         else:
             return None
     return repr(_last_read.get(id(value)))
+
+
+def _reader_of(kind: type) -> Callable[[Any], object] | None:
+    """How to tell that an object of this class has changed, if that is known."""
+    if kind is ContextVar:
+        return _setting_of
+    if kind is GeneratorType:
+        return _progress_of
+    if kind.__name__ in ("Solver", "Optimize") and kind.__module__ == "z3.z3":
+        return lambda solver: [it.hash() for it in solver.assertions()]
+    return None
+
+
+def _shown(value: object) -> str:
+    return repr(value) if type(value) in SCALARS else ""
+
+
+def _setting_of(variable: ContextVar[object]) -> str:
+    with suppress(LookupError):
+        return _shown(variable.get())
+    return ""
+
+
+def _progress_of(generator: Any) -> object:
+    frame = generator.gi_frame
+    return frame and (frame.f_lasti, [*map(_shown, frame.f_locals.values())])
 
 
 @functools.lru_cache(1024)

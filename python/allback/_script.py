@@ -94,7 +94,7 @@ def _goes_with_an_object(variables: dict[str, Any], name: str) -> bool:
     nodes = ast.walk(_tree(_text_of(variables.get("__file__") or "")))
     return any(
         name in (names := _globals_of(it))
-        and not all(_is_plain(variables.get(other), 8) for other in names - {name})
+        and not all(is_plain(variables.get(other)) for other in names - {name})
         for it in nodes
         if isinstance(it, ast.FunctionDef)
     )
@@ -113,7 +113,7 @@ def _set_by(function: object) -> set[str]:
 
 @functools.cache
 def _setters(file: str) -> dict[str, set[str]]:
-    def is_plain(statement: ast.stmt, function: ast.FunctionDef) -> bool:
+    def only_sets(statement: ast.stmt, function: ast.FunctionDef) -> bool:
         match statement:
             case ast.Assign(targets=[ast.Name() | ast.Tuple() as target], value=value):
                 given = {it.arg for it in ast.walk(function.args) if isinstance(it, ast.arg)}
@@ -124,7 +124,7 @@ def _setters(file: str) -> dict[str, set[str]]:
 
     body = _tree(text).body if b"global" in (text := _text_of(file)) else []
     functions = (it for it in body if isinstance(it, ast.FunctionDef))
-    return {f.name: _globals_of(f) for f in functions if all(is_plain(it, f) for it in f.body)}
+    return {f.name: _globals_of(f) for f in functions if all(only_sets(it, f) for it in f.body)}
 
 
 def _names(node: ast.expr) -> set[str | None]:
@@ -267,7 +267,7 @@ def _literals(tree: ast.Module, names: set[str]) -> Iterator[tuple[str, object]]
 
 def _digest(value: object) -> bytes | None:
     """Only plain data has one."""
-    if not _is_plain(value, 8):
+    if not is_plain(value):
         return None
     hash = hashlib.sha256()
     pickler = pickle.Pickler(type("File", (), {"write": hash.update})())
@@ -277,13 +277,17 @@ def _digest(value: object) -> bytes | None:
     return hash.digest()
 
 
-def _is_plain(value: Any, depth: int) -> bool:
+def is_plain(value: Any, depth: int = 8) -> bool:
     kind = type(value)
+    # A metaclass's `==` may raise.
+    if type(kind) is not type and not issubclass(kind, enum.Enum):
+        return False
     if kind in (list, tuple, set, frozenset, dict):
         parts = [*value, *value.values()] if kind is dict else value
-        return depth > 0 and all(_is_plain(it, depth - 1) for it in parts)
+        is_flat = {*map(id, map(type, parts))}.issubset(map(id, SCALARS))
+        return depth > 0 and (is_flat or all(is_plain(it, depth - 1) for it in parts))
     if kind is getattr(sys.modules.get("argparse"), "Namespace", None):
-        return _is_plain(vars(value), depth)
+        return is_plain(vars(value), depth)
     if issubclass(kind, PurePath | enum.Enum):
         home = sys.modules.get(kind.__module__) if kind.__module__ != "__main__" else None
         return getattr(home, kind.__qualname__, None) is kind

@@ -93,7 +93,7 @@ def test_a_scripts_top_has_its_command_line_in_a_worker(top):
 
 
 RULES = """
-import abc, functools, sqlite3, threading
+import abc, contextvars, functools, queue, sqlite3, threading
 class Rule(abc.ABC): pass
 class Resolution(Rule): pass
 WEIGHT = 1
@@ -108,6 +108,14 @@ def count(of): return of.execute("select count(*) from facts").fetchone()[0]
 LOCAL = threading.local()
 LOCAL.depth, LOCAL.lock = 1, None
 def lock(): LOCAL.lock = LOCAL.lock or threading.Lock()
+DEPTH = contextvars.ContextVar("depth", default=1)
+NAMES = (f"v{i}" for i in range(9))
+next(NAMES)
+class Solver:
+    __module__ = "z3.z3"
+    def __init__(self): self.native = queue.SimpleQueue()
+    def assertions(self): return [type("Ast", (), {"hash": int})] * self.native.qsize()
+SOLVER = Solver()
 """
 NAMES = "def names(): return [it.__name__ for it in Rule.__subclasses__()]"
 UNNAMED = "fast = functools.cache(lambda n: n * WEIGHT); fast(1)"
@@ -128,6 +136,11 @@ MINE = "class Mine(rules.Rule): pass"
         ("", "rules.WEIGHT = 5", "rules.cost(1)"),
         (UNNAMED, "rules.WEIGHT = 5; rules.fast.cache_clear()", "rules.fast(1)"),
         (STATIC, "rules.WEIGHT = 5; rules.A.fast.cache_clear()", "rules.A.fast(1)"),
+        (
+            "",
+            "rules.DEPTH.reset(rules.DEPTH.set(9))",
+            "rules.DEPTH.get(), rules.SOLVER.assertions()",
+        ),
         ("", "rules.add(rules.FILE)", "rules.count(rules.FILE)"),
         ("", "rules.count(rules.FACTS); rules.FACTS.close(); rules.lock()", "rules.LOCAL.depth"),
     ],
@@ -138,7 +151,14 @@ def test_a_notebooks_job_has_its_subclasses_and_caches(bare, tmp_path, more, cel
 
 
 @pytest.mark.parametrize(
-    "cell, name", [("rules.add(rules.FACTS)", "FACTS"), ("rules.LOCAL.depth = 9", "LOCAL")]
+    "cell, name",
+    [
+        ("rules.add(rules.FACTS)", "FACTS"),
+        ("rules.LOCAL.depth = 9", "LOCAL"),
+        ("rules.DEPTH.set(9)", "DEPTH"),
+        ("next(rules.NAMES)", "NAMES"),
+        ("rules.SOLVER.native.put(2)", "SOLVER"),
+    ],
 )
 def test_a_change_inside_what_cannot_be_pickled_is_refused(bare, tmp_path, cell, name):  # noqa: F811
     put({"rules.py": RULES % str(tmp_path / "facts.db")})
