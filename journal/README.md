@@ -157,6 +157,7 @@ Each says what happened, what found it, and what fixed it.
 - [A hold outgrew a commit, and wedged its worker](bugs/hold-outgrew-a-commit.md).
 - [A healthy worker was shunned for a loan that it had passed on](bugs/forwarder-was-blamed.md).
 - [Beside 32 long jobs, a new one never started](bugs/no-start-beside-32-jobs.md).
+- [Turns began with the oldest job at each restart of a worker](bugs/turns-began-anew.md).
 - [A task that changed the working directory made workers delete pinned tables](bugs/working-directory.md).
 - [A client could overwrite any table, and one table could have two contents](bugs/other-bytes.md).
 - [One read error deleted a sound copy, and a dead disk was never repaired](bugs/passing-read-errors.md).

@@ -118,6 +118,42 @@ fn a_new_job_starts_beside_more_long_ones_than_a_summary_lists() {
     world.settle();
 }
 
+/// Whether the newest job has a turn on the only slot, though no worker lasts for half a round.
+fn is_the_newest_job_served_between_restarts(older: u64) -> bool {
+    let (banks, workers) = (vec![1], vec![None]);
+    let shape = Shape { banks, workers, slots: 1, keepers: 1, copies: 1, ..Shape::default() };
+    let mut world = World::new(Shape { forces_bursts: false, ..shape });
+    for _ in 0..older {
+        let mut line = world.task([]);
+        for _ in 0..100 {
+            line = world.task([Step::Work(ms(3000 / older)), Step::spawn(line)]);
+        }
+        world.submit(Mission::new(line));
+    }
+    let (short, worker) = (world.task([]), world.worker(0));
+    world.run(ms(1000));
+    for restart in 0..20 {
+        world.inject(Fault::Drain(worker));
+        world.run(ms(1000));
+        if restart == 0 {
+            world.submit(Mission::new(short));
+            world.run(ms(1000));
+        }
+        world.inject(Fault::Start(worker));
+        world.run(ms(1200));
+    }
+    let is_served = world.is_done(short);
+    assert!(world.report().done <= 2, "all but one of the long ones are still running");
+    world.settle();
+    is_served
+}
+
+#[test]
+fn the_newest_job_has_a_turn_on_a_worker_that_keeps_restarting() {
+    let served = [17, 30, 60].map(is_the_newest_job_served_between_restarts);
+    assert_eq!(served, [true; 3]);
+}
+
 #[test]
 fn a_new_job_starts_though_a_chain_fills_the_only_slot() {
     assert!(is_a_new_job_served(1, true));

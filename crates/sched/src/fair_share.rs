@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::JobId;
+use allback_protocol::fleet::mix;
 use rustc_hash::FxHashMap;
 
 /// The job that has the fewest slots goes next, and among equals the one that has had least time.
@@ -15,6 +16,8 @@ pub struct FairShare {
     level: Duration,
     /// How many turns have been given.
     given: u64,
+    /// Orders the jobs that are equal in all else. With 0 the oldest goes first.
+    shuffle: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +30,12 @@ struct Use {
 }
 
 impl FairShare {
+    /// Has equals go in an order that depends on `by`. On a new worker all jobs are equal, so if each began
+    /// with the oldest, the newest would have no turn until some worker lasted for a whole round.
+    pub fn shuffle(&mut self, by: u64) {
+        self.shuffle = by;
+    }
+
     /// Whose turn it is.
     pub fn choose(&mut self, rivals: impl Iterator<Item = JobId>) -> Option<JobId> {
         let mut least = Duration::MAX;
@@ -34,9 +43,10 @@ impl FairShare {
             let used = self.jobs.entry(job).or_insert(Use { since: self.given, ..Use::default() });
             used.time = used.time.max(self.level);
             least = least.min(used.time);
-            (*used, job)
+            let id = job.serial() << 16 | u64::from(job.home().0);
+            (*used, mix(mix(id).wrapping_mul(self.shuffle)), job)
         });
-        let (_, job) = uses.min()?;
+        let (_, _, job) = uses.min()?;
         self.level = least;
         Some(job)
     }

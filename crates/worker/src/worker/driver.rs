@@ -31,6 +31,7 @@ impl Worker {
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
+                    self.tasks.shuffle_turns(worker.serial);
                     self.tasks.tables.unsaved_tables.me = Some((worker, self.session.disk()));
                     if self.timing.slots() > 0 {
                         self.order_reserved_ids(worker.bank, now);
