@@ -14,7 +14,7 @@ mod segment;
 mod snapshot;
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
