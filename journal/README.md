@@ -336,6 +336,7 @@ Each says what happened, what found it, and what fixed it.
 - [Millions of open scopes delayed the verdict after a cancellation](bugs/many-scopes-delayed-a-cancel.md).
 - [A cancellation never caught up with a branch that went on opening scopes](bugs/cancel-never-caught-up.md).
 - [Among many banks, a cancellation never caught up with a branch that forks](bugs/cancel-lost-to-a-tree.md).
+- [One job's cancellations kept another job paused](bugs/pause-prolonged-by-another-job.md).
 - [A wide task's scopes were opened only to be dropped](bugs/scopes-opened-to-be-dropped.md).
 - [Nothing ran while a wide task's children were dropped](bugs/children-that-never-run.md).
 - [The waits of a cancelled scope still crossed a slow link](bugs/waits-of-a-cancelled-scope.md).

@@ -60,7 +60,6 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.add(account);
-        self.pauses.note_cancellation(self.events.unix_ms);
         self.shared.end(account);
     }
 

@@ -73,6 +73,8 @@ pub(super) enum Item {
     Crowded(Crowding),
     /// [Pause](super::pauses) the job, so that a cancellation can catch up.
     Pause(JobId),
+    /// The sender still drops scopes of the job, which is paused there. This begins no pause.
+    Dropping(JobId),
 }
 
 impl Item {
@@ -108,9 +110,8 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
-            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) | Item::Pause(_) => {
-                Vec::new()
-            }
+            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
+            Item::Pause(_) | Item::Dropping(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => Vec::new(),
         }
     }

@@ -107,6 +107,7 @@ impl Bank {
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
             Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
+            Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),
             Item::Shared(message) => self.handle_graph_message(*message),
             Item::RemoteCall(remote_call) => self.run_remote_call(from, remote_call),
             Item::Return(credit) => {

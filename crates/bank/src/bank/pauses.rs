@@ -3,7 +3,7 @@
 //! A cancellation goes down one level for each message. It is quicker than the branch on average, but on
 //! busy banks some messages are slow. A branch that forks needs only a few of its lines to be lucky, and
 //! then it keeps the banks busy for ever. So a bank that has long been dropping a job's nested scopes has
-//! every bank [throttle](super::throttle) that job, until the cancellations have died down.
+//! every bank [throttle](super::throttle) that job, until its cancellations have died down.
 //!
 //! Each bank ends the **pause** by its own clock, so one that is down cannot prolong it.
 
@@ -26,18 +26,27 @@ const PATIENCE_MS: u64 = 2000;
 const LONG_PATIENCE_MS: u64 = 20_000;
 /// A job does little else if more than so many continuations are dropped for each that runs.
 const DROPPED_PER_RUN: u64 = 16;
-/// A pause ends once nothing has been cancelled for this long,
+/// A pause ends once no bank has dropped a scope of its job for this long,
 const QUIET_MS: u64 = 200;
 /// or else after this long.
 const LONGEST_MS: u64 = 2000;
+/// A cancellation does not say whose scope it is. So a bank tells the others this often that it still drops some.
+const TELL_MS: u64 = 40;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Pauses {
     chases: BTreeMap<JobId, Chase>,
-    /// The jobs that are paused, and since when.
-    paused: BTreeMap<JobId, u64>,
-    /// When this bank last heard of a cancellation. Those do not say whose scope it is.
-    cancelled_ms: u64,
+    paused: BTreeMap<JobId, Pause>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Pause {
+    began_ms: u64,
+    /// When this bank last dropped a scope of the job, or heard that another had.
+    dropped_ms: u64,
+    told_ms: u64,
+    /// Whether it has dropped one since it told the others.
+    has_news: bool,
 }
 
 /// A time in which this bank has kept dropping continuations of one job.
@@ -69,13 +78,16 @@ impl Pauses {
         self.paused.keys().copied()
     }
 
-    pub(super) fn note_cancellation(&mut self, now_ms: u64) {
-        self.cancelled_ms = now_ms;
+    /// Another bank still drops scopes of `job`.
+    pub(super) fn prolong(&mut self, job: JobId, now_ms: u64) {
+        self.paused.entry(job).and_modify(|pause| pause.dropped_ms = now_ms);
     }
 
     /// A continuation of `job` was dropped, since the scope around it is cancelled.
     pub(super) fn note_dropped(&mut self, job: JobId, now_ms: u64) {
-        if !self.paused.contains_key(&job) {
+        if let Some(pause) = self.paused.get_mut(&job) {
+            (pause.dropped_ms, pause.has_news) = (now_ms, true);
+        } else {
             let chase =
                 self.chases.entry(job).or_insert(Chase { began_ms: now_ms, ..Chase::default() });
             chase.dropped += 1;
@@ -88,19 +100,33 @@ impl Pauses {
         self.chases.entry(job).and_modify(|chase| chase.run += 1);
     }
 
-    /// Does not prolong a pause that has begun.
+    /// A pause that has begun still ends within [`LONGEST_MS`] of that.
     pub(super) fn begin(&mut self, job: JobId, now_ms: u64) {
         self.chases.remove(&job);
-        self.paused.entry(job).or_insert(now_ms);
+        let pause =
+            Pause { began_ms: now_ms, dropped_ms: now_ms, told_ms: now_ms, has_news: false };
+        self.paused.entry(job).or_insert(pause).dropped_ms = now_ms;
     }
 
     /// Ends what is over by now. A clock that jumps, either way, only ends it early.
     pub(super) fn note_time(&mut self, now_ms: u64) {
         let is_within = |ms, then: u64| now_ms.checked_sub(then).is_some_and(|age| age < ms);
         self.chases.retain(|_, chase| is_within(BREAK_MS, chase.dropped_ms));
-        self.paused.retain(|_, &mut began| {
-            is_within(LONGEST_MS, began) && is_within(QUIET_MS, began.max(self.cancelled_ms))
+        self.paused.retain(|_, pause| {
+            is_within(LONGEST_MS, pause.began_ms) && is_within(QUIET_MS, pause.dropped_ms)
         });
+    }
+
+    /// The paused jobs of which the other banks are now told that this one still drops scopes.
+    fn take_news(&mut self, now_ms: u64) -> Vec<JobId> {
+        let mut jobs = Vec::new();
+        for (&job, pause) in &mut self.paused {
+            if pause.has_news && now_ms.abs_diff(pause.told_ms) >= TELL_MS {
+                (pause.told_ms, pause.has_news) = (now_ms, false);
+                jobs.push(job);
+            }
+        }
+        jobs
     }
 
     fn due(&self, now_ms: u64) -> Vec<JobId> {
@@ -109,19 +135,27 @@ impl Pauses {
 }
 
 impl Bank {
-    /// Pauses the jobs whose chase has lasted too long. A bank that is out of reach would hear of it too late.
+    /// Pauses the jobs whose chase has lasted too long.
     pub(super) fn review_pauses(&mut self) {
         let now_ms = self.events.unix_ms;
         self.pauses.note_time(now_ms);
         for job in self.pauses.due(now_ms) {
             self.pauses.begin(job, now_ms);
-            for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-                if self.directory.get(bank).is_some_and(|route| route.reachable) {
-                    self.channels.with(bank).push(Lane::Credit, &Item::Pause(job));
-                }
-            }
-            self.is_credit_urgent = true;
+            self.tell_reachable(&Item::Pause(job));
         }
+        for job in self.pauses.take_news(now_ms) {
+            self.tell_reachable(&Item::Dropping(job));
+        }
+    }
+
+    /// A bank that is out of reach would hear of it too late.
+    fn tell_reachable(&mut self, item: &Item) {
+        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+            if self.directory.get(bank).is_some_and(|route| route.reachable) {
+                self.channels.with(bank).push(Lane::Credit, item);
+            }
+        }
+        self.is_credit_urgent = true;
     }
 }
 
@@ -137,7 +171,6 @@ mod tests {
         let (mut pauses, job) = (Pauses::default(), JobId::new(BankId::FIRST, 0));
         let is_paused = |&now: &u64| {
             if pauses.is_empty() || go_on {
-                pauses.note_cancellation(now);
                 pauses.note_dropped(job, now);
                 (0..runs).for_each(|_| pauses.note_run(job));
             }
@@ -157,8 +190,9 @@ mod tests {
     #[test]
     fn a_clock_that_goes_back_ends_a_pause() {
         let mut pauses = Pauses::default();
-        pauses.begin(JobId::new(BankId::FIRST, 0), 60_000);
-        pauses.note_cancellation(0);
+        let job = JobId::new(BankId::FIRST, 0);
+        pauses.begin(job, 60_000);
+        pauses.prolong(job, 0);
         pauses.note_time(0);
         assert!(pauses.is_empty());
     }

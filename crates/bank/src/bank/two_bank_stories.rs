@@ -822,3 +822,26 @@ fn a_cancellation_that_meets_scopes_being_lifted_goes_on_without_the_graph() {
     assert!(second.cancelled.covers(&label), "the branch runs on until the first bank answers");
     assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(true, 0)]));
 }
+
+#[test]
+fn a_pause_is_prolonged_by_its_own_jobs_cancellations_at_any_bank_but_not_by_another_jobs() {
+    let paused_ms = |drops_until_ms| {
+        let [mut first, mut second] = two_banks();
+        apply(&mut first, Command::Route { bank: second.id, reachable: true, open: true });
+        let job = submit(&mut first, "job");
+        [&mut first, &mut second].into_iter().for_each(|bank| bank.pauses.begin(job, 0));
+        (0..5000).step_by(50).find(|&unix_ms| {
+            apply(&mut first, Command::Clock { unix_ms });
+            apply(&mut second, Command::Clock { unix_ms });
+            let other = first.ledger.open();
+            first.cancel(other.account());
+            first.ledger.give_back(other);
+            if unix_ms < drops_until_ms {
+                first.pauses.note_dropped(job, unix_ms);
+            }
+            catch_up(&mut first, &mut second);
+            !second.throttle.holds(job)
+        })
+    };
+    assert_eq!([0, 1000, 5000].map(paused_ms), [Some(200), Some(1200), Some(2000)]);
+}

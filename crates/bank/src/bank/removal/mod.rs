@@ -303,7 +303,8 @@ impl Bank {
             match item {
                 // The successor has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => {}
-                Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) | Item::Pause(_) => {}
+                Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
+                Item::Pause(_) | Item::Dropping(_) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
                 Item::Shared(it) if matches!(*it, GraphMessage::Throttle(_)) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
