@@ -190,6 +190,38 @@ impl Task for Renamed {
     }
 }
 
+/// Emits a struct with a tag inside an untagged enum, which a continuation reads as the same type.
+#[derive(Serialize, Deserialize)]
+enum Tagged {
+    Ask,
+    Prove,
+    Read,
+}
+
+impl Task for Tagged {
+    const NAME: &str = "tagged";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        #[derive(Serialize, Deserialize)]
+        #[serde(tag = "kind")]
+        struct Proof {
+            steps: u64,
+        }
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Outcome {
+            Proved(Proof),
+            Failed(String),
+        }
+        match self {
+            Tagged::Ask => cx.scope(&Tagged::Read, |cx| cx.spawn(&Tagged::Prove))?,
+            Tagged::Prove => cx.emit(&Outcome::Proved(Proof { steps: 1 }))?,
+            Tagged::Read => cx.add("read", cx.results::<Outcome>()?.len() as u64),
+        }
+        Ok(())
+    }
+}
+
 /// Cancels a scope that has very many tasks in it.
 #[derive(Serialize, Deserialize)]
 enum Glut {
@@ -279,6 +311,7 @@ fn main() -> ExitCode {
         .task::<Moves>()
         .task::<Frontier>()
         .task::<Renamed>()
+        .task::<Tagged>()
         .task::<Glut>()
         .main()
 }
