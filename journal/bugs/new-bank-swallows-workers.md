@@ -11,3 +11,13 @@
 **Test.** `a_bank_that_no_worker_can_reach_takes_none_away`.
 
 **Cost.** One more round trip as a worker starts or moves. Each vain try takes a worker away for 2 s, and only its log says why.
+
+## A worker whose `--bank` was retired
+
+**Found by** a tester who read the fix. Such a worker is referred like one without `--bank`, but it still dialled a bank that it could not reach for ever, since it had named one.
+
+**Fix.** Only the very bank that it has named is waited for without end.
+
+**Test.** `a_worker_whose_own_bank_is_retired_is_not_lost_to_one_that_it_cannot_reach`.
+
+**Cost.** One more round trip as such a worker joins.

@@ -300,7 +300,8 @@ async fn find_post(
     };
     let post = post_at(wish).await?;
     // A bank that no worker can reach always has the fewest, so all would be referred to it.
-    if wish.is_none()
+    // A wish for a bank that is removed counts as none.
+    if wish != Some(post.bank)
         && post.bank != BankId::FIRST
         && tokio::time::timeout(REFERRAL, reach(&post, security)).await.is_err()
     {

@@ -207,3 +207,45 @@ fn a_bank_that_no_worker_can_reach_takes_none_away() {
         now.len() == 4 && !before.iter().all(|it| now.contains(it))
     });
 }
+
+#[test]
+fn a_worker_whose_own_bank_is_retired_is_not_lost_to_one_that_it_cannot_reach() {
+    let turn = Turn::take();
+    let (proxy, is_shut) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let (first, real, slow) =
+        (free_address(), free_address(), proxy.local_addr().unwrap().to_string());
+    relay(proxy, real.clone(), is_shut.clone());
+    let bank = |bank: u16, listen: &str, known: &str| {
+        let dir = turn.path(&format!("bank{bank}"));
+        let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
+        assert_eq!(run(create.arg(&dir)).code, Some(0));
+        let args = format!(
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+        );
+        Process::start(allback(&args).arg(&dir))
+    };
+    // Referrals go by the number of disks.
+    let worker = |name: &str, bank: u16, types: &str| {
+        let mut worker = allback(&format!("worker --join {first} --slots 1 --bank {bank} --dir"));
+        worker.arg(turn.path(name)).args(["--", "sh", "-c"]);
+        Process::start(worker.arg(PROVER.replace("root leaf", types)))
+    };
+    let _first_bank = bank(0, &first, &first);
+    let (client, _old) = (connect(&first), ["a", "b", "c"].map(|it| worker(it, 0, "root leaf")));
+    let workers = || client.status().unwrap().banks[0].workers.len();
+    eventually("the workers join", || workers() == 3);
+
+    let own = free_address();
+    let _banks = (bank(1, &real, &slow), bank(2, &own, &own));
+    let (_witness, leaver) = (worker("witness", 1, "there"), worker("leaver", 2, "here"));
+    done(&client.submit_json("there", "there", "0").unwrap());
+    done(&client.submit_json("here", "here", "0").unwrap());
+    drop(leaver);
+    assert_eq!(run(&mut allback(&format!("retire 2 --join {first}"))).code, Some(0));
+    done(&client.submit_json("again", "there", "0").unwrap());
+
+    is_shut.store(true, Relaxed);
+    let _new = worker("new", 2, "root leaf");
+    within(60, "it joins the first bank", || workers() == 4);
+}
