@@ -36,3 +36,17 @@ A second tester found that these scripts, which had worked or failed clearly, no
 - **`sys.argv.pop(1)` at the top gave a worker the next argument.** Now it gets them as they were given.
 
 The same change finds a main block under another form of the guard, and what a script gives to a function that only sets variables to its arguments.
+
+## Edits during such a job
+
+A third tester edited files while a job ran that was shipped for a setting.
+
+- **An interpreter that a task started in the worker's folder or on a `__file__` ran the edit,** and the job was `done` with its answer, since a shipped program did not [have its children mark files](spawned-child-ran-an-edit.md#other-interpreters).
+  Such a program now does, for each of the worker's files that one of its modules stands for, and the job fails.
+- **After an edit, even of a comment, a program that began anew lost its data,** and a `glob` beside `__file__` found nothing. A module now also gets the worker's `__file__` if that worker had loaded its text.
+
+**Tests.** The three `test_a_job_with_a_setting_…` in the same file.
+
+**Cost.** That of [watching children](spawned-child-ran-an-edit.md#other-interpreters), for all of the program's tasks and modules. So a job also fails if one child rewrites a module that has travelled and another reads it.
+
+**What is left.** As in a job that is not shipped, a task that reads a `__file__` by itself, as `runpy.run_path` does, gets the text that is there then: `known/programs/task_runs_a_file_by_its_path.sh`. No fix was built for that.

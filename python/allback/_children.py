@@ -9,6 +9,7 @@ import functools
 import mmap
 import os
 from _imp import source_hash
+from contextlib import suppress
 from pathlib import Path
 
 from . import _sources
@@ -22,6 +23,8 @@ MARK = ord("1")
 table: mmap.mmap | bytes = b"0"
 # Where each file's mark is.
 _marks: dict[Path, int] = {}
+# In a shipped program that runs in its worker's folder: the worker's files, with the texts that have travelled.
+_originals: list[_sources.Source] = []
 
 
 def share(texts: dict[Path, bytes]) -> None:
@@ -41,9 +44,28 @@ def share(texts: dict[Path, bytes]) -> None:
     os.environ[VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
 
 
+def leave_workers() -> bytes:
+    """In a shipped program, whose files are not the worker's. It returns that one's table."""
+    with suppress(KeyError, OSError):
+        return Path(os.environ.pop(VARIABLE)).read_bytes()
+    return b""
+
+
+def has(table: bytes, path: Path, text: bytes) -> bool:
+    """Whether the worker of that table has loaded this text from there, whatever the file has now."""
+    after = table.partition(b"\0%b\0" % os.fsencode(os.path.realpath(path)))[2]
+    return after[1:].startswith(source_hash(0, text).hex().encode())
+
+
+def share_originals(sources: list[_sources.Source]) -> None:
+    _originals.extend(sources)
+    share({it.path: it.text for it in sources})
+    _sources.watch_writes_for_children(sources)
+
+
 def refuse_edited(module: str, began_ns: int) -> None:
     """After a task of that module. A mark stays, since the child may serve later tasks too."""
-    for source in _sources_of(module):
+    for source in _originals or _sources_of(module):
         is_marked = source.path in _marks and table[_marks[source.path]] == MARK
         if is_marked and _sources.is_edited(source, began_ns):
             raise AllbackError(

@@ -52,8 +52,7 @@ _phases = _BETWEEN_COLLECTIONS.copy()
 
 
 def main(modules: list[str]) -> None:
-    # Its files are none of the worker's.
-    os.environ.pop(_children.VARIABLE, None)
+    workers_table = _children.leave_workers()
     worker = Worker()
     faulthandler.enable()
     _output.capture()
@@ -66,7 +65,7 @@ def main(modules: list[str]) -> None:
         module.TableRef = TableRef  # type: ignore[attr-defined]
     sys.modules["allback"].PendingTable = PendingTable  # type: ignore[attr-defined]
     sys.path.insert(0, FOLDER)
-    _shipping.prefer_own_modules(Path(FOLDER))
+    _shipping.prefer_own_modules(Path(FOLDER), workers_table)
     _modules.is_shipped = True
     _shipping.prepare(Path(FOLDER))
     notebook = Path(FOLDER, _shipping.NOTEBOOK)

@@ -25,7 +25,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import _by_value, _changes, _modules, _pickling, _script, _sources
+from . import _by_value, _changes, _children, _modules, _pickling, _script, _sources
 from ._native import TableRef
 from ._task import TASKS, Task
 from .errors import AllbackError
@@ -142,6 +142,20 @@ def prepare(folder: Path) -> None:
     for home in _home(folder)[:1]:
         with suppress(OSError):
             os.chdir(home)
+    # An interpreter that a task starts there, or on a `__file__`, reads the worker's files.
+    if originals := [*_originals(folder)]:
+        _children.share_originals(originals)
+
+
+def _originals(folder: Path) -> Iterator[_sources.Source]:
+    """Each of the worker's files that a shipped module stands for, with the text that has travelled."""
+    places = dict.fromkeys(_home(folder))
+    for module in json.loads((folder / MODULES).read_bytes()) if places else ():
+        stem = module.replace(".", "/")
+        for name in f"{stem}.py", f"{stem}/__init__.py":
+            for path in (Path(place, name) for place in places if (folder / name).is_file()):
+                if os.path.isfile(path):
+                    yield _sources.Source(path, module, None, (folder / name).read_bytes(), {})
 
 
 def _home(folder: Path) -> list[str]:
@@ -149,12 +163,13 @@ def _home(folder: Path) -> list[str]:
     return json.loads(os.environ.get(_script.HOME, "[]")) if (folder / AT_HOME).exists() else []
 
 
-def _put_at_home(spec: ModuleSpec, folder: Path) -> None:
-    """A shipped module gets the `__file__` of the worker's own, if that has the same text."""
+def _put_at_home(spec: ModuleSpec, folder: Path, workers_table: bytes) -> None:
+    """A shipped module gets the `__file__` of the worker's own, if that has or had the same text."""
     copy = Path(spec.origin or "")
     for place in _home(folder)[1:] if copy.suffix == ".py" else ():
         with suppress(OSError, ValueError):
-            if (own := Path(place, copy.relative_to(folder))).read_bytes() == copy.read_bytes():
+            own, text = Path(place, copy.relative_to(folder)), copy.read_bytes()
+            if _children.has(workers_table, own, text) or own.read_bytes() == text:
                 spec.origin = str(own)
                 reader = SourceFileLoader(spec.name, spec.origin).get_resource_reader
                 vars(spec.loader)["get_resource_reader"] = reader
@@ -167,9 +182,9 @@ def load_settings(folder: Path) -> None:
         _script.apply(_pickling.OrderedSets.loads((folder / SETTINGS).read_bytes()))
 
 
-def prefer_own_modules(folder: Path) -> None:
+def prefer_own_modules(folder: Path, workers_table: bytes) -> None:
     """In a worker: a script may put its project first on the path, and this machine may have one there."""
-    _modules.repeat_in_children(prefer_own_modules, folder)
+    _modules.repeat_in_children(prefer_own_modules, folder, workers_table)
     if (folder / ORIGIN).exists():
         _stand_in_for(Path(os.fsdecode((folder / ORIGIN).read_bytes())), folder)
     if not (folder / MODULES).exists():
@@ -186,7 +201,7 @@ def prefer_own_modules(folder: Path) -> None:
             spec = PathFinder.find_spec(name, own if path else [*own, str(folder)], target)
             if not spec or not spec.origin:
                 return None
-            _put_at_home(spec, folder)
+            _put_at_home(spec, folder, workers_table)
             return spec
 
     sys.meta_path.insert(sys.meta_path.index(PathFinder), Finder)

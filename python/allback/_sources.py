@@ -462,10 +462,14 @@ def begin_tasks(modules: Iterable[str], named: Iterable[str]) -> None:
     for path in {*_imported, *(Path(file).absolute() for file in files)}:
         _note_stray(path)
     _watch_unimported()
-    if any(MAY_START_A_CHILD.search(it.text) for it in sources if not it.is_installed):
-        # A task may write a module for its child to import.
-        _watch_writes()
+    watch_writes_for_children(it for it in sources if not it.is_installed)
     _watch_libraries()
+
+
+def watch_writes_for_children(sources: Iterable[Source]) -> None:
+    """A task may write a module for its child to import."""
+    if any(MAY_START_A_CHILD.search(it.text) for it in sources):
+        _watch_writes()
 
 
 def _watch_libraries() -> None:

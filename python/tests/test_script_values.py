@@ -182,6 +182,49 @@ def test_a_job_that_is_shipped_for_a_setting_keeps_its_workers_folder_and_data()
     assert output("main.py") == "(9, [1, 1]) kept"
 
 
+def test_a_job_with_a_setting_keeps_its_data_after_an_edit_that_its_script_has_not_loaded():
+    said = "os.system('echo N = 1 >>work.py'), *cluster.run(work.read).results"
+    put({**FILES, "main.py": MAIN.format(before="import os", top="", main=SET, said=said)})
+    assert output("main.py") == "0 data"
+
+
+STARTS_A_PYTHON = """
+import allback, config, os, pathlib, rules, subprocess, sys
+@allback.task
+def solve(cx):
+    {edit}
+    return config.DEPTH, int(subprocess.check_output([sys.executable, "-B", {words}]))
+"""
+WORDS = "rules.__file__", "'-c', 'import rules; print(rules.N)'"
+
+
+def run_with_a_setting(edit, words):
+    rules = "N = 1\nif __name__ == '__main__': print(N)\n"
+    main = MAIN.format(before="", top="", main=SET, said="*cluster.run(work.solve).results")
+    work = STARTS_A_PYTHON.format(edit=edit, words=words)
+    put({**FILES, "rules.py": rules, "work.py": work, "main.py": main})
+    return run("main.py", timeout=60)
+
+
+@pytest.mark.parametrize("words", WORDS)
+def test_a_job_with_a_setting_fails_if_a_tasks_interpreter_has_read_an_edit(words):
+    ran = run_with_a_setting("os.system('sed -i s/=.1$/=1000/ rules.py')", words)
+    assert not ran.stdout and "rules.py has changed" in ran.stderr, ran.stdout + ran.stderr
+
+
+@pytest.mark.parametrize(
+    "edit, said",
+    [
+        ("os.system('echo >>rules.py')", "(9, 1)\n"),
+        ("os.system('echo N = 2 >>config.py')", "(9, 1)\n"),
+        ("pathlib.Path('rules.py').write_text('print(2)')", "(9, 2)\n"),
+    ],
+)
+def test_a_job_with_a_setting_goes_on_if_no_interpreter_has_read_an_edit(edit, said):
+    ran = run_with_a_setting(edit, WORDS[0])
+    assert ran.stdout == said, ran.stdout + ran.stderr
+
+
 LAZY = """
 IS_READY, TABLE = False, None
 def load():
