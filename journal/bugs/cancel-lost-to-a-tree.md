@@ -18,4 +18,5 @@ programs are finite, so the endless tree was run only on real processes.
 **Cost.** Two new messages between banks, and another encoding of snapshots. The pause stops the whole job, with its sound branches, and its keyed tasks may meanwhile lose their worker, as under any throttle.
 A search that cancels nested scopes all the time is paused once in 20 s, or after every 2 s if nearly all its scopes are dropped. While a very large cancellation spreads, its job runs only half of the time.
 A job that cancels 300 nested scopes in each of its rounds, one after another, made 236 rounds in 15 s in place of 264 (one run, on a busy machine).
+`allback bench prove --depth 10` on 3 banks was slower in 9 of 10 pairs of runs, by 11% in all. The machine was busy, and the builds differed in other fixes too.
 At first [other jobs could prolong a pause](pause-prolonged-by-another-job.md).
