@@ -47,7 +47,8 @@ If those statements have changed, or the variables, functions and classes of tha
 
 **Test.** `test_another_tasks_module_that_acts_on_a_tasks_never_does_so_by_its_old_text`.
 
-**Cost.** A `stat` of each such file before each task. Such an edit also fails a job that began before it, unless the task has a `version`, and so does one of a call that changes nothing, such as a line for a shared log.
+**Cost.** A `stat` of each such file before each task. Such an edit also fails a job that began before it, unless the task has a `version`, and so does one of a call that changes nothing, such as a line for a shared log: `known/programs/edit_of_a_harmless_call.sh`.
+That reads just like a call that registers something. We kept the check, since without it an edit of the latter gives a wrong answer in silence, which is worse than a failure that names the file.
 
 **A tester of the fix** found that jobs failed at an edit of code that had never run: a function that was only put into a dictionary or given to `allback.task`, a task under an `if`, and a module that nothing had imported yet.
 Those no longer count: `test_an_edit_of_what_no_import_has_run_fails_no_other_tasks_job`. And the reading took quadratic time. A cluster needed 14 s to start with 40 modules of tasks, and 27 s with one of 20,000 calls, instead of 2 s.

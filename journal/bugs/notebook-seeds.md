@@ -34,9 +34,23 @@ Any other seed of a generator that an import has made is treated like a short on
 
 **Tests.** More cases of `test_a_seeded_generator_goes_on_where_the_notebook_has_left_it`, and `test_draws_from_a_long_seed_that_no_text_has_go_on`.
 
-**Cost.** A prompt replaces an attribute of a compiled class, behind Python's back, and wraps a private function of `random`. To restore a generator's own earlier state counts as seeding it, as it does for `random.Random`.
-A seed from `os.urandom` or `uuid` now counts like one from a process's id: draws are a change, and they fail the job if the generator is a `RandomState`.
+**Cost.** A prompt replaces an attribute of a compiled class, behind Python's back, and wraps a private function of `random`.
+A seed from `os.urandom` or `uuid` now counts like one from a process's id: draws are a change.
 A tester found that hashing made `secrets.token_bytes` of 200 MB five times as slow, with four times the memory. Over 4 KiB are no longer taken for a seed: `test_a_prompt_makes_no_copies_of_much_data_from_the_system`.
 
 **What is left.** A generator in a list or a dictionary travels as a copy, so no worker can compare how it began. If a long seed counted there, one from `os.urandom` would have all workers draw alike: `known/programs/notebook_draws_from_a_long_seed.sh`.
 The old rule also holds for a module that was imported before `allback`, and after 100,000 numbers from the system. A state that a module's own import assigns is not seen.
+
+## That fix took a restored state for a seed
+
+**Found by** a tester of the fix. After `G.set_state(G.get_state())` on a module's unseeded `RandomState`, two workers drew the same numbers. And draws from a `RandomState` that each import seeds from a `uuid` failed the job.
+
+**Cause.** Every assignment counted. And a `RandomState` with a long seed was refused like one with a short seed, which does not show a second seeding.
+
+**Fix.** A prompt keeps a hash of each state that is read from an unseeded generator. To give one back to that generator is no seeding, also for `random.Random`, where it had always been one.
+Assignments to a generator with a long seed are counted too, so it shows every seeding and need not be refused.
+
+**Tests.** More cases of `test_workers_do_not_draw_alike_from_a_generator_that_nobody_has_seeded` and `test_a_seeded_generator_goes_on_where_the_notebook_has_left_it`.
+
+**Cost.** Each such reading hashes the state, and keeps a number. To rewind an unseeded generator does not have a task repeat the notebook's draws: seed it for that.
+Any other state still counts as a seed, even one from a copy of the generator, and so does any for a `random.Random` that was made before `import allback`.

@@ -29,5 +29,9 @@ And a task that rewrote one of its modules for its child, which had worked, fail
 That slows each call that Python audits there by 0.3 µs, such as `open` and `id`: `copy.deepcopy` takes 2.4 times as long. A module that a child rewrites still looks like an edit.
 The tests are `test_a_run_whose_interpreter_has_read_an_edit_does_not_count_once_that_is_undone` and `test_a_task_may_write_one_of_its_modules_for_its_interpreter`.
 
+**Another tester** found that the mark for an edit of a comment stayed, so that a later edit of the code failed jobs though no child had read it. A worker now takes the mark off after a task, if the file differs only in comments or layout:
+`test_a_comment_that_an_interpreter_has_read_does_not_make_a_later_edit_count`. That comes too late if both edits fall into one task, and the mark for an edit that was undone still stays.
+A module that a child rewrites still fails the job: `known/programs/child_rewrites_a_module.sh`. The worker does not see who has written a file. We kept the check, since without it an edit gives a wrong answer in silence, which is worse than a failure that names the file.
+
 **What is left.** A child that lacks the variable or does not run the `.pth` file marks nothing: `known/programs/subprocess_runs_an_edit.sh`. Compiled extensions are not marked. A module that is in the version only because a name is computed does not count, since it may be generated.
 A child that outlives its task keeps an edit that has since been undone. Nor is it noticed if the undoing leaves other comments.

@@ -33,8 +33,10 @@ _sees_seeds = False
 _from_system: set[int] = set()
 # The sequences of the modules' generators whose long seeds are not among those, by their identities.
 _chosen: dict[int, object] = {}
-# The unseeded bit generators that have no stream, each with how often a state has been assigned to it.
+# The bit generators with long seeds and no stream, each with how often another's state has been assigned to it.
 _assigned: dict[int, tuple[object, int]] = {}
+# Hashes of the states that were read from generators before anybody had seeded them, each with the identity.
+_own_states: set[int] = set()
 
 
 class Seeding(NamedTuple):
@@ -61,6 +63,23 @@ def note_seeds() -> None:
 
     for name in "seed", "setstate":
         setattr(random.Random, name, noting(getattr(random.Random, name)))
+    usual_get, usual_set = random.Random.getstate, random.Random.setstate
+
+    @functools.wraps(usual_get)
+    def getstate(self: random.Random) -> Any:
+        state = usual_get(self)
+        if vars(self).get(MARK, UNSEEN) is None:
+            _own_states.add(hash((id(self), state[1])))
+        return state
+
+    @functools.wraps(usual_set)
+    def setstate(self: random.Random, state: Any) -> None:
+        usual_set(self, state)
+        if hash((id(self), usual_get(self)[1])) in _own_states:
+            vars(self)[MARK] = None
+
+    for method in getstate, setstate:
+        setattr(random.Random, method.__name__, method)
 
     # numpy asks `secrets`, which asks this.
     usual_bytes = vars(random)["_urandom"]
@@ -110,17 +129,21 @@ def resumption(generator: Any, imported: Seeding) -> tuple[Any, ...]:
     """What `resume` needs in order to do the same to the generator that a worker's import has made."""
     now = seeding_of(generator)
     state = _state_of(generator) if now.state else None
-    return now.mark != imported.mark, imported.state, state
+    bits = getattr(generator, "_bit_generator", None)
+    is_watched = id(getattr(bits, "_seed_seq", None)) in _chosen and is_generator(bits)
+    return now.mark != imported.mark, imported.state, state, is_watched
 
 
-def resume(own: Any, name: str, is_seeded: bool, imported: str | None, state: Any) -> Any:
+def resume(
+    own: Any, name: str, is_seeded: bool, imported: str | None, state: Any, is_watched: bool = False
+) -> Any:
     """Draws alone count only if each import begins alike, which it does not from the time or a process's id."""
     if state is None:
         if is_seeded:
             own.seed()
     elif is_seeded or _text_of(_state_of(own)) == imported:
         _set_state(own, state)
-    elif hasattr(own, "set_state") and _text_of(state) != imported:
+    elif hasattr(own, "set_state") and not is_watched and _text_of(state) != imported:
         raise AllbackError(
             f"each import seeds `{name}` in another way, and a `RandomState` does not show whether the "
             "notebook has seeded it too. Give the module a new one, or name it in `__stays_behind__`"
@@ -135,9 +158,11 @@ def _mark_of(generator: Any) -> object:
     # `RandomState.seed` takes the sequence away, and another's state has another stream.
     sequence, stream = bits._seed_seq, _stream_of(bits)
     is_as_made = _is_from_system(sequence) and stream == _stream_of(type(bits)(sequence))
-    if is_as_made and stream is None and id(bits) not in _assigned:
+    if (is_as_made or id(sequence) in _chosen) and stream is None and id(bits) not in _assigned:
         _count_assignments(cast(Any, type(bits)))
         _assigned[id(bits)] = bits, 0
+        # Its module may have kept this one.
+        _own_states.add(hash((id(bits), _text_of(bits.state))))
     _, assignments = _assigned.get(id(bits), (None, 0))
     return None if is_as_made and not assignments else (id(sequence), stream, assignments)
 
@@ -149,15 +174,22 @@ def _count_assignments(kind: type) -> None:
     if usual is None or not kind.__module__.startswith("numpy.random"):
         return
 
+    def read(bits: object) -> object:
+        state = usual.__get__(bits)
+        if id(bits) in _assigned and not _assigned[id(bits)][1]:
+            _own_states.add(hash((id(bits), _text_of(state))))
+        return state
+
     def assign(bits: object, state: object) -> None:
         usual.__set__(bits, state)
         if id(bits) in _assigned:
-            _assigned[id(bits)] = bits, _assigned[id(bits)][1] + 1
+            is_own = hash((id(bits), _text_of(usual.__get__(bits)))) in _own_states
+            _assigned[id(bits)] = bits, 0 if is_own else _assigned[id(bits)][1] + 1
 
     # A compiled class refuses `setattr`.
     [attributes] = gc.get_referents(vars(kind))
     modified = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))
-    attributes["state"] = property(usual.__get__, assign, doc=usual.__doc__)
+    attributes["state"] = property(read, assign, doc=usual.__doc__)
     modified(kind)
 
 

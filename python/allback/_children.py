@@ -8,6 +8,7 @@ its task might take its failure for an answer.
 import functools
 import mmap
 import os
+import threading
 from _imp import source_hash
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +18,7 @@ from .errors import AllbackError
 
 # The variable that has the table's path, and the table's name. `_allback_early` knows both.
 VARIABLE, NAME = "ALLBACK_PYTHON_HASHES", "allback-hashes"
-MARK = ord("1")
+UNMARKED, MARK = b"01"
 
 # Its first byte is marked if any file is. Each file has a zero, its real path, a zero, a mark and a hash.
 table: mmap.mmap | bytes = b"0"
@@ -25,6 +26,8 @@ table: mmap.mmap | bytes = b"0"
 _marks: dict[Path, int] = {}
 # In a shipped program that runs in its worker's folder: the worker's files, with the texts that have travelled.
 _originals: list[_sources.Source] = []
+# No slot may look at a mark that another is about to put back.
+_looking = threading.Lock()
 
 
 def share(texts: dict[Path, bytes]) -> None:
@@ -66,12 +69,34 @@ def share_originals(sources: list[_sources.Source]) -> None:
 def refuse_edited(module: str, began_ns: int) -> None:
     """After a task of that module. A mark stays, since the child may serve later tasks too."""
     for source in _originals or _sources_of(module):
-        is_marked = source.path in _marks and table[_marks[source.path]] == MARK
+        with _looking:
+            is_marked = source.path in _marks and _keeps_mark(source)
         if is_marked and _sources.is_edited(source, began_ns):
             raise AllbackError(
                 f"{source.path} has changed since this worker started, and a Python that a task has "
                 "started has read the new text. Restart the workers, or use Client(ship=True)"
             )
+
+
+def _keeps_mark(source: _sources.Source) -> bool:
+    """One for an edit of comments is taken off, or a later edit would seem to have been read."""
+    at = _marks[source.path]
+    if table[at] == MARK and isinstance(table, mmap.mmap):
+        with suppress(OSError):
+            text = source.path.read_bytes()
+            if text != source.text and _is_same_code(text, source.text):
+                table[at], is_stable = UNMARKED, False
+                # A child may have marked another edit meanwhile.
+                with suppress(OSError):
+                    is_stable = source.path.read_bytes() == text
+                if not is_stable:
+                    table[at] = MARK
+    return table[at] == MARK
+
+
+@functools.lru_cache(64)
+def _is_same_code(one: bytes, other: bytes) -> bool:
+    return _sources._is_same_code(one, other)
 
 
 @functools.cache

@@ -865,6 +865,8 @@ GENERATORS = """
     G = %s
     draw, KEPT = G.random, [%s]
 """
+RESTORE = "rules.draw(); kept = rules.G.%s; rules.draw(); rules.G.%s"
+FROM_A_UUID = "np.random.RandomState(np.random.MT19937(__import__('uuid').uuid4().int))"
 SEEDED = [
     "random.Random(1)",
     "np.random.default_rng(1)",
@@ -886,9 +888,13 @@ SEEDED = [
             "np.random.default_rng()",
             "G.bit_generator.state = rules.KEPT[0].bit_generator.state = rules.np.random.PCG64(5).state",
         ),
-        (
-            "np.random.RandomState()",
-            "for it in G, *rules.KEPT: it.set_state(rules.np.random.RandomState(5).get_state())",
+        (FROM_A_UUID, "G.seed(5), rules.KEPT[0].seed(5)"),
+        *(
+            (
+                it,
+                "for it in G, *rules.KEPT: it.set_state(rules.np.random.RandomState(5).get_state())",
+            )
+            for it in ("np.random.RandomState()", FROM_A_UUID)
         ),
         *(
             (
@@ -919,6 +925,14 @@ def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generat
         ("", "np.random.RandomState()", "__import__('copy').deepcopy(rules.G).get_state()"),
         ("", "np.random.default_rng(__import__('secrets').randbits(128))", ""),
         ("", "np.random.default_rng(int.from_bytes(os.urandom(16)))", ""),
+        ("", "np.random.RandomState()", RESTORE % ("get_state()", "set_state(kept)")),
+        ("", "random.Random()", RESTORE % ("getstate()", "setstate(kept)")),
+        (
+            "",
+            "np.random.Generator(np.random.Philox())",
+            RESTORE % ("bit_generator.state", "bit_generator.state = kept"),
+        ),
+        ("", FROM_A_UUID, ""),
         ("import rules", "np.random.default_rng()", ""),
         ("import rules", "random.Random()", ""),
         ("from rules import *", "random.Random()", ""),

@@ -1263,6 +1263,16 @@ def test_a_task_may_write_one_of_its_modules_for_its_interpreter():
     assert output("-c", code) == "[1000]"
 
 
+def test_a_comment_that_an_interpreter_has_read_does_not_make_a_later_edit_count():
+    put({"rules.py": "N = 1\n", "work.py": STARTS_A_PYTHON})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        words = ["-c", "import rules; print(rules.N)"]
+        job = cluster.submit_json("comment", "solve", ["echo '# note' >>rules.py", words])
+        assert list(job.results()) == [(1, 1)]
+        job = cluster.submit_json("edit", "solve", ["echo N = 1000 >rules.py", ["-c", "print(2)"]])
+        assert list(job.results()) == [(2, 2)]
+
+
 def test_an_edit_that_no_interpreter_has_read_fails_no_job():
     put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON, "tool.py": "print(2)"})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
