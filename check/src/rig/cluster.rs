@@ -99,6 +99,8 @@ struct Seen {
     objects: (HashSet<u64>, HashSet<u64>),
     /// When a worker's memory was last seen to be clean, and not to be.
     memory: (Time, Time),
+    /// How many files the census has seen come, and not yet seen go.
+    files: i64,
 }
 
 impl Cluster {
@@ -565,6 +567,8 @@ impl Cluster {
             // The census takes a round of samples every second. The first clean one of a round says
             // nothing of the workers after it, so a whole round must have passed without a dirty one.
             && clean > dirty + 3 * SECOND / 2
+            // With millions of copies, the census is many seconds behind the disks.
+            && self.seen.files == 0
             && disks.all(|disk| files_below(&disk.dir().join("tables")).is_empty())
     }
 }
@@ -577,6 +581,9 @@ impl Seen {
                 let crashed = |earlier: &usize| self.nodes.get(earlier) == Some(&node);
                 self.open_jobs
                     .retain(|job, waiter| self.confirmed.contains(job) || !crashed(waiter));
+                if node == "census" {
+                    self.files = 0;
+                }
                 self.nodes.insert(process, node);
             }
             Entry::Tried { .. } => self.trials += 1,
@@ -620,6 +627,8 @@ impl Seen {
                 self.memory.0 = at
             }
             Entry::Memory { .. } => self.memory.1 = at,
+            Entry::Appeared { .. } => self.files += 1,
+            Entry::Vanished { .. } => self.files -= 1,
             _ => {}
         }
     }
