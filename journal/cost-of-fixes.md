@@ -100,6 +100,27 @@ They took 18% more processor time. Some things that worked no longer do:
 - `restore` leaves out symbolic links, and fails if one may have stood for data.
 - A module that `--program FILE.py` ships no longer finds the data beside its original.
 
+## At 4f1887ad
+
+Measured as before, on 32 cores that nothing else used.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search` | 7.40 s | 8.76 s | **1.18** |
+| `chain` | 0.126 ms a hop | 0.120 | 0.95 |
+| `relay` | 0.386 ms a hop | 0.443 | **1.15** |
+| `prove --shared` | 6.05 s | 6.13 s | 1.01 |
+| `prove --depth 8` | 7.90 s | 8.09 s | 1.02 |
+| `uts` | 0.78 s | 1.19 s | **1.52** |
+
+They took 23% more processor time. These costs are from single runs on a busy machine:
+
+- A job that cancels nested scopes all the time is paused now and then, and loses about a tenth.
+- A Rust result under `tag`, `flatten` or `untagged` takes [20 to 100 times as long](bugs/renamed-field-under-a-tag.md) to read.
+- A script that [sets a variable of its task's module](bugs/script-settings.md) has its job shipped, or refused if it cannot be.
+- Python workers get `PYTHONHASHSEED=0` unless it is set. More kinds of edit fail a running job, clearly.
+- `status` can count one table that is not short, for 2 s after a worker has left or an election, and longer while another bank is down.
+
 ## Formats
 
 The protocol is version 11, and a replica's folder version 8. An older folder is refused. Each bug's page has its other costs.
