@@ -215,15 +215,25 @@ fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>)
 /// Once the clients have let go of everything, the banks' state and the workers' memory are empty.
 fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
     let (mut state, mut memory, mut saw_files) = (BTreeMap::new(), BTreeMap::new(), false);
+    // What was seen too late stays seen, however long the record goes on.
+    let is_late = |at| history.timeline.longest_healed(finished, at) > FREED_WITHIN;
+    let is_dirty =
+        |&(_, bytes, files): &(Time, u64, u32)| bytes >= LARGE_TABLE_BYTES as u64 || files > 0;
     for line in history.lines {
         match &line.entry {
             Entry::Appeared { .. } => saw_files = true,
             _ if line.at < finished => {}
             Entry::Banks { banks } => {
-                state.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live))))
+                for bank in banks {
+                    if !state.get(&bank.id).is_some_and(|&(at, tables)| tables > 0 && is_late(at)) {
+                        state.insert(bank.id, (line.at, bank.tables_live));
+                    }
+                }
             }
             Entry::Memory { node, bytes, files, .. } => {
-                _ = memory.insert(node, (line.at, *bytes, *files))
+                if !memory.get(node).is_some_and(|it| is_dirty(it) && is_late(it.0)) {
+                    memory.insert(node, (line.at, *bytes, *files));
+                }
             }
             _ => {}
         }
@@ -240,7 +250,7 @@ fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
     }
     for (node, (at, bytes, files)) in memory {
         report.memory_left = report.memory_left.max(bytes);
-        if bytes >= LARGE_TABLE_BYTES as u64 || files > 0 {
+        if is_dirty(&(at, bytes, files)) {
             let what = format!("{} MiB and {files} open table files in {node}", bytes >> 20);
             is_left(history, report, &what, finished, at);
         }
