@@ -18,7 +18,7 @@ SOLVE = """
 
 
 def workers(cluster):
-    return {worker["pid"] for worker in cluster.status()["banks"][0]["workers"]}
+    return {worker["pid"] for bank in cluster.status()["banks"] for worker in bank["workers"]}
 
 
 def test_a_job_is_shipped_while_any_of_its_workers_has_another_tasks_old_module():
