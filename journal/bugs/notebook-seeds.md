@@ -54,3 +54,7 @@ Assignments to a generator with a long seed are counted too, so it shows every s
 
 **Cost.** Each such reading hashes the state, and keeps a number. To rewind an unseeded generator does not have a task repeat the notebook's draws: seed it for that.
 Any other state still counts as a seed, even one from a copy of the generator, and so does any for a `random.Random` that was made before `import allback`.
+So does restoring a `RandomState` that was seeded meanwhile: `known/programs/notebook_seeds_for_a_while.sh`.
+
+**A tester of that fix** found a wrong answer. If a module gave its generator a fixed state, and a notebook assigned that again and drew, the task repeated those draws. The prompt's own look at the state had made it one of the generator's own.
+Now only the state that its seed gives, and those that the user reads, are. The test is another case of `test_a_seeded_generator_goes_on_where_the_notebook_has_left_it`.

@@ -50,3 +50,8 @@ A third tester edited files while a job ran that was shipped for a setting.
 **Cost.** That of [watching children](spawned-child-ran-an-edit.md#other-interpreters), for all of the program's tasks and modules. So a job also fails if one child rewrites a module that has travelled and another reads it.
 
 **What is left.** As in a job that is not shipped, a task that reads a `__file__` by itself, as `runpy.run_path` does, gets the text that is there then: `known/programs/task_runs_a_file_by_its_path.sh`. No fix was built for that.
+
+## A namesake was taken for an edit
+
+**Found by** a tester of the fix above. A job failed with "has changed" if its task ran `./solver.py` while its module was `src/solver.py`. Every file of that name had counted as the module's original. Now only the first on the worker's path does.
+The test is `test_a_namesake_of_a_module_in_the_workers_folder_is_not_taken_for_an_edit`.

@@ -156,13 +156,14 @@ def _mark_of(generator: Any) -> object:
         return vars(generator).get(MARK, UNSEEN)
     bits = getattr(generator, "_bit_generator", generator)
     # `RandomState.seed` takes the sequence away, and another's state has another stream.
-    sequence, stream = bits._seed_seq, _stream_of(bits)
+    # Those whose assignments are counted have none, and to look would make their state one of their own.
+    sequence, stream = bits._seed_seq, None if id(bits) in _assigned else _stream_of(bits)
     is_as_made = _is_from_system(sequence) and stream == _stream_of(type(bits)(sequence))
     if (is_as_made or id(sequence) in _chosen) and stream is None and id(bits) not in _assigned:
         _count_assignments(cast(Any, type(bits)))
         _assigned[id(bits)] = bits, 0
-        # Its module may have kept this one.
-        _own_states.add(hash((id(bits), _text_of(bits.state))))
+        # Its module may have kept the state that it began with. Any other may be a fixed one.
+        _own_states.add(hash((id(bits), _text_of(type(bits)(sequence).state))))
     _, assignments = _assigned.get(id(bits), (None, 0))
     return None if is_as_made and not assignments else (id(sequence), stream, assignments)
 

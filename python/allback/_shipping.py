@@ -149,13 +149,14 @@ def prepare(folder: Path) -> None:
 
 def _originals(folder: Path) -> Iterator[_sources.Source]:
     """Each of the worker's files that a shipped module stands for, with the text that has travelled."""
-    places = dict.fromkeys(_home(folder))
+    places = _home(folder)[1:]
     for module in json.loads((folder / MODULES).read_bytes()) if places else ():
         stem = module.replace(".", "/")
         for name in f"{stem}.py", f"{stem}/__init__.py":
-            for path in (Path(place, name) for place in places if (folder / name).is_file()):
-                if os.path.isfile(path):
-                    yield _sources.Source(path, module, None, (folder / name).read_bytes(), {})
+            paths = (Path(place, name) for place in places if (folder / name).is_file())
+            # Only the first on the worker's path is the module. The others are namesakes.
+            if path := next(filter(os.path.isfile, paths), None):
+                yield _sources.Source(path, module, None, (folder / name).read_bytes(), {})
 
 
 def _home(folder: Path) -> list[str]:

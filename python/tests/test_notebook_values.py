@@ -889,6 +889,10 @@ SEEDED = [
             "G.bit_generator.state = rules.KEPT[0].bit_generator.state = rules.np.random.PCG64(5).state",
         ),
         (FROM_A_UUID, "G.seed(5), rules.KEPT[0].seed(5)"),
+        (
+            "(lambda it: it.set_state(np.random.RandomState(5).get_state()) or it)(np.random.RandomState())",
+            "for it in G, *rules.KEPT: it.set_state(rules.np.random.RandomState(5).get_state()), it.random()",
+        ),
         *(
             (
                 it,

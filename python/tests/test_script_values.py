@@ -300,3 +300,11 @@ def test_what_a_script_gives_to_a_plain_setter_reaches_its_job(top, main):
     main = MAIN.format(before="", top=top, main=main, said=BOTH)
     put({**FILES, "config.py": FILES["config.py"] + setter, "main.py": main})
     assert output("main.py") == "[9, []] [9, []]"
+
+
+def test_a_namesake_of_a_module_in_the_workers_folder_is_not_taken_for_an_edit():
+    main = MAIN.format(before="", top="", main=SET, said="*cluster.run(work.solve).results")
+    work = STARTS_A_PYTHON.format(edit="", words="'rules.py'")
+    files = {**FILES, "rules.py": "N = 1\n", "work.py": work, "main.py": main}
+    put({f"src/{name}": text for name, text in files.items()} | {"rules.py": "print(7)\n"})
+    assert output("src/main.py") == "(9, 7)"
