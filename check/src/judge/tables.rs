@@ -230,10 +230,10 @@ fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
                     }
                 }
             }
-            Entry::Memory { node, bytes, files, .. } => {
-                if !memory.get(node).is_some_and(|it| is_dirty(it) && is_late(it.0)) {
-                    memory.insert(node, (line.at, *bytes, *files));
-                }
+            Entry::Memory { node, bytes, files, .. }
+                if !memory.get(node).is_some_and(|it| is_dirty(it) && is_late(it.0)) =>
+            {
+                memory.insert(node, (line.at, *bytes, *files));
             }
             _ => {}
         }
