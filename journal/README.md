@@ -171,6 +171,7 @@ Each says what happened, what found it, and what fixed it.
 - [A rolled-back first bank took credit that came from a bank it had forgotten](bugs/forgotten-newcomer.md).
 - [The tests of Ctrl-C failed in the background of a script](bugs/ignored-sigint-failed-tests.md).
 - [Two tests failed now and then because of the tests beside them](bugs/tests-raced-each-other.md).
+- [A test put its table before the bank knew of the third disk](bugs/test-put-before-the-third-disk.md).
 - [The check ended its record before its census had seen the last files go](bugs/census-was-cut-off.md).
 - [A folder that had just been closed was still in use](bugs/fork-kept-a-folders-lock.md).
 - [A Python job ran old code, or another function of the same name](bugs/python-ran-other-code.md).

@@ -75,9 +75,12 @@ fn a_put_of_more_than_the_disks_have_been_seen_to_take_waits_for_its_save() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    // The bank places copies on a new disk only from its next tick on, and a put that lacks a disk does not wait.
+    let _on_every_disk = client.put(pattern(1)).unwrap();
+    assert_eq!(up.table_files(), 3);
     let job = client.submit("job", &FirstPut(gate.clone())).unwrap();
     gate.first_arrival();
-    assert_eq!(up.table_files(), 3);
+    assert_eq!(up.table_files(), 6);
     gate.open();
     done(&job);
 }
