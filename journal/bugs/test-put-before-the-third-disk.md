@@ -9,3 +9,8 @@
 **Fix.** The test first has its client put a byte, which returns only once all three disks have it. It still demands all three copies of the task's table.
 
 **Cost.** None.
+
+## Its neighbour stopped the bank too soon
+
+`a_task_puts_follows_and_reads_while_its_bank_and_the_other_disks_stand_still` stopped the bank 35 ms after the workers' start, and its task's put then waited. Most likely its worker had yet to get its ids or its first news of the fleet:
+the test went by the bank's count of commits. It now also waits until every worker has deleted its copy of a client's table, and so has heard from the bank since. What it demands is unchanged.

@@ -101,6 +101,9 @@ fn a_task_puts_follows_and_reads_while_its_bank_and_the_other_disks_stand_still(
     let runner = before.first_arrival();
     // Each worker asks for ids in one commit and confirms them in another, and the client has made one.
     eventually("the worker has its ids", || total(&client, |bank| bank.totals.commits) > 6);
+    // The answers may still be on their way, as may the first news of the fleet. A free comes after those.
+    drop(client.put(pattern(1)).unwrap());
+    up.expect_no_tables(&client);
     let mut others = [up.pids("bank"), up.pids("worker")].concat();
     others.retain(|&pid| pid != runner);
 
