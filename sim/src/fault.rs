@@ -30,6 +30,8 @@ pub enum Fault {
     Stall(Machine, Duration),
     /// A replica that leads is asked to make way for the second.
     HandOver(Machine, Machine),
+    /// A replica that leads sets a barrier. Each that reaches it saves its state, and soon starts again.
+    Barrier(Machine),
     /// A worker is asked to drain.
     Drain(Machine),
     /// Nothing gets from the first machine to the second.
@@ -128,6 +130,14 @@ impl World {
                     self.wake(machine);
                 }
             }
+            Fault::Barrier(machine) => {
+                if let Role::Replica { process: Some(replica), .. } =
+                    &mut self.machines[machine].role
+                {
+                    replica.set_barrier();
+                    self.wake(machine);
+                }
+            }
             Fault::Drain(machine) => {
                 if let Role::Node { process: Some(node), .. } = &mut self.machines[machine].role {
                     node.drain();
@@ -210,6 +220,7 @@ impl World {
         self.stop(machine, true);
         self.with_folder(machine, |folder| {
             (folder.disk, folder.is_bad) = (MemoryDisk::new(with(folder)), true);
+            folder.portable = None;
         });
     }
 

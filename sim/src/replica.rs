@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_bank::{Server, ServerConfig};
-use allback_consensus::{Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Term};
+use allback_consensus::{
+    Barrier, Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Term,
+};
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_replica::Bridge;
 use fastrand::Rng;
 
 use crate::Machine;
-use crate::checker::queries;
+use crate::checker::{queries, through_portable_form};
 use crate::network::{Network, Port};
 use crate::shared::Shared;
 
@@ -20,6 +22,8 @@ use crate::shared::Shared;
 pub(crate) struct Folder {
     pub disk: MemoryDisk,
     pub backup: Saved,
+    /// What the next start makes of the state that was saved at a barrier.
+    pub portable: Option<Saved>,
     /// What is in the machine's memory, and ends with its power.
     pub token: Option<RestartToken>,
     /// From being rolled back until its replica has a seat again.
@@ -32,6 +36,8 @@ pub(crate) struct Replica {
     pub leads: Option<Term>,
     /// The server's thread is busy until then, while consensus goes on.
     pub stalled_until: Time,
+    /// If it has reached a barrier: when it starts again.
+    pub restarts_at: Option<Time>,
     bank: BankId,
     consensus: Consensus,
     bridge: Bridge,
@@ -46,7 +52,11 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn start(config: Config, server: ServerConfig, folder: &mut Folder, now: Time) -> Replica {
+        if let Some(resumed) = folder.portable.take() {
+            folder.disk = MemoryDisk::new(resumed);
+        }
         Replica {
+            restarts_at: None,
             bank: config.bank,
             queries: Rng::with_seed(!server.seed),
             consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
@@ -87,6 +97,9 @@ impl Replica {
             self.take_outputs();
             self.run_server(machine, shared, now);
         }
+        if let Some(barrier) = self.bridge.take_barrier() {
+            self.save(barrier, folder, shared);
+        }
         self.take_outputs();
 
         while let Some(write) = self.consensus.poll_write() {
@@ -118,11 +131,26 @@ impl Replica {
             (false, false) => outside,
         };
         let sync_at = self.syncing.map_or(Time::MAX, |(at, _)| at);
-        Some((self.started + self.consensus.poll_timeout()).min(server_at).min(sync_at))
+        let others = [server_at, sync_at].into_iter().chain(self.restarts_at);
+        Some(others.fold(self.started + self.consensus.poll_timeout(), Time::min))
     }
 
     pub fn hand_over(&mut self, address: &str) {
         self.leads.into_iter().for_each(|term| self.consensus.hand_over(term, address));
+    }
+
+    pub fn set_barrier(&mut self) {
+        self.bridge.propose_barrier().into_iter().for_each(|it| it.give_to(&mut self.consensus));
+    }
+
+    /// Now and then it is killed first, and has to reach the barrier again or be sent a snapshot.
+    fn save(&mut self, barrier: Barrier, folder: &mut Folder, shared: &Shared) {
+        shared.checker().reached_barrier(self.bank, self.server.bank());
+        if shared.rng().u8(..8) > 0 {
+            let (state, blobs) = through_portable_form(self.server.bank());
+            folder.portable = Some(barrier.resume(state, blobs));
+        }
+        self.restarts_at = Some(shared.now() + Duration::from_millis(shared.rng().u64(..300)));
     }
 
     pub fn declare_gone(&mut self, address: &Address) {
@@ -157,7 +185,7 @@ impl Replica {
                     shared.checker().report.elections += 1;
                     self.leads = Some(term);
                 }
-                Output::Follow(_) => self.leads = None,
+                Output::Follow(_) | Output::Barrier(_) => self.leads = None,
                 Output::Replicas(_) | Output::Checked | Output::Need(_) => {}
             }
             shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));

@@ -43,6 +43,8 @@ report! {
         elections,
         /// Snapshots that replicas restored.
         restores,
+        /// Barriers that replicas reached.
+        barriers,
         /// Queries of the checker that leaders answered.
         queries,
         /// Log entries committed.

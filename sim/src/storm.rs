@@ -127,6 +127,8 @@ struct Storm {
     may_wipe_worker: bool,
     /// In some runs, leaders make way for followers between the faults. This draws which.
     hand_overs: Option<Rng>,
+    /// The same for the barriers at which banks are stopped.
+    barriers: Option<Rng>,
     /// What is still to be removed, and from when on.
     removals: Vec<(Duration, Removal)>,
     may_have_lost_tables: bool,
@@ -198,6 +200,7 @@ impl Storm {
             kinds,
             ends,
             hand_overs,
+            barriers: (seed % 4 == 1).then(|| Rng::with_seed(seed.rotate_left(32))),
             may_wipe_worker,
             removals,
             may_have_lost_tables,
@@ -262,6 +265,7 @@ impl Storm {
             }
             self.world.run(next.saturating_sub(self.world.now()));
             self.hand_over();
+            self.set_barrier();
             self.aim();
             if let Some(&kind) = self.rng.choice(&self.kinds) {
                 self.strike(kind);
@@ -289,6 +293,14 @@ impl Storm {
         let bank = rng.u16(..self.world.shape.banks.len() as u16);
         if let Some(leader) = self.world.leader(bank).filter(|_| one_in(rng, 3)) {
             self.world.inject(Fault::HandOver(leader, rng.usize(self.world.replicas(bank))));
+        }
+    }
+
+    fn set_barrier(&mut self) {
+        let Some(rng) = &mut self.barriers else { return };
+        let bank = rng.u16(..self.world.shape.banks.len() as u16);
+        if let Some(leader) = self.world.leader(bank).filter(|_| one_in(rng, 4)) {
+            self.world.inject(Fault::Barrier(leader));
         }
     }
 

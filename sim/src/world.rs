@@ -276,6 +276,14 @@ impl World {
             self.machines[machine].spins = 0;
         }
         if !self.machines[machine].is_paused {
+            if self
+                .replica(machine)
+                .and_then(|it| it.restarts_at)
+                .is_some_and(|at| at <= self.now())
+            {
+                self.stop(machine, false);
+                self.start(machine);
+            }
             self.turn(machine);
         }
         true

@@ -7,7 +7,8 @@ fn every_promise_holds_through_random_faults() {
     let report = run(1500, simulate);
     // A sample in which these never happen would prove little.
     let Report { elections, restores, fences, cancelled, failed, flushes, hand_overs, .. } = report;
-    let rare = [restores, fences, cancelled, failed, flushes, hand_overs, report.frees];
+    let rare =
+        [restores, fences, cancelled, failed, flushes, hand_overs, report.frees, report.barriers];
     assert!(rare.iter().all(|&times| times > report.seeds / 2), "{report:#?}");
     assert!(elections > 3 * report.seeds && report.halted > 0, "{report:#?}");
 }

@@ -10,6 +10,6 @@ mod command;
 mod server;
 
 pub use bank::blobs::MissingBlob;
-pub use bank::{Bank, Halt};
+pub use bank::{Bank, Halt, portable};
 pub use command::Rules;
 pub use server::{BadSnapshot, Inquiry, Role, Server, ServerConfig, Settings};

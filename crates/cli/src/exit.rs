@@ -13,6 +13,8 @@ pub enum Exit {
     WrongAnswer = 6,
     /// A replica has stopped for good, and must not be started again.
     Removed = 7,
+    /// A replica's cluster was stopped. To start it again would start the cluster.
+    Stopped = 8,
     Interrupted = 130,
 }
 
@@ -20,7 +22,7 @@ pub const HELP: &str = "\
 Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
   1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
-  7 a replica's bank was retired or written off";
+  7 a replica's bank was retired or written off          8 its cluster was stopped";
 
 impl From<Option<&Verdict>> for Exit {
     fn from(verdict: Option<&Verdict>) -> Exit {

@@ -82,6 +82,8 @@ enum Command {
     WriteOff(removal::WriteOff),
     /// Serve a cluster's status page and Prometheus metrics
     Monitor(node::MonitorArgs),
+    /// Stop every bank, for an upgrade or a backup. Jobs go on at the next start
+    Stop(allback::ClientOptions),
     /// Put data folders back from a backup
     Restore(restore::Args),
     /// Make a new cluster's credentials, or one more for it
@@ -130,6 +132,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),
+        Command::Stop(options) => commands::stop::run(options, out),
         Command::Restore(args) => restore::run(args, out),
         Command::Credentials(args) => credentials::make(args, out),
         Command::Revoke(args) => credentials::revoke(args, out),

@@ -1,5 +1,6 @@
 //! What a replica keeps on disk, and the writes that change it.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use allback_protocol::blob::Blob;
@@ -53,7 +54,7 @@ pub struct Append {
 }
 
 /// A place in the log. Of two logs, the one that ends at the greater position is the better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     /// The term in which the entry was made.
     pub term: Term,
@@ -92,6 +93,33 @@ pub struct MemoryDisk {
     /// What would survive a power loss.
     pub saved: Saved,
     unsynced: VecDeque<Write>,
+}
+
+impl Position {
+    /// The bits of an index above these are its era.
+    const ERA_SHIFT: u32 = 40;
+
+    /// How many [barriers](crate::Barrier) the bank has gone on from.
+    pub fn era(self) -> u64 {
+        self.index >> Position::ERA_SHIFT
+    }
+
+    /// Where the log begins that follows a barrier in this place.
+    pub(crate) fn in_next_era(self) -> Position {
+        Position { index: (self.era() + 1) << Position::ERA_SHIFT, ..self }
+    }
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Position) -> Ordering {
+        (self.era(), self.term, self.index).cmp(&(other.era(), other.term, other.index))
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Position) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Saved {

@@ -19,6 +19,7 @@
 //! Nothing that was committed is lost as long as only a minority of the disks are old, blank or
 //! damaged at once.
 
+mod barrier;
 mod configuration;
 mod disk;
 mod log;
@@ -36,6 +37,7 @@ use allback_protocol::status::ReplicaStatus;
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
+pub use barrier::Barrier;
 pub use configuration::BadSeats;
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
 pub use node::Consensus;
@@ -101,6 +103,8 @@ pub enum Output {
     Checked,
     /// The bank has had no leader for some seconds, for want of this. `None` takes that back.
     Need(Option<Need>),
+    /// The log has ended, and no output follows. Save the state, and start anew with [`Barrier::resume`].
+    Barrier(Barrier),
 }
 
 /// A Raft term.

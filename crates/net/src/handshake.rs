@@ -33,6 +33,8 @@ pub enum Service {
     Tables,
     /// Which replicas are revoked, for one that starts. The answer is one frame.
     Revocations,
+    /// An operator's orders to a replica, to stop the cluster.
+    Stop,
 }
 
 impl Service {
@@ -45,6 +47,7 @@ impl Service {
     fn admits(self, role: Role) -> bool {
         match self {
             Service::Consensus | Service::Revocations => role == Role::Replica,
+            Service::Stop => matches!(role, Role::Operator | Role::Replica),
             Service::Bank => true,
             Service::Tables => role != Role::Watcher,
         }
@@ -161,10 +164,11 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     let ours = Hello { version: VERSION, tls: security.has_credentials(), ..theirs };
     stream.write_all(&ours.encode()).await?;
     ours.check(theirs, peer)?;
-    let service = [Service::Consensus, Service::Bank, Service::Tables, Service::Revocations]
-        .into_iter()
-        .find(|&service| service as u8 == theirs.service)
-        .ok_or_else(|| NetError::NotAllback(peer.into()))?;
+    let service =
+        [Service::Consensus, Service::Bank, Service::Tables, Service::Revocations, Service::Stop]
+            .into_iter()
+            .find(|&service| service as u8 == theirs.service)
+            .ok_or_else(|| NetError::NotAllback(peer.into()))?;
     let stream = route(service, stream)?;
     let Some(tls) = &security.tls else { return Ok((service, Connection::plain(stream, peer))) };
 

@@ -7,13 +7,17 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
+use crate::{codec, encoded};
 
 /// Values in their encoded form. Any credit in them lives on in the bytes.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
 pub struct Pack<T> {
     len: usize,
+    #[serde(rename = "values", serialize_with = "encoded::serialize::<T, _>")]
+    #[serde(deserialize_with = "encoded::deserialize::<T, _, _>")]
     bytes: Bytes,
+    #[serde(skip)]
     of: PhantomData<T>,
 }
 
@@ -78,6 +82,7 @@ impl<T: Serialize + DeserializeOwned> FromIterator<T> for Pack<T> {
 
 /// A stack whose bottom is packed, if it is tall.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
 pub(crate) struct Pile<T> {
     /// The top, oldest first.
     loose: VecDeque<T>,

@@ -17,6 +17,7 @@ use crate::{JobId, ScopeId};
 /// Deepest first keeps the frontier small. Of the highest priority,
 /// the shallowest are given away, since they tend to have the most work below them.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
 pub struct Queue<T> {
     jobs: BTreeMap<JobId, Levels<T>>,
     /// The job that was served last.

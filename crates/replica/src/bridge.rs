@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allback_bank::{BadSnapshot, Role, Server};
-use allback_consensus::{Consensus, Output, Term, Ticket};
+use allback_consensus::{Barrier, Consensus, Output, Term, Ticket};
 use allback_protocol::link::{Address, Time};
 use bytes::Bytes;
 
@@ -26,6 +26,7 @@ pub struct Bridge {
     /// How often seen keys had been forgotten after the last entry, and when to be rid of their files.
     keys_forgotten: u64,
     forget_keys_at: Option<Time>,
+    barrier: Option<Barrier>,
 }
 
 impl Bridge {
@@ -60,6 +61,10 @@ impl Bridge {
                 self.term = None;
                 server.handle_role(Role::Follower { leader }, now);
             }
+            Output::Barrier(barrier) => {
+                self.barrier = Some(barrier);
+                return self.tell(server, Output::Follow(None), now);
+            }
             Output::Need(need) => server.handle_need(need),
             Output::Replicas(replicas) => server.handle_replicas(replicas),
             Output::Checked => server.handle_checked(now),
@@ -70,6 +75,16 @@ impl Bridge {
     /// Whether the server believes that it leads.
     pub fn leads(&self) -> bool {
         self.term.is_some()
+    }
+
+    /// The request that ends the log, if the server leads.
+    pub fn propose_barrier(&self) -> Option<Request> {
+        Some(Request::Propose(self.term?, Barrier::ENTRY.into()))
+    }
+
+    /// Where the log has ended, once it has. The server's state changes no more.
+    pub fn take_barrier(&mut self) -> Option<Barrier> {
+        self.barrier.take()
     }
 
     /// The server's next request.

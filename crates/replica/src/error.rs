@@ -28,10 +28,11 @@ pub enum Error {
         /// The bank that was named.
         wanted: BankId,
     },
-    /// Another release has made the folder.
+    /// Another release has written the folder's log, and was not stopped at a barrier.
     #[error(
-        "the data folder {} is of version {found}, and this release reads only version {wanted}. It \
-         was left as it is: run the release that made it, or start a new cluster in empty folders",
+        "the log in {} is of version {found}, and this release replays only version {wanted}. It \
+         was left as it is. Start the cluster with the release that wrote it (for version 8, the \
+         bridge that CHANGELOG.md names), run `allback stop`, and then start this release",
         dir.display()
     )]
     OtherVersion {
@@ -42,6 +43,21 @@ pub enum Error {
         /// The one that this release has.
         wanted: u32,
     },
+    /// The portable state is whole, but has something that this release does not know.
+    #[error(
+        "a later release has written {}: {cause}. It was left as it is: run that release, or a \
+         newer one",
+        path.display()
+    )]
+    LaterRelease {
+        /// The file.
+        path: PathBuf,
+        /// What is not known.
+        cause: String,
+    },
+    /// A cluster could not be stopped.
+    #[error("cannot stop the cluster: {0}")]
+    NotStopped(String),
     /// The backup of a replica cannot be restored.
     #[error("its copy {} is damaged or incomplete", .0.display())]
     DamagedBackup(PathBuf),

@@ -26,6 +26,7 @@ mod restart_token;
 mod revocations;
 mod room;
 mod server;
+mod stop;
 mod stragglers;
 mod surveys;
 mod turns;
@@ -39,9 +40,19 @@ pub use folder::{Folder, restore_folder};
 pub use gone::{Succession, declare_gone};
 pub use options::{CreateOptions, GoneOptions, Options};
 pub use replication::{Outputs, Replication};
+pub use stop::conductor::{Stopped, stop};
 
-/// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
-pub fn run(options: Options) -> Result<(), Error> {
+/// Why a replica has ended, if nothing went wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It got SIGTERM or SIGINT.
+    Signalled,
+    /// Its cluster was [stopped](stop()), so it must not be restarted unasked.
+    Stopped,
+}
+
+/// Runs a replica until it is told to end, or cannot go on.
+pub fn run(options: Options) -> Result<Ending, Error> {
     tracing::info!(bank = options.bank, pid = std::process::id(), "a replica starts");
     let dir = options.dir.clone();
     folder::reading_blobs(&dir, || turns::runtime()?.block_on(server::serve(options)))

@@ -51,6 +51,13 @@ pub struct Options {
     pub replace_after_ms: u64,
 }
 
+impl Options {
+    /// Where others reach this replica.
+    pub(crate) fn address(&self) -> &Address {
+        self.advertise.as_ref().unwrap_or(&self.listen)
+    }
+}
+
 /// What a new bank consists of.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "create")]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +10,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use allback_consensus::{Config, Consensus, Output, Settings, Write};
+use allback_consensus::{Append, Config, Consensus, Output, Saved, Settings, Write};
 use allback_net::{Connection, Hub, Listener, Security, Service};
 use allback_protocol::BankId;
 use allback_protocol::wait::Wait;
@@ -19,6 +20,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use crate::folder::reading_blobs;
 use crate::pace::{Mark, Pace};
 use crate::restart_token::TokenFile;
+use crate::stop::Call;
 use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, Request, random, revocations};
 
@@ -28,6 +30,8 @@ pub struct Replication {
     pub outputs: Outputs,
     /// Connections from workers and other banks, which arrive at the same port as other replicas'.
     pub callers: UnboundedReceiver<Connection>,
+    /// An operator's orders to stop.
+    pub(crate) calls: UnboundedReceiver<Call>,
     requests: Option<UnboundedSender<Request>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -51,6 +55,9 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How often a replica without a leader says why.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
+/// How long a replica whose log needs another release waits to hear that the others have gone on without it.
+const OUTDATED_PATIENCE: Duration = Duration::from_secs(10);
+
 /// The consensus thread.
 struct Driver {
     consensus: Consensus,
@@ -66,6 +73,7 @@ struct Driver {
     leads: bool,
     unapplied_bytes: Arc<AtomicUsize>,
     callers: UnboundedSender<Connection>,
+    calls: UnboundedSender<Call>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
     bank: BankId,
@@ -78,7 +86,7 @@ impl Replication {
     /// Opens the data folder and starts to listen. Call it inside the runtime that is going to use
     /// the [`callers`](Self::callers).
     pub async fn start(options: &Options, security: Security) -> Result<Replication, Error> {
-        let address = options.advertise.as_ref().unwrap_or(&options.listen).clone();
+        let address = options.address().clone();
         if address.parse::<SocketAddr>().is_ok_and(|a| a.ip().is_unspecified() || a.port() == 0) {
             return Err(Error::NeedsAdvertise(address));
         }
@@ -94,7 +102,16 @@ impl Replication {
             settings: Settings { replace_after, ..Settings::default() },
         };
         tracing::info!(dir = %options.dir.display(), "reading the data folder");
-        let (folder, saved) = Folder::open(&options.dir, config.bank)?;
+        let (folder, saved) = match Folder::open(&options.dir, bank) {
+            Ok((folder, saved)) => (Ok(folder), saved),
+            Err(outdated @ Error::OtherVersion { .. }) => {
+                tracing::warn!(
+                    "unless the other replicas were stopped without this one, {outdated}"
+                );
+                (Err(outdated), Saved::default())
+            }
+            Err(error) => return Err(error),
+        };
         let mut peers = BTreeSet::from_iter(saved.seats().into_iter().chain(options.peers.clone()));
         if peers.is_empty() {
             peers.extend(options.join.clone());
@@ -115,6 +132,7 @@ impl Replication {
         let unapplied_bytes = Arc::new(AtomicUsize::new(0));
         let outputs = Outputs { queue, bytes: unapplied_bytes.clone() };
         let (callers_out, callers) = unbounded_channel();
+        let (calls_out, calls) = unbounded_channel();
         let (written_out, written) = unbounded_channel();
         let (writes, writes_in) = std::sync::mpsc::channel();
         let (listening_out, listening) = tokio::sync::oneshot::channel();
@@ -144,6 +162,7 @@ impl Replication {
                 leads: false,
                 unapplied_bytes,
                 callers: callers_out,
+                calls: calls_out,
                 writes,
                 written,
                 bank,
@@ -158,11 +177,20 @@ impl Replication {
                 let _ = last_word.send(Queued::Output(Err(error)));
             }
         };
-        let threads = vec![
-            spawn("disk", move || write_all(folder, &writes_in, &written_out))?,
-            spawn("consensus", drive)?,
-        ];
-        let replication = Replication { outputs, callers, requests: Some(requests), threads };
+        let dir = options.dir.clone();
+        let write = move || {
+            let opened = match folder {
+                Ok(folder) => Ok((folder, Vec::new())),
+                Err(outdated) => replace_outdated(&dir, bank, outdated, &writes_in),
+            };
+            match opened {
+                Ok((folder, first)) => write_all(folder, first, &writes_in, &written_out),
+                Err(error) => _ = written_out.send(Err(error)),
+            }
+        };
+        let threads = vec![spawn("disk", write)?, spawn("consensus", drive)?];
+        let replication =
+            Replication { outputs, callers, calls, requests: Some(requests), threads };
         listening.await.expect("the consensus thread says whether it listens")?;
         Ok(replication)
     }
@@ -244,6 +272,7 @@ impl Driver {
                 accepted = self.listener.accept() => match accepted {
                     (Service::Consensus, connection) => self.hub.adopt(connection),
                     (Service::Bank, connection) => _ = self.callers.send(connection),
+                    (Service::Stop, connection) => _ = tokio::spawn(Call::receive(connection, self.calls.clone())),
                     (Service::Tables | Service::Revocations, _) => {}
                 },
                 () = alarm.at(self.consensus.poll_timeout()) => {
@@ -320,27 +349,44 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<
     thread::Builder::new().name(name.into()).spawn(work).map_err(Error::System)
 }
 
+/// Waits for the first writes of a replica that cannot read its log, and opens a blank folder for them.
+///
+/// It takes part as if its disk were empty, so it writes nothing until there is a leader or a roll call. Either
+/// needs a majority that has the bank's state under this release. Without that, its folder stays as it is.
+fn replace_outdated(
+    dir: &Path,
+    bank: BankId,
+    outdated: Error,
+    queue: &std::sync::mpsc::Receiver<Vec<Write>>,
+) -> Result<(Folder, Vec<Write>), Error> {
+    let writes = queue.recv_timeout(OUTDATED_PATIENCE).unwrap_or_default();
+    match writes.first() {
+        // A bank in its first term was created anew at the same addresses, and does not have that state.
+        None | Some(Write::Append(Append { term: ..=1, .. })) => Err(outdated),
+        Some(_) => Ok((Folder::open_blank(dir, bank)?, writes)),
+    }
+}
+
 /// The disk thread. All that queues up during one sync shares the next.
 fn write_all(
     mut folder: Folder,
+    mut writes: Vec<Write>,
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
 ) {
     let dir = folder.dir().to_owned();
     loop {
-        let mut writes = match queue.recv_timeout(TIDY_EVERY) {
-            Err(RecvTimeoutError::Disconnected) => return,
-            writes => writes.unwrap_or_default(),
-        };
         writes.extend(queue.try_iter().flatten());
         let count = writes.len();
         let outcome = reading_blobs(&dir, || folder.write(writes)).map(|()| count);
         let failed = outcome.is_err();
-        if count == 0 && !failed {
-            continue;
-        }
-        if written.send(outcome).is_err() || failed {
+        let is_news = count > 0 || failed;
+        if is_news && written.send(outcome).is_err() || failed {
             return;
         }
+        writes = match queue.recv_timeout(TIDY_EVERY) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            writes => writes.unwrap_or_default(),
+        };
     }
 }

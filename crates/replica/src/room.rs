@@ -71,6 +71,12 @@ impl Room {
         is_news.then_some(Request::Room { is_short, is_out })
     }
 
+    /// How much more room a stop needs: for the portable state, and for the log that is made of that.
+    pub fn lacks_for_stop(&self, server: &Server) -> u64 {
+        let state = server.bank().bytes() as u64 + server.bank().blob_bytes();
+        (2 * state).saturating_sub(self.free_bytes.load(Relaxed))
+    }
+
     /// Whether the state has lost much since this last said so, now that it takes so many `bytes`.
     fn has_shed(&mut self, bytes: u64) -> bool {
         let much = if self.is_short { SHED_BYTES_IF_SHORT } else { SHED_BYTES };

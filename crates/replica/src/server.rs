@@ -12,10 +12,11 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::folder::{MAX_NEW_BLOB_BYTES, free_memory};
 use crate::room::Room;
+use crate::stop::{Order, Report, Stage, at_barrier};
 use crate::stragglers::Straggler;
 use crate::surveys::Surveys;
 use crate::turns::{self, Alarm, PageFaults, Stopwatch};
-use crate::{Bridge, Error, Options, Replication, Request, random, revocations};
+use crate::{Bridge, Ending, Error, Options, Replication, Request, random, revocations};
 
 /// How long the server may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
@@ -27,20 +28,33 @@ const LEADERS_NAP: Duration = Duration::from_millis(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Runs a replica until it is told to stop, or must.
-pub(crate) async fn serve(options: Options) -> Result<(), Error> {
+pub(crate) async fn serve(options: Options) -> Result<Ending, Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
+    loop {
+        tokio::select! {
+            ending = serve_one_log(&options) => if let Some(ending) = ending? {
+                return Ok(ending);
+            },
+            _ = terminate.recv() => return Ok(Ending::Signalled),
+            _ = interrupt.recv() => return Ok(Ending::Signalled),
+        }
+    }
+}
+
+/// Gives nothing if the log has ended at a barrier, and the replica is to go on from there.
+async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
     let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
     security.revoke(revocations::recall(&options.dir));
     // In this order a delay makes time stamps late. An early one could put a verdict before its last task.
-    let (started, mut server) = (Instant::now(), new_server(&options)?);
-    let mut replication = Replication::start(&options, security.clone()).await?;
+    let (started, mut server) = (Instant::now(), new_server(options)?);
+    let mut replication = Replication::start(options, security.clone()).await?;
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security.clone());
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     let mut room = Room::watch(options.dir.clone())?;
-    let mut straggler = Straggler::new(&options, security.clone());
+    let mut straggler = Straggler::new(options, security.clone());
     let mut revoked = 0;
     loop {
         let mut next_output = None;
@@ -52,8 +66,15 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
                 surveys.finish(survey, &mut server).into_iter().for_each(|it| replication.request(it));
             }
             () = alarm.at(server.poll_timeout()) => {}
-            _ = terminate.recv() => return Ok(()),
-            _ = interrupt.recv() => return Ok(()),
+            Some(call) = replication.calls.recv() => {
+                let (order, leads, lacks_bytes) = (call.order, bridge.leads(), room.lacks_for_stop(&server));
+                call.answer(&report(options, &server, Stage::Running { leads, lacks_bytes })).await;
+                match order {
+                    Order::Report => {}
+                    Order::Exit => return Ok(Some(Ending::Stopped)),
+                    _ => bridge.propose_barrier().into_iter().for_each(|it| replication.request(it)),
+                }
+            }
         }
         let position = server.bank().position();
         let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
@@ -81,6 +102,11 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
                 tracing::warn!("cannot note who is revoked for the next start: {error}");
             }
             security.revoke(server.bank().revoked().iter().copied());
+        }
+        if let Some(barrier) = bridge.take_barrier() {
+            drop((hub, surveys));
+            let (dir, report) = (options.dir.clone(), report(options, &server, Stage::Saving));
+            return at_barrier::wait(server, barrier, dir, report, &mut replication).await;
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
         let now = started.elapsed();
@@ -130,6 +156,11 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             turns::nap(time).await;
         }
     }
+}
+
+fn report(options: &Options, server: &Server, stage: Stage) -> Report {
+    let (bank, address) = (BankId(options.bank), options.address().clone());
+    Report { cluster: server.cluster(), bank, address, directory: server.directory(), stage }
 }
 
 fn new_server(options: &Options) -> Result<Server, Error> {

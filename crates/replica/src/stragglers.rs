@@ -43,9 +43,8 @@ pub(crate) struct Straggler {
 
 impl Straggler {
     pub fn new(options: &Options, security: Security) -> Straggler {
-        let own = options.advertise.as_ref().unwrap_or(&options.listen);
         Straggler {
-            seats: options.peers.iter().chain([own]).cloned().collect(),
+            seats: options.peers.iter().chain([options.address()]).cloned().collect(),
             bank: BankId(options.bank),
             first_bank: options.join.clone(),
             security,

@@ -70,6 +70,11 @@ impl<'a> ser::Serializer for &'a mut Print {
     type SerializeStructVariant = Self;
     type SerializeMap = Map<'a>;
 
+    /// Otherwise values that are kept as bytes would be decoded first.
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
     values! {
         serialize_bool(; bool) serialize_char(; char) serialize_str(; &str) serialize_bytes(; &[u8])
         serialize_i8(; i8) serialize_i16(; i16) serialize_i32(; i32) serialize_i64(; i64)

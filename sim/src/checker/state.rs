@@ -8,11 +8,13 @@
 
 use std::hash::BuildHasher;
 
-use allback_bank::{Bank, Server, ServerConfig, Settings};
+use allback_bank::{Bank, Server, ServerConfig, Settings, portable};
 use allback_protocol::BankId;
+use allback_protocol::blob::Blob;
 use allback_protocol::link::Time;
 use allback_protocol::membership::Removal;
 use allback_protocol::status::Event;
+use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::fingerprint::fingerprint;
@@ -52,6 +54,14 @@ impl Copy {
     }
 }
 
+/// The snapshot and the blobs with which a bank starts after a stop.
+pub(crate) fn through_portable_form(bank: &Bank) -> (Bytes, Vec<Blob>) {
+    let mut bytes = Vec::new();
+    portable::write_state(&mut bytes, bank).expect("it is written to memory");
+    let state = portable::read_state(&mut &bytes[..], portable::FORMAT, &mut |_| Ok(()));
+    state.expect("P7: a portable state cannot be read")
+}
+
 impl Books {
     pub(super) fn new(banks: usize, restores_always: bool) -> Books {
         let copy = |bank| {
@@ -69,6 +79,20 @@ impl Books {
 
     pub fn bank(&self, bank: BankId) -> &Bank {
         self.0[usize::from(bank.0)].server.bank()
+    }
+
+    /// Stops and starts the copy of a bank, unless it has gone on since.
+    pub(super) fn pass_barrier(&mut self, id: BankId, position: u64) {
+        let server = &mut self.0[usize::from(id.0)].server;
+        if server.bank().position() == position {
+            let before = fingerprint(server.bank());
+            let (snapshot, blobs) = through_portable_form(server.bank());
+            server.restore(&snapshot, blobs).expect("it was just made");
+            // Tasks on disk get new blobs, without those that have been read.
+            let is_same = before == fingerprint(server.bank()) || server.bank().spilled_tasks() > 0;
+            assert!(is_same, "P7: the portable form changes the state of bank {id}");
+            self.count_credit();
+        }
     }
 
     /// Checks a replica that has applied `entry`. If it was the first to, gives what happened.

@@ -41,6 +41,14 @@ impl Blobs {
         *self.uses.get_mut(&id).expect("it has been added") += 1;
     }
 
+    /// Like [`Blobs::add`], for a blob that this entry has not made.
+    pub fn adopt(&mut self, blob: &Blob) {
+        *self.uses.entry(blob.id()).or_default() += 1;
+        if self.by_id.insert(blob.id(), blob.clone()).is_none() {
+            self.bytes += blob.size() as u64;
+        }
+    }
+
     /// One that was added.
     pub fn consult(&self, id: BlobId) -> &Blob {
         &self.by_id[&id]

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::{Balance, Credit, Recount, Return, Share};
+use allback_protocol::encoded::Encoded;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::{Claim, Epoch};
@@ -18,7 +19,6 @@ use allback_protocol::message::{Crowding, Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use super::backlog::Backlog;
 use super::cancelled::Cancelled;
@@ -173,12 +173,12 @@ pub(crate) struct Outbox {
     /// The batches that the other bank is known to have replicated. They are forgotten.
     trimmed: Prefix,
     /// Each with the prefix that it ends.
-    batches: VecDeque<(Prefix, ByteBuf)>,
+    batches: VecDeque<(Prefix, Encoded<Item>)>,
     /// Their size.
     sealed_bytes: usize,
-    unsealed: ByteBuf,
+    unsealed: Encoded<Item>,
     /// What has no room in the window yet. Credit never waits here.
-    queued: JobQueues,
+    queued: JobQueues<Item>,
     /// The results in the window, and whatever else there came after more than the largest window. Other work does not count:
     /// to hand a few megabytes of tasks to an idle bank must not stop their job here.
     backlog: Backlog,
@@ -338,7 +338,7 @@ impl Channels {
     }
 
     /// Takes the oldest batch in each lane of what is parked for banks that have a successor by now.
-    pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, ByteBuf)> {
+    pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, Encoded<Item>)> {
         let due =
             self.parked.iter_mut().filter(|(bank, _)| directory.successor(**bank) == BankId::FIRST);
         let outboxes = due.flat_map(|(_, channel)| {
@@ -389,7 +389,7 @@ impl Channels {
     }
 
     /// The work that has no room in its window, channel by channel.
-    pub(super) fn queued(&self) -> impl Iterator<Item = (BankId, &JobQueues)> {
+    pub(super) fn queued(&self) -> impl Iterator<Item = (BankId, &JobQueues<Item>)> {
         self.work().map(|(bank, outbox)| (bank, &outbox.queued))
     }
 
@@ -402,6 +402,15 @@ impl Channels {
     /// The size of all that this bank keeps for others.
     pub(super) fn bytes(&self) -> usize {
         self.outboxes().map(|it| it.sealed_bytes + it.unsealed.len() + it.queued.bytes()).sum()
+    }
+
+    /// Counts the bytes again, after the items were encoded anew.
+    pub(super) fn measure(&mut self) {
+        let channels = self.by_bank.values_mut().chain(self.parked.values_mut());
+        for outbox in channels.flat_map(|channel| &mut channel.outboxes) {
+            outbox.sealed_bytes = outbox.batches.iter().map(|(_, batch)| batch.len()).sum();
+            outbox.queued.measure();
+        }
     }
 
     fn outboxes(&self) -> impl Iterator<Item = &Outbox> {
@@ -623,7 +632,7 @@ impl Outbox {
         }
     }
 
-    fn take_oldest(&mut self, window_bytes: usize) -> Option<ByteBuf> {
+    fn take_oldest(&mut self, window_bytes: usize) -> Option<Encoded<Item>> {
         let oldest = match self.batches.pop_front() {
             Some((_, batch)) => {
                 self.sealed_bytes -= batch.len();

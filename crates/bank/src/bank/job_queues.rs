@@ -6,35 +6,39 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use allback_protocol::encoded::Encoded;
 use allback_protocol::{AccountId, JobId, ScopeId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use super::deferred::Budget;
 
 /// Encoded items. Jobs take turns, and the items of one job keep their order.
 ///
 /// Items that belong to no job, such as remote calls, share the queue of `None`.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct JobQueues {
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
+pub(super) struct JobQueues<T> {
     /// None is empty.
-    queues: BTreeMap<Option<JobId>, JobQueue>,
+    queues: BTreeMap<Option<JobId>, JobQueue<T>>,
     /// Whose turn it was last.
     served: Option<JobId>,
     bytes: usize,
     backlog_bytes: usize,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct JobQueue {
-    turns: VecDeque<Turn>,
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
+struct JobQueue<T> {
+    turns: VecDeque<Turn<T>>,
     backlog_bytes: usize,
 }
 
 /// Whole items that leave together.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Turn {
-    pub items: ByteBuf,
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(bound = "T: Serialize + DeserializeOwned")]
+pub(super) struct Turn<T> {
+    pub items: Encoded<T>,
     /// How much of them the [throttle](super::throttle) answers for.
     pub backlog_bytes: usize,
     /// That of its last item. A scope that has most of a queue's bytes is named in most of its turns.
@@ -43,19 +47,27 @@ pub(super) struct Turn {
     is_sifted: bool,
 }
 
-impl JobQueues {
+impl<T> Default for JobQueues<T> {
+    fn default() -> Self {
+        JobQueues { queues: BTreeMap::new(), served: None, bytes: 0, backlog_bytes: 0 }
+    }
+}
+
+impl<T: Serialize> JobQueues<T> {
     /// Adds an item to the job's last turn, or to a new one if that has `turn_bytes` already.
     pub fn push(
         &mut self,
         job: Option<JobId>,
         scope: Option<ScopeId>,
-        item: &impl Serialize,
+        item: &T,
         is_backlog: bool,
         turn_bytes: usize,
     ) {
-        let queue = self.queues.entry(job).or_default();
+        let queue =
+            self.queues.entry(job).or_insert(JobQueue { turns: VecDeque::new(), backlog_bytes: 0 });
         if queue.turns.back().is_none_or(|turn| turn.items.len() >= turn_bytes) {
-            queue.turns.push_back(Turn::default());
+            let items = Encoded::default();
+            queue.turns.push_back(Turn { items, backlog_bytes: 0, scope, is_sifted: false });
         }
         let turn = queue.turns.back_mut().expect("one was just made");
         turn.scope = scope;
@@ -71,7 +83,7 @@ impl JobQueues {
     }
 
     /// Takes the oldest items of the job whose turn it is.
-    pub fn pop(&mut self) -> Option<(Option<JobId>, Turn)> {
+    pub fn pop(&mut self) -> Option<(Option<JobId>, Turn<T>)> {
         let later = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *later.chain(&self.queues).next()?.0;
         let queue = self.queues.get_mut(&self.served).expect("it was just found");
@@ -111,6 +123,11 @@ impl JobQueues {
         });
     }
 
+    /// Counts its bytes again, after its items were encoded anew.
+    pub fn measure(&mut self) {
+        self.bytes = self.iter().map(|items| items.len()).sum();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
@@ -133,7 +150,7 @@ impl JobQueues {
     }
 
     /// All that waits, as runs of encoded items.
-    pub fn iter(&self) -> impl Iterator<Item = &ByteBuf> {
+    pub fn iter(&self) -> impl Iterator<Item = &Encoded<T>> {
         self.queues.values().flat_map(|queue| &queue.turns).map(|turn| &turn.items)
     }
 }
@@ -145,8 +162,7 @@ fn jobs_take_turns_and_each_keeps_its_order() {
     (1..=5_u8).for_each(|item| queues.push(long, None, &item, true, 2));
     queues.push(short, None, &6_u8, true, 2);
     queues.push(None, None, &7_u8, false, 2);
-    let turns: Vec<_> =
-        std::iter::from_fn(|| queues.pop()).map(|it| it.1.items.into_vec()).collect();
+    let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(|it| it.1.items.to_vec()).collect();
     assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
     assert_eq!((queues.bytes(), queues.backlog_bytes()), (0, 0));
 }

@@ -368,3 +368,25 @@ fn results_that_pass_up_a_line_are_written_once_and_read_whole() {
     lemmas.forget(job).for_each(|share| ledger.give_back(share));
     assert_eq!(ledger.settle().len(), GOALS as usize);
 }
+
+/// If this fails, see `FROZEN` in `portable/mod.rs`.
+#[test]
+fn the_format_of_lemmas_is_frozen() {
+    use allback_protocol::bound::{Bound, Score, Sense};
+
+    let output = |sense, score| Output {
+        tables: [TableId::new(allback_protocol::BankId(1), 2)].into_iter().collect(),
+        payload: vec![7],
+        bound: Some(Bound { name: "b".into(), sense, score }.into()),
+    };
+    let record = Record {
+        lemma: Some((GoalKey { high: 3, low: 4 }, true)),
+        outputs: vec![output(Sense::Min, Score::Int(-5)), output(Sense::Max, Score::Float(2.0))],
+        links: Some(Links { places: vec![8], bytes: 9 }.into()),
+    };
+    let lemma = [1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 1];
+    let output = [1, 130, 128, 8, 1, 7, 1, 1, b'b'];
+    let (int, float, links) = ([0, 0, 9], [1, 1, 0, 0, 0, 0, 0, 0, 0, 64], [1, 1, 8, 9]);
+    let bytes = [&lemma[..], &[2], &output, &int, &output, &float, &links].concat();
+    assert_eq!(codec::encode(&record), bytes);
+}

@@ -4,9 +4,9 @@
 //! take as long to grow.
 
 use allback_protocol::codec;
+use allback_protocol::encoded::Encoded;
 use allback_protocol::task::Output;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 /// A page this large takes no more results. A reader decodes up to one page in vain.
 const PAGE_BYTES: usize = 64 << 10;
@@ -14,7 +14,7 @@ const PAGE_BYTES: usize = 64 << 10;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outputs {
     /// Each with the number of its first result.
-    pages: Vec<(u64, ByteBuf)>,
+    pages: Vec<(u64, Encoded<Output>)>,
     len: u64,
 }
 
@@ -26,7 +26,7 @@ impl Outputs {
     pub(super) fn extend(&mut self, outputs: Vec<Output>) {
         for output in outputs {
             if self.pages.last().is_none_or(|(_, page)| page.len() >= PAGE_BYTES) {
-                self.pages.push((self.len, ByteBuf::new()));
+                self.pages.push((self.len, Encoded::default()));
             }
             let (_, page) = self.pages.last_mut().expect("there is one now");
             codec::append(page, &output);

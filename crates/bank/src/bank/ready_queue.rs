@@ -74,6 +74,10 @@ impl ReadyQueue {
         self.spills.iter().map(|(&job, spill)| (job, spill))
     }
 
+    pub(super) fn spills_mut(&mut self) -> impl Iterator<Item = &mut Spill> {
+        self.spills.values_mut()
+    }
+
     pub(super) fn blobs_mut(&mut self) -> impl Iterator<Item = &mut Blobs> {
         self.spills.values_mut().map(|spill| &mut spill.blobs)
     }

@@ -4,6 +4,7 @@
 //! memory, and the state is the same either way. `journal/spill.md` has the reasons.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use allback_credit::Bundle;
 use allback_protocol::blob::{Blob, BlobId};
@@ -74,6 +75,46 @@ struct Stretch {
     bytes: usize,
 }
 
+/// What is left of a run, as the portable state has it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PortableRun {
+    /// Where it began in its blob, which is how the state refers to it.
+    pub offset: usize,
+    is_mixed: bool,
+    pub tasks: Vec<Task>,
+}
+
+/// For each old blob and offset, the blob and the part of it that have the same run now.
+pub(super) type MovedRuns = BTreeMap<(BlobId, usize), (Blob, Range<usize>)>;
+
+impl PortableRun {
+    /// Reads the runs of `spills`, one blob at a time.
+    pub fn of<'a>(
+        spills: impl Iterator<Item = &'a Spill>,
+    ) -> impl Iterator<Item = (BlobId, Vec<PortableRun>)> {
+        let mut by_blob = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for spill in spills {
+            for run in spill.runs.values() {
+                let blob = spill.blobs.consult(run.blob);
+                by_blob.entry(run.blob).or_default().insert(run.offset, (blob, run));
+            }
+        }
+        let read = |(blob, run): (&Blob, &TaskRun)| {
+            let part = run.offset..run.offset + run.unread_bytes as usize;
+            blob.read_ahead(part.clone());
+            let tasks: Result<_, _> = codec::decode_each(&blob.read(part)).collect();
+            let tasks = tasks.expect("it was encoded here");
+            PortableRun { offset: run.offset, is_mixed: run.is_mixed(), tasks }
+        };
+        by_blob.into_iter().map(move |(id, runs)| (id, runs.into_values().map(read).collect()))
+    }
+
+    /// Adds it to the bytes of a new blob, and says where its tasks are.
+    pub fn append_to(&self, bytes: &mut Vec<u8>) -> Range<usize> {
+        append_run(bytes, &self.tasks, self.is_mixed)
+    }
+}
+
 impl TaskRun {
     /// If so, the list of its stretches follows it in its blob.
     fn is_mixed(&self) -> bool {
@@ -124,21 +165,9 @@ impl Spill {
             let members = tasks.iter().filter(|task| task.is_scoped).count();
             let (offset, count) = (bytes.len(), tasks.len());
             let sums = self.sums.entry(scope).or_default();
-            let mut stretches = Vec::<Stretch>::new();
-            for task in tasks.into_iter().rev() {
-                let start = bytes.len();
-                codec::append(&mut bytes, &task);
-                let (scope, len) = (task.scope(), bytes.len() - start);
-                match stretches.last_mut().filter(|last| last.scope == scope) {
-                    Some(last) => last.bytes += len,
-                    None => stretches.push(Stretch { scope, bytes: len }),
-                }
-                sums.add(task);
-            }
-            let unread_bytes = (bytes.len() - offset) as u64;
-            if members > 0 && scope.is_none() {
-                codec::append(&mut bytes, &stretches);
-            }
+            let is_mixed = members > 0 && scope.is_none();
+            let unread_bytes = append_run(&mut bytes, tasks.iter().rev(), is_mixed).len() as u64;
+            tasks.into_iter().rev().for_each(|task| sums.add(task));
             (self.tasks, self.unread_bytes) =
                 (self.tasks + count, self.unread_bytes + unread_bytes);
             runs.push(move |blob| {
@@ -167,6 +196,18 @@ impl Spill {
             self.runs.insert((best, serial), run);
         }
         self.written += 1;
+    }
+
+    /// Makes its runs refer to new blobs. Fails with the old blob of one that was not moved.
+    pub fn follow(&mut self, moved: &MovedRuns) -> Result<(), BlobId> {
+        (self.blobs, self.unread_bytes) = (Blobs::default(), 0);
+        for run in self.runs.values_mut() {
+            let (blob, part) = moved.get(&(run.blob, run.offset)).ok_or(run.blob)?;
+            (run.blob, run.offset, run.unread_bytes) = (blob.id(), part.start, part.len() as u64);
+            self.unread_bytes += run.unread_bytes;
+            self.blobs.adopt(blob);
+        }
+        Ok(())
     }
 
     /// Gives `take` the best tasks, for as long as `budget` lasts.
@@ -345,6 +386,29 @@ impl Spill {
         }
         self.blobs.remove(run.blob);
     }
+}
+
+/// Encodes a run, and says where its tasks are. Its stretches follow them if it `is_mixed`.
+fn append_run<'a>(
+    bytes: &mut Vec<u8>,
+    tasks: impl IntoIterator<Item = &'a Task>,
+    is_mixed: bool,
+) -> Range<usize> {
+    let (offset, mut stretches) = (bytes.len(), Vec::<Stretch>::new());
+    for task in tasks {
+        let start = bytes.len();
+        codec::append(bytes, task);
+        let (scope, len) = (task.scope(), bytes.len() - start);
+        match stretches.last_mut().filter(|last| last.scope == scope) {
+            Some(last) => last.bytes += len,
+            None => stretches.push(Stretch { scope, bytes: len }),
+        }
+    }
+    let part = offset..bytes.len();
+    if is_mixed {
+        codec::append(bytes, &stretches);
+    }
+    part
 }
 
 /// The tasks of each scope that has many of them, and all others, each in their order.

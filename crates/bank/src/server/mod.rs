@@ -48,7 +48,7 @@ use allback_protocol::limits::{
 };
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
-use allback_protocol::message::{Answer, Caller, FromBank, Query, ToBank};
+use allback_protocol::message::{Answer, BankInfo, Caller, FromBank, Query, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, ClusterId};
@@ -228,6 +228,11 @@ impl Server {
     /// The cluster that the bank belongs to, if this replica knows.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.state.bank.cluster
+    }
+
+    /// The banks of that cluster, as far as this replica knows.
+    pub fn directory(&self) -> Vec<BankInfo> {
+        self.state.bank.directory.infos()
     }
 
     /// Why the bank has stopped for good, if it has.

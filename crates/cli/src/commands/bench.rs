@@ -71,6 +71,11 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     }
     let owner =
         args.join.is_empty().then(|| Owner::claim(args.dir.as_deref(), options)).transpose()?;
+    // A temporary folder is not worth saving.
+    let is_kept = args.dir.is_some();
+    let end = |owner: Option<Owner>, interrupts: &mut _| {
+        owner.filter(|_| is_kept).into_iter().for_each(|owner| owner.stop(interrupts));
+    };
     let (cluster, workload) = (owner.as_ref().map(Owner::cluster), args.workload.clone());
     let current = Arc::<Mutex<Option<(Client, String)>>>::default();
     let client = Arc::<OnceLock<Client>>::default();
@@ -83,11 +88,12 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
             interrupts.race(move || Ok(client.job(&name)?.cancel()?))?;
         }
         client.get().inspect(|client| client.leave());
+        end(owner, &mut interrupts);
         return Ok(Exit::Interrupted);
     };
     // The client leaves first, while there is a cluster to hear it.
     client.get().inspect(|client| client.leave());
-    drop(owner);
+    end(owner, &mut interrupts);
     match workload {
         Workload::Uts(uts) => uts.compare(&mut report),
         Workload::Positions(positions) => positions.compare(&mut report),

@@ -11,6 +11,7 @@ pub mod node;
 pub mod removal;
 pub mod restore;
 pub mod slurm;
+pub mod stop;
 pub mod up;
 pub mod worker;
 

@@ -2,7 +2,7 @@
 
 use allback::ClientOptions;
 use allback_monitor::Monitor;
-use allback_replica::{CreateOptions, GoneOptions, Succession};
+use allback_replica::{CreateOptions, Ending, GoneOptions, Succession};
 use anyhow::Result;
 use serde_json::json;
 
@@ -85,7 +85,8 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
                     tracing::warn!("{why}");
                     return Ok(Exit::Removed);
                 }
-                other => other?,
+                Ok(Ending::Stopped) => return Ok(Exit::Stopped),
+                other => _ = other?,
             }
         }
     }

@@ -36,6 +36,9 @@ struct Restored {
     /// The links that were left out, and may have stood for the cluster's data.
     #[serde(skip)]
     missing: Vec<PathBuf>,
+    /// Why each replica's folder that needs another release was only copied.
+    #[serde(skip)]
+    outdated: Vec<allback_replica::Error>,
 }
 
 pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
@@ -55,6 +58,10 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
 
     let (staging, mut restored) = (dir.join(STAGING), Restored::default());
     let copied = copy(&backup, &staging, Restoration::named(&name), &mut restored).and_then(|()| {
+        // If they are few, they have missed the stop and will catch up. Otherwise there was none.
+        if restored.outdated.len() >= restored.replicas.max(1) {
+            return Err(restored.outdated.swap_remove(0).into());
+        }
         ensure!(restored.replicas + restored.workers > 0, "it holds no data of any cluster");
         Ok(())
     });
@@ -69,7 +76,7 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
     fs::remove_dir(staging)?;
     File::open(&dir)?.sync_all()?;
 
-    let Restored { replicas, workers, ref missing } = restored;
+    let Restored { replicas, workers, ref missing, .. } = restored;
     // The rest is restored all the same, or a task could prevent that by leaving a link.
     if let Some(link) = missing.first() {
         bail!(
@@ -102,7 +109,13 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
             copy(&from, &to, restoration, restored)?;
         }
     }
-    restored.replicas += usize::from(allback_replica::restore_folder(to, restoration)?);
+    match allback_replica::restore_folder(to, restoration) {
+        // Asked of the backup, the error names that and not the copy.
+        Err(allback_replica::Error::OtherVersion { .. }) => {
+            restored.outdated.extend(allback_replica::Folder::check_release(from).err());
+        }
+        is_replica => restored.replicas += usize::from(is_replica?),
+    }
     if allback_store::restore_folder(to, restoration)? {
         restored.workers += 1;
         // Tasks work here, and their links are no loss. But any folder may be that of another node.

@@ -1,6 +1,5 @@
 //! `allback up`.
 
-use std::convert::Infallible;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::thread;
@@ -63,15 +62,17 @@ pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
     let is_flag = |word: &OsString| word == "--allow-programs";
     let ships = slurm.then(|| options.allow_programs || options.program.iter().any(is_flag));
     let follow = allocations.as_ref().map(Allocations::follow);
-    interrupts.race(move || {
+    let served = interrupts.race(move || {
         let client = cluster.start()?;
         if let Some(follow) = follow {
             let client = client.clone();
             thread::spawn(move || follow(&client).inspect_err(|it| tracing::error!("{it:#}")));
         }
         serve(&cluster, client, monitor, ships, out)
-    })?;
-    Ok(Exit::Success)
+    });
+    drop(allocations);
+    owner.stop(&mut interrupts);
+    served.map(|_| Exit::Success)
 }
 
 /// The flags for workers go to those that run the tasks.
@@ -98,7 +99,7 @@ fn serve(
     monitor: Monitor,
     slurm_takes_programs: Option<bool>,
     out: Output,
-) -> Result<Infallible> {
+) -> Result<()> {
     let url = monitor.url();
     thread::Builder::new().name("monitor".into()).spawn(move || monitor.watch(&client))?;
     let slurm = slurm_takes_programs.is_some();
@@ -109,7 +110,7 @@ fn serve(
     cluster.publish()?;
     // The cluster is of use even if nobody reads this.
     let _ = out.print(cluster.describe(), greeting(cluster, slurm, &url, &exports));
-    loop {
+    while !cluster.processes.has_stopped() {
         thread::sleep(Duration::from_millis(10));
         let version = cluster.processes.version();
         // On a full disk, this is tried again until it works.
@@ -117,6 +118,7 @@ fn serve(
             published = version;
         }
     }
+    Ok(())
 }
 
 fn greeting(cluster: &Cluster, slurm: bool, status_page: &str, exports: &str) -> String {

@@ -48,13 +48,7 @@ pub struct Layout {
 impl Layout {
     /// Takes the layout that `dir` has, if any, and grows it to the size in `options`.
     pub fn open(dir: &Path, options: &Options, ports: &mut Ports) -> Result<Layout> {
-        let path = dir.join(FILE);
-        let mut layout = match fs::read(&path) {
-            Ok(json) => serde_json::from_slice(&json)
-                .with_context(|| format!("{} is damaged", path.display()))?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Layout::default(),
-            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        let mut layout = Layout::read(dir)?;
         let mut known = layout.banks.iter().flatten().chain(&layout.workers);
         known.try_for_each(|&port| ports.reclaim(port))?;
         ensure!(
@@ -74,6 +68,17 @@ impl Layout {
         layout.tls |= options.needs_tls();
         layout.grow(options, ports).with_context(|| format!("cannot use {}", dir.display()))?;
         Ok(layout)
+    }
+
+    /// The layout that `dir` has, or else an empty one.
+    pub fn read(dir: &Path) -> Result<Layout> {
+        let path = dir.join(FILE);
+        match fs::read(&path) {
+            Ok(json) => serde_json::from_slice(&json)
+                .with_context(|| format!("{} is damaged", path.display())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Layout::default()),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        }
     }
 
     pub fn address(&self, port: u16) -> String {

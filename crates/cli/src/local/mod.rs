@@ -6,6 +6,7 @@ mod nodes;
 mod os;
 mod ports;
 mod shield;
+mod stop;
 mod supervisor;
 
 use std::collections::HashSet;
@@ -31,6 +32,7 @@ pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
 pub use self::shield::Shield;
+pub use self::stop::stop_cluster;
 pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
 use crate::output::note;
 
@@ -121,6 +123,7 @@ impl Owner {
     /// Claims a cluster's folder and ports. Without `dir`, the folder is temporary.
     pub fn claim(dir: Option<&Path>, options: Options) -> Result<Owner> {
         allow_many_files();
+        dir.filter(|dir| dir.is_dir()).map(stop::check_release).transpose()?;
         let folder = Folder::claim(dir)?;
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
         let credentials = dir.join("credentials");

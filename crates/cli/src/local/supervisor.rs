@@ -39,7 +39,7 @@ pub struct Program {
     pub env: Vec<(&'static str, Option<OsString>)>,
     /// Where its output is appended. Without it, the output is this process's.
     pub log: Option<PathBuf>,
-    /// Whether it is a replica, which is not restarted once it says that its bank was removed.
+    /// Whether it is a replica, which is not restarted once it says that its bank was removed or stopped.
     pub can_be_removed: bool,
     /// What hides the cluster's secrets from it.
     pub shield: Option<Shield>,
@@ -103,6 +103,11 @@ impl Processes {
         self.0.lock().version
     }
 
+    /// Whether `allback stop` has ended any of them.
+    pub fn has_stopped(&self) -> bool {
+        self.0.lock().has_stopped
+    }
+
     /// Whether `pid` is one of them, or was started by one.
     pub fn includes(&self, pid: Pid) -> bool {
         os::group_of(pid) == Some(self.0.lock().group)
@@ -158,6 +163,7 @@ struct State {
     due: Vec<(Instant, usize)>,
     restarting: Restarting,
     version: u64,
+    has_stopped: bool,
 }
 
 #[derive(Default, PartialEq)]
@@ -227,7 +233,9 @@ impl State {
         let process = &mut self.all[number];
         process.pid = None;
         self.version += 1;
-        if status.code() == Some(Exit::Removed as i32) && process.program.can_be_removed {
+        let is = |exit: Exit| status.code() == Some(exit as i32) && process.program.can_be_removed;
+        self.has_stopped |= is(Exit::Stopped);
+        if is(Exit::Removed) || is(Exit::Stopped) {
             return;
         }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));

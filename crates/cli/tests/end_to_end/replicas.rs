@@ -440,8 +440,8 @@ fn host(address: &str) -> String {
 pub struct Site<'a> {
     turn: &'a Turn,
     /// By bank and seat.
-    addresses: Vec<Vec<String>>,
-    running: BTreeMap<(usize, usize), Process>,
+    pub addresses: Vec<Vec<String>>,
+    pub running: BTreeMap<(usize, usize), Process>,
     /// Names the folder that has all the data folders.
     pub generation: u32,
     /// Given to each replica that starts.
@@ -529,13 +529,13 @@ impl<'a> Site<'a> {
         Process::start(command.env("ALLBACK_JOIN", self.join()).env("ALLBACK_SLOTS", "4"))
     }
 
-    fn command(&self, args: &str) -> Command {
+    pub fn command(&self, args: &str) -> Command {
         let mut command = allback(args);
         command.env("ALLBACK_JOIN", self.join());
         command
     }
 
-    fn ask(&self, args: &str) -> Ran {
+    pub fn ask(&self, args: &str) -> Ran {
         run(&mut self.command(args))
     }
 

@@ -48,12 +48,14 @@ fn each_command_needs_its_role() {
     run_as(&up, "client", submit).json();
     run_as(&up, "watcher", "status job --json").json();
     run_as(&up, "client", "retire 1").assert_error("the role client do not allow");
+    run_as(&up, "client", "stop").assert_error("their role is client, and this needs operator");
     run_as(&up, "client", "worker").assert_error("their role is client, and this needs worker");
     let replica = format!("bank --dir {}", turn.path("replica").display());
     run_as(&up, "worker", &replica).assert_error("their role is worker, and this needs replica");
     revoke(&up, "replica").assert_error("stop it, or restart it with another");
     revoke(&up, "operator").assert_error("another operator");
     run_as(&up, "operator", "retire 1 --json").json();
+    assert_eq!(run_as(&up, "operator", "stop --json").json()["banks"], 1);
 }
 
 #[test]

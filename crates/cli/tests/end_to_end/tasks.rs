@@ -33,6 +33,7 @@ fn worker_program() {
     work(
         Worker::new()
             .task::<Do>()
+            .task::<crate::estate::Estate>()
             .task::<Goal>()
             .task::<Share>()
             .task::<Small>()

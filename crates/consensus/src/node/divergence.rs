@@ -4,18 +4,26 @@ use allback_protocol::link::Address;
 
 use super::Consensus;
 use crate::wire::Presence;
-use crate::{Diverged, Position};
+use crate::{Barrier, Diverged, Position};
 
 impl Consensus {
     /// A leader has every entry that was committed up to its term. If a replica knows of one that
     /// it lacks, more disks went bad than the bank can bear.
     pub(super) fn check_nothing_is_lost(&mut self) {
-        let is_lost = |at: Position| at.index > self.last().index || self.contradicts(at);
+        let is_lost = |at: Position| match at.era() == self.last().era() + 1 {
+            true => !self.has_barrier(),
+            false => at.index > self.last().index || self.contradicts(at),
+        };
         let is_witness = |peer: &&Presence| peer.term <= self.term() && is_lost(peer.committed);
         let witness = self.peers.present().find(is_witness).filter(|_| self.is_leader());
         if let Some(witness) = witness {
             self.halt(witness.name.address.clone(), witness.committed.index);
         }
+    }
+
+    fn has_barrier(&self) -> bool {
+        self.has_ended
+            || self.node.store().after(self.applied.index).any(|it| it.data == Barrier::ENTRY)
     }
 
     pub(super) fn contradicts_commit(&self, at: Position) -> bool {

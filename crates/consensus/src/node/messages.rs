@@ -19,6 +19,8 @@ impl Consensus {
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
             Message::LacksBlob => self.send_in_full(from.id),
             Message::LacksStart => self.send_from_start(from.id),
+            // Its next start goes back to the barrier, and would forget whatever it had vouched for since.
+            Message::Chunk { .. } if self.has_ended => {}
             Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
         }
     }
@@ -26,7 +28,16 @@ impl Consensus {
     fn handle_raft(&mut self, from: Name, mut message: RaftMessage) {
         let last_index = self.last().index;
         let is_current = message.term >= self.term();
+        let era = self.last().era();
+        if matches!(message.kind, Kind::AskPreVote | Kind::AskVote) && message.at.era() > era {
+            // Raft compares logs by their terms first, and knows nothing of eras.
+            message.at.term = message.at.term.max(self.last().term);
+        }
+        let is_of_earlier_era = self.peers.at(&from.address).is_some_and(|it| it.last.era() < era);
         match message.kind {
+            Kind::AskPreVote | Kind::AskVote if message.at.era() < era => return,
+            // Such a leader can commit nothing with our help, and our answers would keep it in office.
+            Kind::Append | Kind::Heartbeat if is_of_earlier_era => return,
             Kind::AskPreVote | Kind::AskVote if !self.may_elect(message.commit) => return,
             // Raft learns the commit index from this, but not the term. A deposed leader that we
             // still accept could then contradict that index, and look like lost data. Without a

@@ -54,6 +54,9 @@ pub struct Consensus {
     snapshots: snapshots::Snapshots,
     disk: Disk,
     outputs: VecDeque<Output>,
+    /// Whether a barrier has been applied, and whether it has been put out.
+    has_ended: bool,
+    is_silent: bool,
     is_congested: bool,
     /// Whether the state machine is seconds behind, or stuck.
     is_behind: bool,
@@ -149,6 +152,8 @@ impl Consensus {
             snapshots: snapshots::Snapshots::new(&mut rng),
             disk,
             outputs: VecDeque::new(),
+            has_ended: false,
+            is_silent: false,
             is_congested: false,
             is_behind: false,
             is_short_of_room: false,
@@ -254,7 +259,10 @@ impl Consensus {
     /// The next thing for the state machine to do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.advance();
-        self.outputs.pop_front()
+        if self.is_silent {
+            self.outputs.clear();
+        }
+        self.outputs.pop_front().inspect(|it| self.is_silent = matches!(it, Output::Barrier(_)))
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout).

@@ -6,7 +6,7 @@ use super::writes::Held;
 use super::{Consensus, RaftRole};
 use crate::configuration::Configuration;
 use crate::wire::{Message, RaftMessage};
-use crate::{Append, Entry, Output, Write};
+use crate::{Append, Barrier, Entry, Output, Write};
 
 impl Consensus {
     /// Takes from Raft what to write, send and apply. Returns whether there was anything.
@@ -115,6 +115,10 @@ impl Consensus {
         self.snapshots.count(&entry, &self.config.settings);
         if let Some(configuration) = entry.configuration() {
             self.set_configuration(configuration);
+        } else if entry.data == Barrier::ENTRY {
+            let (position, configuration) = (entry.position, self.configuration.clone());
+            self.outputs.push_back(Output::Barrier(Barrier { position, configuration }));
+            self.has_ended = true;
         } else if !entry.data.is_empty() {
             self.outputs.push_back(Output::Apply(entry.data));
         }

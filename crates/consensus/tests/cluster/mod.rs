@@ -383,6 +383,7 @@ impl Cluster {
                 }
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
                 Output::Need(_) => {}
+                Output::Barrier(_) => unreachable!("none is proposed"),
                 Output::Checked => process.checked = Some(process.healthy_voters.clone()),
                 Output::Replicas(replicas) => {
                     let healthy = replicas.into_iter().filter(|r| r.voter && r.healthy);

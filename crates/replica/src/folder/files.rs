@@ -13,6 +13,8 @@ pub const SNAPSHOT: &str = "snapshot-";
 pub const SET_ASIDE: &str = "damaged-";
 pub const BLOBS: &str = "volumes";
 pub const SUSPECT: &str = "check-volumes";
+pub const PORTABLE: &str = "portable-state";
+pub const RESUMING: &str = "resuming";
 
 pub enum ReadError {
     /// The file is not as it was written.
@@ -38,25 +40,40 @@ pub fn lock(dir: &Path) -> Result<allback_net::FolderLock, Error> {
     }
 }
 
-/// Moves the log and its snapshots into a new subfolder. The note of its end goes first, so that
-/// what a crash leaves behind is never taken for a complete, older log.
+/// Moves the log and its snapshots into a new subfolder.
 pub fn set_aside(dir: &Path) -> Result<PathBuf, Error> {
+    let kept = new_place_aside(dir)?;
+    move_log(dir, &kept).map(|()| kept)
+}
+
+/// Makes a subfolder for files that cannot be used.
+pub fn new_place_aside(dir: &Path) -> Result<PathBuf, Error> {
     let kept = file(dir, SET_ASIDE, numbers(dir, SET_ASIDE)?.last().map_or(1, |last| last + 1));
-    fs::create_dir(&kept).at(&kept)?;
-    let end = Some(dir.join(END)).filter(|it| it.exists());
-    for path in end.into_iter().chain(blobs::others(dir, &BTreeSet::new())?) {
-        let to = kept.join(path.strip_prefix(dir).expect("it was found there"));
-        fs::create_dir_all(to.parent().expect("it is in `kept`")).at(&kept)?;
-        fs::rename(&path, to).at(&path)?;
+    fs::create_dir(&kept).at(&kept).map(|()| kept)
+}
+
+/// Moves the log, its snapshots and their blobs to another folder, durably.
+pub fn move_log(from: &Path, to: &Path) -> Result<(), Error> {
+    for path in of_log(from)? {
+        let moved = to.join(path.strip_prefix(from).expect("it was found there"));
+        fs::create_dir_all(moved.parent().expect("it is in `to`")).at(to)?;
+        fs::rename(&path, moved).at(&path)?;
     }
+    if to.join(BLOBS).exists() {
+        sync_dir(&to.join(BLOBS))?;
+    }
+    sync_dir(to)
+}
+
+/// The files of the log, of its snapshots and of their blobs. The note of its end comes first, so that
+/// what a crash leaves of them is never taken for a complete, older log.
+pub fn of_log(dir: &Path) -> Result<Vec<PathBuf>, Error> {
+    let mut paths = Vec::from_iter(Some(dir.join(END)).filter(|it| it.exists()));
+    paths.extend(blobs::others(dir, &BTreeSet::new())?);
     for prefix in [SNAPSHOT, LOG] {
-        for number in numbers(dir, prefix)? {
-            let path = file(dir, prefix, number);
-            fs::rename(&path, file(&kept, prefix, number)).at(&path)?;
-        }
+        paths.extend(numbers(dir, prefix)?.into_iter().map(|number| file(dir, prefix, number)));
     }
-    sync_dir(&kept)?;
-    Ok(kept)
+    Ok(paths)
 }
 
 pub fn file(dir: &Path, prefix: &str, number: u64) -> PathBuf {

@@ -7,6 +7,7 @@
 mod blobs;
 mod end;
 mod files;
+mod portable;
 mod recovery;
 mod restore;
 mod scrub;
@@ -26,6 +27,7 @@ use allback_protocol::blob::DamagedBlob;
 pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
+pub(crate) use self::portable::save as save_portable;
 use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::restore::restore_folder;
 use self::scrub::Scrub;
@@ -73,6 +75,20 @@ impl Folder {
     /// Damage in any but the first few blobs is found a little later, and is an error of [`Folder::write`].
     pub fn open(dir: &Path, bank: BankId) -> Result<(Folder, Saved), Error> {
         let lock = lock(dir)?;
+        match portable::resume(dir) {
+            Ok(()) => {}
+            Err(ReadError::Failed(error)) => return Err(error),
+            Err(ReadError::Damaged(file)) => {
+                // The log beside it leads to the same barrier, or else the other replicas have the state.
+                let kept = files::new_place_aside(dir)?.join(files::PORTABLE);
+                fs::rename(&file, &kept).at(&file)?;
+                tracing::error!(
+                    "{} is damaged, and has been moved to {}",
+                    file.display(),
+                    kept.display()
+                );
+            }
+        }
         let found = match recovery::read(dir, scrub::bytes_to_check(dir)) {
             Ok(found) => found,
             Err(ReadError::Failed(error)) => return Err(error),
@@ -127,6 +143,22 @@ impl Folder {
             folder.sync_record()?;
         }
         Ok((folder, saved))
+    }
+
+    /// Sets aside a log that needs another release, and opens the folder as a blank one.
+    pub(crate) fn open_blank(dir: &Path, bank: BankId) -> Result<Folder, Error> {
+        let kept = lock(dir).and_then(|_lock| set_aside(dir))?;
+        tracing::warn!(
+            "this replica has missed a stop, and gets its state from the others. Its old log is in \
+             {}, which can be deleted",
+            kept.display()
+        );
+        Ok(Folder::open(dir, bank)?.0)
+    }
+
+    /// Fails if the folder's log needs another release. It changes nothing, and reads little.
+    pub fn check_release(dir: &Path) -> Result<(), Error> {
+        if dir.join(files::PORTABLE).exists() { Ok(()) } else { recovery::check_version(dir) }
     }
 
     /// Makes writes durable, as one record if they are small. After an error, drop the folder: a

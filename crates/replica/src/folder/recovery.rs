@@ -107,6 +107,16 @@ pub fn read(dir: &Path, blob_bytes: u64) -> Result<Found, ReadError> {
     Ok(found)
 }
 
+/// Fails if the log begins with a sound record of another version.
+pub fn check_version(dir: &Path) -> Result<(), Error> {
+    let Some(&number) = numbers(dir, LOG)?.first() else { return Ok(()) };
+    let (records, _) = segment::read(&file(dir, LOG, number), number).unwrap_or_default();
+    match records.first().map_or(VERSION, |record| version_of(record)) {
+        VERSION => Ok(()),
+        found => Err(Error::OtherVersion { dir: dir.into(), found, wanted: VERSION }),
+    }
+}
+
 fn version_of(record: &[u8]) -> u32 {
     match codec::decode_first::<([u8; 7], u32)>(record) {
         Ok(((name, version), _)) if name == FORMAT.0 => version,

@@ -6,8 +6,8 @@ use std::path::Path;
 use allback_consensus::{Append, Write};
 use allback_protocol::Restoration;
 
-use super::files::{END, LOG, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
-use super::{Folder, recovery};
+use super::files::{END, LOG, PORTABLE, RESUMING, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
+use super::{Folder, portable, recovery};
 use crate::error::{At, Error};
 use crate::stragglers::restore_note;
 
@@ -15,10 +15,13 @@ use crate::stragglers::restore_note;
 pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Error> {
     let is_set_aside =
         dir.file_name().is_some_and(|it| it.to_string_lossy().starts_with(SET_ASIDE));
-    if is_set_aside || numbers(dir, LOG)?.is_empty() && !dir.join(END).exists() {
+    let has = |name| dir.join(name).exists();
+    let is_empty = numbers(dir, LOG)?.is_empty() && !has(END) && !has(PORTABLE);
+    if is_set_aside || dir.ends_with(RESUMING) || is_empty {
         return Ok(false);
     }
-    let found = recovery::read(dir, u64::MAX).map_err(|error| match error {
+    let found = portable::resume(dir).and_then(|()| recovery::read(dir, u64::MAX));
+    let found = found.map_err(|error| match error {
         ReadError::Damaged(file) => Error::DamagedBackup(file),
         ReadError::Failed(error) => error,
     })?;

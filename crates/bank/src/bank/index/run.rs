@@ -139,3 +139,11 @@ fn scale(key: GoalKey, shared_bits: u32, len: usize) -> usize {
 fn filter_bits(key: GoalKey) -> u64 {
     (0..5).fold(0, |bits, n| bits | 1 << (key.low >> (32 + 6 * n) & 63))
 }
+
+/// If this fails, see `FROZEN` in `portable/mod.rs`.
+#[test]
+fn the_format_of_keys_is_frozen() {
+    let mut keys = Vec::from_iter((0..20).map(|n| (GoalKey::of(&[n]), u64::from(n))));
+    keys.sort_unstable();
+    assert_eq!(crc32fast::hash(&KeyRun::encode(&keys, 0)), 1_288_852_570);
+}

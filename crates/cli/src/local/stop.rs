@@ -1,0 +1,69 @@
+//! How a local cluster ends, so that a later release can go on with its folder.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::ClientOptions;
+use allback_net::Security;
+use allback_protocol::credential::Role::{Operator, Replica};
+use allback_replica::{Error, Stopped};
+use anyhow::Result;
+
+use super::layout::Layout;
+use super::{Owner, Role, nodes};
+use crate::interrupt::Interrupts;
+use crate::output::note;
+
+/// A broken cluster holds up the end of its command for about this long.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Stops the banks of any cluster.
+pub fn stop_cluster(options: &ClientOptions) -> Result<Stopped> {
+    let ClientOptions { join, credentials, connect_timeout } = options;
+    let credentials = credentials.clone().or_else(|| allback_net::find_credentials(join));
+    let security = Security::load(credentials.as_deref(), &[Operator, Replica])?;
+    Ok(allback_replica::stop(join, security, *connect_timeout)?)
+}
+
+impl Owner {
+    /// Stops the banks if it can, and ends the processes. Another Ctrl-C ends them at once.
+    pub fn stop(self, interrupts: &mut Interrupts) {
+        let cluster = self.cluster();
+        let stop = move || {
+            if !cluster.processes.has_stopped() {
+                // A replica's credential is there even if the operator's has been revoked.
+                let credentials = cluster.credentials.as_ref().map(|all| all.join("replica"));
+                let options =
+                    ClientOptions { join: cluster.join, credentials, connect_timeout: PATIENCE };
+                return stop_cluster(&options).map(drop);
+            }
+            // The other replicas have yet to tell `allback stop` that they exit.
+            let (began, replicas) = (Instant::now(), cluster.count(Role::Bank));
+            while cluster.processes.pids().iter().take(replicas).any(Option::is_some)
+                && began.elapsed() < PATIENCE
+            {
+                thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        };
+        if let Err(error) = interrupts.race(stop) {
+            note(format_args!(
+                "{error:#}. Nothing is lost, but only this release can start it again."
+            ));
+        }
+    }
+}
+
+/// Fails if the cluster in `dir` needs another release, before anything there is changed.
+///
+/// The first bank tells. Any other may have been removed, and its folders left behind.
+pub(super) fn check_release(dir: &Path) -> Result<()> {
+    let mut replicas = nodes::of(&Layout::read(dir)?, dir);
+    replicas.retain(|node| node.role == Role::Bank && node.bank == 0);
+    let errors =
+        replicas.iter().filter_map(|it| allback_replica::Folder::check_release(&it.dir).err());
+    let mut outdated = errors.filter(|it| matches!(it, Error::OtherVersion { .. }));
+    // A minority has missed the stop, and catches up.
+    outdated.nth(replicas.len() / 2).map_or(Ok(()), |error| Err(error.into()))
+}

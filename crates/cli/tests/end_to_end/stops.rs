@@ -1,0 +1,157 @@
+//! `allback stop`, and the starts that follow it.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use allback::Client;
+use serde_json::json;
+
+use crate::estate;
+use crate::harness::*;
+use crate::replicas::Site;
+use crate::tasks::Do;
+
+const FLAGS: &str = "--banks 2 --workers 2 --slots 4 ALLBACK_FRONTIER_MB=8";
+
+fn is_saved(dir: &Path) -> bool {
+    dir.join("portable-state").exists()
+}
+
+fn saved_in(cluster: &Path) -> usize {
+    fs::read_dir(cluster).unwrap().filter(|it| is_saved(&it.as_ref().unwrap().path())).count()
+}
+
+pub fn expect_voters(client: &Client, count: u64) {
+    eventually("every replica votes", || {
+        total(client, |b| b.replicas.iter().filter(|it| it.voter && it.healthy).count() as u64)
+            == count
+    });
+}
+
+#[test]
+fn jobs_go_on_exactly_after_a_stop_an_interrupt_and_a_restore() {
+    let turn = Turn::take();
+    let held = format!("{FLAGS} {}=1", estate::HOLD);
+    let up = Up::with_test_tasks(&turn, &held);
+    estate::fill(&up.client());
+    assert_eq!(up.run("stop --json").json()["banks"], 2);
+    let mut again = up.command("stop");
+    assert_eq!(up.process.finish().code, Some(0));
+    run(&mut again).assert_error("bank 0 does not answer, or is stopped");
+
+    let up = Up::with_test_tasks(&turn, &held);
+    assert_eq!(saved_in(&up.dir), 0);
+    signal(up.process.pid(), libc::SIGINT);
+    assert_eq!(up.process.finish().code, Some(0));
+    assert!(saved_in(&up.dir) >= 4);
+
+    fs::rename(&up.dir, turn.path("backup")).unwrap();
+    let restored =
+        run(allback("restore --json --name one --dir").args([&up.dir, &turn.path("backup")]));
+    assert_eq!(restored.json(), json!({ "replicas": 6, "workers": 2 }));
+    let up = Up::with_test_tasks(&turn, FLAGS);
+    estate::check(&up.client());
+    up.expect_no_tables(&up.client());
+}
+
+#[test]
+fn replicas_that_are_killed_around_the_barrier_cost_no_task() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (client, _workers) = (connect(&site.join()), [site.test_worker(), site.test_worker()]);
+    let mut jobs = Vec::new();
+    for round in 0..12 {
+        expect_voters(&client, 6);
+        jobs.push(client.submit(&format!("tree {round}"), &Do::tree(7, 10)).unwrap());
+        let stop = Process::capture(&mut site.command("stop --json"));
+        let (bank, seat) = (round % 2, round % 3);
+        // The kills sweep the stop from its start on, and the last come when the state has just been saved.
+        if round < 8 {
+            thread::sleep(Duration::from_millis(25 * round as u64));
+        } else {
+            let is_over =
+                |site: &mut Site| !site.running.get_mut(&(bank, seat)).unwrap().is_running();
+            eventually("it has saved", || is_saved(&site.dir(bank, seat)) || is_over(&mut site));
+        }
+        site.stop(bank, seat);
+        site.run(bank, seat);
+        stop.finish().json();
+        site.running.clear();
+        site.run_all();
+    }
+    for job in jobs {
+        assert_eq!(done(&job).counters["tasks"], 255);
+        assert_eq!(job.results::<u64>().map(Result::unwrap).sum::<u64>(), 127 * 128 / 2);
+    }
+}
+
+#[test]
+fn a_replica_that_misses_the_barrier_or_whose_state_is_damaged_catches_up() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let (client, _worker) = (connect(&site.join()), site.test_worker());
+    expect_voters(&client, 3);
+    site.stop(0, 0);
+    let job = client.submit("tree", &Do::tree(8, 10)).unwrap();
+    assert_eq!(site.ask("stop --json").json()["missed"], json!([site.addresses[0][0]]));
+    assert_eq!(site.running.remove(&(0, 1)).unwrap().finish().code, Some(8));
+    let file = site.dir(0, 1).join("portable-state");
+    let state = fs::read(&file).unwrap();
+    fs::write(&file, &state[..state.len() - 1]).unwrap();
+
+    site.running.clear();
+    site.run_all();
+    expect_voters(&client, 3);
+    assert!(site.dir(0, 1).join("damaged-000000000001/portable-state").exists());
+    site.stop(0, 2);
+    assert_eq!(done(&job).counters["tasks"], 511);
+}
+
+#[test]
+fn a_cluster_that_lacks_a_bank_is_not_stopped() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    (0..3).for_each(|seat| site.stop(1, seat));
+    site.ask("stop --connect-timeout 3s").assert_error("bank 1 does not answer");
+    assert!(saved_in(&site.root()) == 0 && site.running.values_mut().all(Process::is_running));
+}
+
+#[test]
+fn a_stop_that_is_interrupted_is_called_off() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let (client, _worker) = (connect(&site.join()), site.test_worker());
+    expect_voters(&client, 3);
+    // This replica never finishes saving, so the stop waits for it.
+    let stuck = site.dir(0, 0).join("portable-state.new");
+    assert_eq!(run(std::process::Command::new("mkfifo").arg(stuck)).code, Some(0));
+    let stop = Process::start(&mut site.command("stop"));
+    eventually("the others have saved", || saved_in(&site.root()) == 2);
+    drop(stop);
+    site.stop(0, 0);
+    assert_eq!(done(&client.submit("tree", &Do::tree(3, 0)).unwrap()).counters["tasks"], 15);
+}
+
+#[test]
+fn the_state_of_a_later_release_is_refused_and_left_as_it_is() {
+    let turn = Turn::take();
+    let (dir, state) = (turn.path("bank"), "allback portable state 4000\nanything");
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("portable-state"), state).unwrap();
+    let mut start = allback(&format!("bank --listen {} --dir", free_address()));
+    run(start.arg(&dir)).assert_error("a later release has written");
+    assert_eq!(fs::read_to_string(dir.join("portable-state")).unwrap(), state);
+}
+
+#[test]
+fn up_ends_though_its_banks_hang() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let replicas = up.pids("bank");
+    replicas[1..].iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    signal(up.process.pid(), libc::SIGTERM);
+    within(20, "it has ended", || is_gone(up.process.pid()));
+    assert!(replicas.into_iter().all(is_gone) && saved_in(&up.dir) == 0);
+}
