@@ -20,6 +20,7 @@ mod explain;
 mod forged_records;
 mod full_log;
 mod goals;
+mod golden;
 mod goodbyes;
 mod harness;
 mod hostile_callers;

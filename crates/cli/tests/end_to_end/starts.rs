@@ -54,6 +54,10 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     let client = connect(&join);
     let _tables: Vec<_> = (0..20).map(|_| client.put(vec![7; 100_000]).unwrap()).collect();
 
+    // A worker that is killed again and again might never get the first task.
+    let logged = || total(&client, |bank| bank.totals.tasks_logged);
+    eventually("there is load", || logged() > 0);
+
     // One replica and the worker take all the damage, so the bank must work throughout.
     for round in 0..60 {
         let (n, is_up) = if round % 3 == 0 { (3, "joined") } else { (0, "a replica listens") };
@@ -73,7 +77,7 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     eventually("every replica has its seat again", || {
         total(&client, |bank| bank.replicas.iter().filter(|it| it.healthy).count() as u64) == 3
     });
-    assert!(total(&client, |bank| bank.totals.tasks_logged) > 0, "there was no load");
+    assert!(logged() > 0, "there was no load");
 }
 
 struct Node {

@@ -15,7 +15,7 @@ use super::{segment, snapshot};
 use crate::error::{At, Error};
 
 /// Raise this whenever the encoding of the log, of a command, of a snapshot or of a blob changes.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
 /// Every record begins so, inside its checksum. So damage is never taken for another version, nor
 /// another version for damage. Those of version 1 began with nothing of the kind.
 pub const FORMAT: ([u8; 7], u32) = (*b"allback", VERSION);

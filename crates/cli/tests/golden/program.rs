@@ -1,0 +1,19 @@
+//! The worker and the client with which `make.sh` fills a cluster. It is built against the release that is to write it.
+
+#[allow(dead_code, reason = "a later release checks the outcomes")]
+#[path = "../end_to_end/estate.rs"]
+mod estate;
+
+use std::process::ExitCode;
+
+use allback::{Client, ClientOptions, Worker};
+
+fn main() -> ExitCode {
+    let Some(join) = std::env::args().nth(1) else {
+        return Worker::new().task::<estate::Estate>().main();
+    };
+    let client = Client::connect(ClientOptions::new(join.split(','))).unwrap();
+    estate::fill(&client);
+    client.leave();
+    ExitCode::SUCCESS
+}
