@@ -22,6 +22,7 @@ mod search;
 mod shapes;
 mod tables;
 mod uts;
+mod weather;
 
 use allback::Worker;
 
@@ -41,12 +42,15 @@ pub use search::Search;
 pub use shapes::{SHAPES_MEMORY_BUDGET, Shapes};
 pub use tables::Tables;
 pub use uts::Uts;
+pub use weather::{Fleet, Machine, MachineSpec, Weather};
 
 /// A benchmark and its size.
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Workload {
     /// The main job: a deep, irregular search whose tasks pass references to tables
     Search(Search),
+    /// A wide search on machines that come and go, break, crawl and run out of memory
+    Weather(Weather),
     /// Programs drawn at random, each timed against a bound that no scheduler can beat
     Shapes(Shapes),
     /// Empty tasks that each go to another node: the runtime's own capacity
@@ -82,6 +86,7 @@ impl Workload {
     pub fn name(&self) -> &'static str {
         match self {
             Workload::Search(_) => "search",
+            Workload::Weather(_) => "weather",
             Workload::Shapes(_) => "shapes",
             Workload::Scatter(_) => "scatter",
             Workload::Chain(_) => "chain",
@@ -105,6 +110,8 @@ pub fn worker() -> Worker {
     Worker::new()
         .task::<search::Start>()
         .task::<search::Goal>()
+        .task::<weather::Goal>()
+        .task::<weather::Hog>()
         .task::<shapes::Work>()
         .task::<shapes::Close>()
         .task::<scatter::Start>()

@@ -92,7 +92,8 @@ pub(crate) fn count_busy(time: Duration) {
     }
 }
 
-const FILE: &str = "meter";
+/// Its name in a worker's folder.
+pub const FILE: &str = "meter";
 
 /// Each thread has a row to itself until it ends. Those that come too late share the first.
 const ROWS: usize = 256;

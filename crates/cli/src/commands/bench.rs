@@ -7,8 +7,8 @@ use std::time::Duration;
 use allback::status::JobStatus;
 use allback::{Client, ClientOptions};
 use allback_workloads::meter::{self, Reading};
-use allback_workloads::{Bench, Observer, Report, SHAPES_MEMORY_BUDGET, Workload};
-use anyhow::{Context, Result};
+use allback_workloads::{Bench, Fleet, Observer, Report, SHAPES_MEMORY_BUDGET, Workload};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{DecimalBytes, HumanCount};
 use parking_lot::Mutex;
@@ -68,6 +68,12 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     if let Workload::Shapes(_) = args.workload {
         options.slots.get_or_insert(SHAPES_SLOTS);
         options.memory_budget.get_or_insert(ByteSize(SHAPES_MEMORY_BUDGET));
+    }
+    if let Workload::Weather(weather) = &args.workload {
+        ensure!(options.size.workers.is_none(), "weather takes --machines, and not --workers");
+        options.machines = weather.machines.into();
+        options.size.workers = Some(0);
+        options.size.banks.get_or_insert(weather.machines.div_ceil(250).max(2));
     }
     let owner =
         args.join.is_empty().then(|| Owner::claim(args.dir.as_deref(), options)).transpose()?;
@@ -225,6 +231,10 @@ impl Observer for Benchmark<'_> {
         self.kills = self.killers.drain(..).map(|(name, killer)| (name, killer.kills())).collect();
         self.progress = None;
         self.read_costs();
+    }
+
+    fn fleet(&self) -> Option<Box<dyn Fleet>> {
+        Some(Box::new(self.cluster?.clone()))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod folder;
 mod layout;
+mod machines;
 mod nodes;
 mod os;
 mod ports;
@@ -64,6 +65,9 @@ pub struct Options {
     /// Whether the workers here only keep tables, and others run the tasks.
     #[arg(skip)]
     pub tables_only: bool,
+    /// How many more workers a benchmark starts by itself, as machines.
+    #[arg(skip)]
+    pub machines: usize,
     /// What to run as a worker, instead of `allback worker`.
     #[arg(skip)]
     pub program: Vec<OsString>,

@@ -115,7 +115,8 @@ impl Node {
                 ("ALLBACK_LOG_FORMAT", format),
             ]);
         }
-        let (options, workers) = (&cluster.options, cluster.count(Role::Worker));
+        let options = &cluster.options;
+        let workers = cluster.count(Role::Worker) + options.machines;
         let built_in = |command: &str| vec![cluster.allback.clone().into(), command.into()];
         let command = match self.role {
             Role::Bank => {

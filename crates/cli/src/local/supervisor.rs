@@ -120,12 +120,16 @@ impl Processes {
         self.0.lock().all[number].pid.inspect(|&pid| os::signal(pid, libc::SIGKILL))
     }
 
-    /// Asks every process to stop, and waits until all have.
-    pub fn drain(&self) {
+    /// Asks every process to stop.
+    pub fn give_notice(&self) {
         let mut state = self.0.lock();
         state.restarting = Restarting::Never;
         state.running.keys().for_each(|&pid| os::signal(pid, libc::SIGTERM));
-        drop(state);
+    }
+
+    /// Asks every process to stop, and waits until all have.
+    pub fn drain(&self) {
+        self.give_notice();
         while !self.0.lock().running.is_empty() {
             thread::sleep(Duration::from_millis(10));
         }

@@ -53,6 +53,25 @@ fn uts_is_exact_while_workers_and_leaders_are_killed() {
     assert!(number(&report, "tasks_requeued") > 0.0, "{report}");
 }
 
+/// A short `weather` of these kinds, which must end with the right answer and leave nothing behind.
+#[track_caller]
+fn weather(kinds: &str) -> Value {
+    let turn = Turn::take();
+    let size = "--machines 6 --slots 4 --seconds 4 --task-ms 50 --table-bytes 10KB..3MB";
+    let mut command = allback(&format!("bench weather --kinds {kinds} {size} --seed 2 --json"));
+    let report = run(command.env("TMPDIR", turn.path(""))).json();
+    assert_eq!((&report["tasks"], &report["correct"]), (&1920.into(), &true.into()), "{report}");
+    assert_eq!(std::fs::read_dir(turn.path("")).unwrap().count(), 0);
+    report
+}
+
+#[test]
+fn calm_weather_takes_no_less_than_its_bound() {
+    let report = weather("calm");
+    assert!((3.5..4.5).contains(&number(&report, "bound_seconds")), "{report}");
+    assert!(number(&report, "over_bound") >= 1.0, "{report}");
+}
+
 #[test]
 fn shapes_give_the_answers_of_their_walks() {
     // These seeds have small tables, and between them every kind of scope, of key and of read.

@@ -12,8 +12,8 @@ use serde_json::Value;
 
 pub use self::report::{BankLoad, Report};
 use self::watch::Watch;
-use crate::Workload;
 use crate::answer::{Answer, TASKS, counter};
+use crate::{Fleet, Machine, Workload};
 
 /// One run of a workload on a cluster.
 pub struct Bench<'a> {
@@ -22,6 +22,8 @@ pub struct Bench<'a> {
     watch: Watch,
     report: Report,
     jobs: Vec<Job>,
+    /// Those that the workload has started. They stay until their tables are seen to be freed.
+    machines: Vec<Box<dyn Machine>>,
 }
 
 /// Is told how a run is going.
@@ -34,6 +36,10 @@ pub trait Observer {
     fn say(&mut self, _line: &str) {}
     /// The workload's last job has its verdict.
     fn ended(&mut self);
+    /// What starts machines for this cluster, if anything can.
+    fn fleet(&self) -> Option<Box<dyn Fleet>> {
+        None
+    }
 }
 
 /// Why a run has no report. A wrong answer is in the report instead.
@@ -42,8 +48,8 @@ pub enum BenchError {
     /// No workload has that size.
     #[error("{0}")]
     Size(&'static str),
-    /// A plain measurement of this machine failed.
-    #[error("cannot measure this machine: {0}")]
+    /// A plain measurement failed, or a process could not be started.
+    #[error("cannot measure on this machine: {0}")]
     Measuring(#[from] std::io::Error),
     /// The cluster refused something.
     #[error(transparent)]
@@ -59,19 +65,20 @@ impl<'a> Bench<'a> {
         observer: &'a mut dyn Observer,
     ) -> Result<Report, BenchError> {
         let start = whole_status(client)?;
-        let report = Report {
+        let mut report = Report {
             workload: workload.name(),
             seed,
             verdict: "done",
             correct: true,
-            workers: watch::workers(&start).count() as u64,
-            slots: watch::workers(&start).map(|worker| u64::from(worker.slots)).sum(),
             ..Report::default()
         };
+        report.count_workers(&start);
         let watch = Watch::new(client.clone(), start);
-        let mut bench = Bench { client, observer, watch, report, jobs: Vec::new() };
+        let mut bench =
+            Bench { client, observer, watch, report, jobs: Vec::new(), machines: Vec::new() };
         match workload {
             Workload::Search(search) => search.run(&mut bench),
+            Workload::Weather(weather) => weather.run(&mut bench),
             Workload::Shapes(shapes) => shapes.run(&mut bench),
             Workload::Scatter(scatter) => scatter.run(&mut bench),
             Workload::Chain(chain) => chain.run(&mut bench),
@@ -201,6 +208,30 @@ impl<'a> Bench<'a> {
             workers if workers.is_empty() => Err(BenchError::Size("the cluster has no workers")),
             workers => Ok(workers),
         }
+    }
+
+    pub(crate) fn fleet(&self) -> Option<Box<dyn Fleet>> {
+        self.observer.fleet()
+    }
+
+    /// Waits for the workers that the workload has started.
+    pub(crate) fn wait_for_workers(&mut self, count: usize) -> Result<(), BenchError> {
+        let status = self.wait_until(|status| watch::workers(status).count() >= count)?;
+        self.report.count_workers(&status);
+        if self.report.workers < count as u64 {
+            return Err(std::io::Error::other("not all of the workers have joined").into());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn keep(&mut self, machines: Vec<Box<dyn Machine>>) {
+        self.machines = machines;
+    }
+
+    /// Notes that a job which had to finish was cancelled instead.
+    pub(crate) fn gave_up(&mut self, patience: Duration) {
+        self.report.verdict = Verdict::Cancelled.word();
+        self.problem(format!("the job had no verdict after {patience:?}"));
     }
 
     /// Waits until what is left of the last job's tables is too little to disturb the next job.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use allback::status::JobStatus;
+use allback::status::{ClusterStatus, JobStatus};
 use serde::Serialize;
 use serde_json::Value;
 
+use super::watch::workers;
 use crate::answer::Answer;
 
 /// What a workload came to. Where it has several jobs, they are added up.
@@ -81,6 +82,11 @@ impl Report {
     /// Adds a figure.
     pub fn figure(&mut self, name: &'static str, value: impl Into<Value>) {
         self.figures.insert(name, value.into());
+    }
+
+    pub(super) fn count_workers(&mut self, status: &ClusterStatus) {
+        self.workers = workers(status).count() as u64;
+        self.slots = workers(status).map(|worker| u64::from(worker.slots)).sum();
     }
 
     pub(super) fn problem(&mut self, problem: String) {

@@ -1,0 +1,164 @@
+//! Makes a forecast come true: starts machines, gives them notice, and destroys them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use super::forecast::{Forecast, Stay};
+use super::tasks::{HEALTH_VARIABLE, TASK_MEMORY};
+
+/// What a machine has beyond its tasks' memory, for the worker itself.
+const WORKER_MEMORY: u64 = 80_000_000;
+/// A machine is lost once it has been over its memory for so long.
+const THRASHING: Duration = Duration::from_millis(200);
+const NOTICE: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(20);
+
+/// Starts machines for a cluster.
+pub trait Fleet: Send {
+    /// How many slots each has.
+    fn slots(&self) -> u32;
+    /// Starts one, with a folder and a cache of its own.
+    fn start(&self, spec: MachineSpec) -> io::Result<Box<dyn Machine>>;
+}
+
+/// What sets one machine apart.
+pub struct MachineSpec {
+    /// No other has it.
+    pub name: String,
+    /// Its failure domain.
+    pub domain: String,
+    /// More variables for its worker.
+    pub env: Vec<(&'static str, String)>,
+}
+
+/// A group of processes. Dropping it kills them, and deletes their folder.
+pub trait Machine: Send {
+    /// Sends SIGTERM to its worker.
+    fn give_notice(&self);
+    /// Whether that has ended.
+    fn has_left(&self) -> bool;
+    /// The memory of its processes, without the files that they map.
+    fn memory(&self) -> u64;
+}
+
+/// The machines of a forecast, before its clock starts.
+pub struct Storm {
+    fleet: Box<dyn Fleet>,
+    /// The last to come is first.
+    coming: Vec<Stay>,
+    present: Vec<Present>,
+    started: u64,
+    aftermath: Aftermath,
+}
+
+/// A storm that goes on in the background.
+pub struct Raging {
+    is_over: Arc<AtomicBool>,
+    thread: JoinHandle<io::Result<Aftermath>>,
+}
+
+#[derive(Default)]
+pub struct Aftermath {
+    /// Those that are left.
+    pub machines: Vec<Box<dyn Machine>>,
+    /// How many went as forecast.
+    pub gone: u64,
+    /// How many of those were still there at the end of their notice.
+    pub notices_run_out: u64,
+    pub lost_to_memory: u64,
+}
+
+struct Present {
+    machine: Box<dyn Machine>,
+    stay: Stay,
+    notified: Option<Instant>,
+    last_within_memory: Instant,
+}
+
+impl Storm {
+    /// Starts the machines that are there from the beginning.
+    pub fn gather(fleet: Box<dyn Fleet>, forecast: &Forecast) -> io::Result<Storm> {
+        let mut coming = forecast.stays.clone();
+        coming.sort_by(|a, b| b.time.start.total_cmp(&a.time.start));
+        let (present, started, aftermath) = Default::default();
+        let mut storm = Storm { fleet, coming, present, started, aftermath };
+        storm.advance(0.0)?;
+        Ok(storm)
+    }
+
+    pub fn start(mut self, began: Instant) -> Raging {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let told = is_over.clone();
+        let thread = thread::spawn(move || {
+            while !told.load(Relaxed) {
+                self.advance(began.elapsed().as_secs_f64())?;
+                thread::sleep(TICK);
+            }
+            let machines = self.present.into_iter().map(|it| it.machine).collect();
+            Ok(Aftermath { machines, ..self.aftermath })
+        });
+        Raging { is_over, thread }
+    }
+
+    fn advance(&mut self, now: f64) -> io::Result<()> {
+        let Storm { present, coming, aftermath, .. } = self;
+        present.retain_mut(|it| {
+            if it.machine.memory() <= TASK_MEMORY + WORKER_MEMORY {
+                it.last_within_memory = Instant::now();
+            } else if it.last_within_memory.elapsed() > THRASHING {
+                aftermath.lost_to_memory += 1;
+                coming.extend(it.notified.is_none().then(|| it.stay.clone()));
+                return false;
+            }
+            if now < it.stay.time.end {
+                return true;
+            }
+            if it.stay.gets_notice {
+                let notified = it.notified.get_or_insert_with(|| {
+                    it.machine.give_notice();
+                    Instant::now()
+                });
+                if !it.machine.has_left() {
+                    if notified.elapsed() < NOTICE {
+                        return true;
+                    }
+                    aftermath.notices_run_out += 1;
+                }
+            }
+            aftermath.gone += 1;
+            false
+        });
+        while let Some(stay) = self.coming.pop_if(|stay| stay.time.start <= now) {
+            self.add(stay)?;
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, stay: Stay) -> io::Result<()> {
+        let name = format!("machine-{}", self.started);
+        self.started += 1;
+        let machine = self.fleet.start(MachineSpec {
+            domain: stay.zone.map_or(name.clone(), |zone| format!("zone-{zone}")),
+            name,
+            env: vec![
+                (HEALTH_VARIABLE, format!("{:?}", stay.health)),
+                // It stands for the machine's size, which a real worker finds out by itself.
+                ("ALLBACK_TASK_MEMORY", TASK_MEMORY.to_string()),
+            ],
+        })?;
+        let last_within_memory = Instant::now();
+        self.present.push(Present { machine, stay, notified: None, last_within_memory });
+        Ok(())
+    }
+}
+
+impl Raging {
+    pub fn end(self) -> io::Result<Aftermath> {
+        self.is_over.store(true, Relaxed);
+        self.thread.join().expect("the storm's thread has panicked")
+    }
+}

@@ -1,0 +1,141 @@
+//! `weather`: a wide search on a fleet that is never healthy, timed against the slots that were there.
+
+mod fleet;
+mod forecast;
+mod tasks;
+
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use allback::Client;
+use allback::status::Verdict;
+use clap::ValueEnum;
+
+use self::fleet::Storm;
+pub use self::fleet::{Fleet, Machine, MachineSpec};
+use self::forecast::Forecast;
+use self::tasks::Tree;
+pub use self::tasks::{Goal, Hog};
+use crate::{Bench, BenchError, ByteRange};
+
+/// A run is given up after so many times the seconds of a healthy fleet.
+const PATIENCE: f64 = 8.0;
+
+/// The size of a `weather`, and what befalls its machines.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Weather {
+    /// What befalls the fleet [default: all of it]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    pub kinds: Vec<Kind>,
+    /// How many machines there are at a time. Each has --slots, or 8
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(6..=1000))]
+    pub machines: u16,
+    /// How long the search would keep a healthy fleet busy
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..=3600))]
+    pub seconds: u16,
+    /// The mean time that a task takes, in milliseconds
+    #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..))]
+    pub task_ms: u32,
+    /// The sizes of the tables
+    #[arg(long, value_name = "MIN..MAX", default_value = "100KB..5MB")]
+    pub table_bytes: ByteRange,
+}
+
+/// One kind of trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// Nothing
+    Calm,
+    /// Machines come and go, four in five with notice
+    Churn,
+    /// One of three zones goes without notice. For every other seed it never returns
+    Pool,
+    /// A random third gets notice at once, and is replaced
+    Notice,
+    /// One machine in 20 fails every task at once
+    Broken,
+    /// One machine in 12 is 30 times slower
+    Slow,
+    /// For a while, every task fails everywhere
+    Outage,
+    /// Tasks take 5 to 200 MB, of the 320 MB that a machine has for them
+    Memory,
+    /// The task of a second job grows without end
+    Hog,
+}
+
+impl Weather {
+    pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
+        let no_fleet = BenchError::Size("weather starts its own machines, and cannot --join");
+        let fleet = bench.fleet().ok_or(no_fleet)?;
+        let slots = u64::from(fleet.slots());
+        let forecast = Forecast::draw(self, bench.seed());
+        let tasks = slots * u64::from(self.machines) * u64::from(self.seconds) * 1000
+            / u64::from(self.task_ms);
+        let mut tree = Tree {
+            seed: bench.seed(),
+            mean: Duration::from_millis(self.task_ms.into()),
+            table_bytes: self.table_bytes,
+            takes_memory: self.has(Kind::Memory),
+            outage: None,
+        };
+        let walk = tree.walk(tasks.max(1));
+
+        let storm = Storm::gather(fleet, &forecast)?;
+        bench.wait_for_workers(self.machines.into())?;
+        let (began, date) = (Instant::now(), SystemTime::now());
+        let dated = |seconds| date + Duration::from_secs_f64(seconds);
+        tree.outage = forecast.outage.as_ref().map(|it| (dated(it.start), dated(it.end)));
+        let storm = storm.start(began);
+        let patience = Duration::from_secs_f64(self.horizon());
+        let client = bench.client().clone();
+        let hog = forecast.hog.map(|at| thread::spawn(move || run_hog(&client, at)));
+
+        let job = bench.run_job_within(&tree.root(tasks.max(1)), walk.answer, patience)?;
+        if let Some(hog) = hog {
+            match hog.join().expect("it only waits for its job")? {
+                Ok(time) => bench.figure("hog_seconds", time.as_secs_f64()),
+                Err(problem) => bench.problem(problem),
+            }
+        }
+        let aftermath = storm.end()?;
+        bench.keep(aftermath.machines);
+        if job.is_none() {
+            bench.gave_up(patience);
+        }
+        let by_slots = forecast.time_for(walk.work.as_secs_f64() / slots as f64);
+        let bound = by_slots.max(walk.longest_path.as_secs_f64());
+        bench.figure("bound_seconds", bound);
+        bench.figure("over_bound", bench.seconds() / bound);
+        bench.figure("machines_gone", aftermath.gone);
+        bench.figure("machines_lost_to_memory", aftermath.lost_to_memory);
+        bench.figure("notices_run_out", aftermath.notices_run_out);
+        Ok(())
+    }
+
+    fn has(&self, kind: Kind) -> bool {
+        self.kinds.is_empty() || self.kinds.contains(&kind)
+    }
+
+    /// The second at which the run is given up.
+    fn horizon(&self) -> f64 {
+        (f64::from(self.seconds) * PATIENCE).max(60.0)
+    }
+}
+
+/// Submits the job that grows, and gives the time that it took to fail, or what went wrong instead.
+fn run_hog(client: &Client, at: f64) -> Result<Result<Duration, String>, allback::Error> {
+    const PATIENCE: Duration = Duration::from_secs(60);
+    thread::sleep(Duration::from_secs_f64(at));
+    let began = Instant::now();
+    let job = client.submit(&format!("hog-{:012x}", fastrand::u64(..1 << 48)), &Hog)?;
+    let verdict = job.wait_timeout(PATIENCE)?.verdict;
+    let time = began.elapsed();
+    job.cancel().and_then(|()| job.wait()).and_then(|_| job.delete())?;
+    let names_the_cause = |text: &str| text.contains("weather.hog") && text.contains("memory");
+    Ok(match verdict {
+        Some(failed @ Verdict::Failed { .. }) if names_the_cause(&failed.to_string()) => Ok(time),
+        Some(verdict) => Err(format!("the job that grows without end: {verdict}")),
+        None => Err(format!("the job that grows without end has no verdict after {PATIENCE:?}")),
+    })
+}
