@@ -38,3 +38,16 @@ an otherwise idle 32-core machine, with workers of one slot, from the client's s
 | van der Waerden, 5, 178 | 21.2 to 21.5 | 4.3 | 4.6 to 4.8 | 21.6 |
 
 The price is that the unsplit solver starts over if its worker dies, and that on formulas like the adder the other slots work in vain.
+
+## Reading DIMACS
+
+Our own reader ignored the header's counts, as many solvers do. But a file that is cut short at a line's end, or whose lines lack their 0, is still a formula, with fewer or longer clauses.
+So `cubes` said `SATISFIABLE` of an unsatisfiable one, and a stray 0 at the end made it say the opposite. Only the count of clauses shows either.
+
+| reader | counts | |
+|---|---|---|
+| `rustsat` 0.7 | not tried | It takes each line for one clause, so a clause over two lines would be misread |
+| `varisat-dimacs` 0.2 | not tried | Its author's later library is the next row |
+| **`flussab-cnf` 0.3** | held, but for a count of 0, which we check | Its errors have a line and a column. It wants a line's end after each clause, so we put one there first: line numbers are then too high in a file whose clauses share lines |
+
+`niffler` undoes gzip and xz by the first bytes, and `encoding_rs` a byte order mark. The price is that a file whose header is merely wrong is now refused too: nothing tells it from a damaged one.

@@ -1,10 +1,12 @@
 //! Cube-and-conquer SAT solving with CaDiCaL. `README.md` shows how to run it.
 
 mod cube;
+mod dimacs;
 mod formula;
 mod problems;
 mod split;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -21,7 +23,7 @@ use crate::formula::{Formula, Literal};
 enum Command {
     /// Run a worker
     Worker(Box<WorkerOptions>),
-    /// Solve a DIMACS file. Exits with 10 if it has a model, and 20 if it has none
+    /// Solve a DIMACS file, plain, gz or xz. Exits with 10 if it has a model, and 20 if it has none
     Solve {
         file: PathBuf,
         /// Split a cube that takes more conflicts than this
@@ -57,7 +59,7 @@ fn main() -> Result<ExitCode> {
             cubes.task::<Race>().task::<Whole>().run(*options)?
         }
         Command::Solve { file, conflicts, cubes_only, cluster } => {
-            let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+            let formula = read(&file)?;
             return Ok(report(solve(&formula, conflicts, cubes_only, &Client::connect(cluster)?)?));
         }
         Command::Alone { file } => {
@@ -75,7 +77,8 @@ fn main() -> Result<ExitCode> {
 }
 
 fn read(file: &Path) -> Result<Formula> {
-    Formula::parse(&String::from_utf8_lossy(&std::fs::read(file)?))
+    let formula = File::open(file).map_err(Into::into).and_then(dimacs::read);
+    formula.with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// A model, or `None` if there is none.
