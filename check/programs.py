@@ -135,15 +135,15 @@ def write_solver(folder, answer):
 
 
 PROVER = r"""
-echo allback 1 root leaf large
-while read -r _ type _ _ n; do
+echo allback 2 root leaf large
+while read -r _ id type _ _ n; do
     case $type:$n in
-    root:*) for i in 1 2 3 4 5 6 7 8 9 10 11 12; do echo "spawn leaf key=0 : $i"; done; answer=done ;;
+    root:*) for i in 1 2 3 4 5 6 7 8 9 10 11 12; do echo "$id spawn leaf key=0 : $i"; done; answer=done ;;
     leaf:3) answer='error : the solver failed\ndone' ;;
     leaf:*) answer=done ;;
     large:*) answer='emit : 18446744073709551617\ndone' ;;
     esac
-    printf "$answer\n"
+    printf "$answer\n" | sed "s/^/$id /"
 done
 """
 

@@ -72,6 +72,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [Python](python.md): how thin a layer can be.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.
+- [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.

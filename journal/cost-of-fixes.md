@@ -54,7 +54,7 @@ The same again, but on 32 cores, and with `prove` on 256 slots a worker. Only th
 | `library` | 4.49 s | 4.39 s | 0.98 |
 
 They took 13% more processor time. The search with large tables used 46% of its slots, against 49%; that is on one machine, and no measure of the customer's fleet.
-A prover that is not seen to be at rest, and does not say `begin`, is now [started anew for each task](bugs/prover-late-line.md): 72 ms against about 1, for one with a pool of processes.
+Until [lines were numbered](numbered-lines.md), a prover that was not seen to be at rest, and did not say `begin`, was started anew for each task: 72 ms against about 1, for one with a pool of processes.
 A run that spawns 1 GiB of children in a scope now [sends them ahead](bugs/huge-scope.md). Two at once took 35 s on three cores, even though the scope was then undone. [That no longer happens](bugs/huge-scope.md#a-scope-that-was-undone-cost-a-gigabyte) to one that is undone.
 
 ## At 819768e9

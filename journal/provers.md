@@ -6,9 +6,8 @@ Only a crash that names a task may count toward failing it. A process that runs 
 killed it, so each slot has its own prover and gives it one task at a time.
 
 That leaves a race. A prover may exit just after `done`, by design or by the OOM killer, while the next task is already on
-its way. Asking first whether it is alive does not close that. So its input and output are a Unix socket and not pipes: when
-a peer ends with input unread, Linux reports a reset and not an end of file. A reset before the prover has said anything
-means that it never saw the task, which then goes to a fresh process uncharged. A fresh process is always charged, or a
+its way. Asking first whether it is alive does not close that. So a task of which a used prover has said nothing
+[goes to a fresh process](numbered-lines.md) uncharged. A fresh process is always charged, or a
 prover that never reads would loop for ever. The test is a chain of 51 tasks on a prover that exits after each.
 
 A prover that cannot start is the machine's fault. Charging that would let one bad machine fail every job, hence

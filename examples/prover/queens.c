@@ -24,6 +24,9 @@ struct attacks {
     uint32_t mask[MAX_N][MAX_N];
 };
 
+/* The number of the running task, with which each of our lines begins. */
+static int id;
+
 /* Flushes what we have said, and reads the worker's next line. */
 static char *hear(void) {
     static char *line;
@@ -41,7 +44,7 @@ static void die(const char *what) {
 static void board(const char *arguments) {
     int n = atoi(arguments), table;
     if (n < 1 || n > MAX_N) {
-        printf("error : a board has 1 to %d rows, not %d\n", MAX_N, n);
+        printf("%d error : a board has 1 to %d rows, not %d\n", id, MAX_N, n);
         return;
     }
     struct attacks attacks = {.n = n};
@@ -51,16 +54,16 @@ static void board(const char *arguments) {
                 if (other == column || abs(other - column) == d)
                     attacks.mask[column][d] |= 1u << other;
 
-    printf("put %zu\n", sizeof attacks);
+    printf("%d put %zu\n", id, sizeof attacks);
     fwrite(&attacks, sizeof attacks, 1, stdout);
     if (sscanf(hear(), "table %d", &table) != 1) die("put");
-    printf("spawn place tables=%d :\ndone\n", table);
+    printf("%d spawn place tables=%d :\n%d done\n", id, table, id);
 }
 
 static const struct attacks *map_attacks(int table) {
     char path[256];
     size_t len;
-    printf("map %d\n", table);
+    printf("%d map %d\n", id, table);
     if (sscanf(hear(), "file %*s %zu %255s", &len, path) != 2) die("map");
     int file = open(path, O_RDONLY);
     void *bytes = mmap(NULL, len, PROT_READ, MAP_SHARED, file, 0);
@@ -94,23 +97,23 @@ static void place(const char *arguments) {
 
     const struct attacks *attacks = map_attacks(0);
     if (attacks->n - row <= ROWS_IN_ONE_TASK) {
-        printf("add solutions %lu\n", count(attacks, queens, row));
+        printf("%d add solutions %lu\n", id, count(attacks, queens, row));
     } else {
         for (uint32_t left = free_squares(attacks, queens, row); left; left &= left - 1) {
-            printf("spawn place tables=0 :");
+            printf("%d spawn place tables=0 :", id);
             for (uint32_t above = 0; above < row; above++) printf(" %d", queens[above]);
             printf(" %d\n", __builtin_ctz(left));
         }
     }
     munmap((void *)attacks, sizeof *attacks);
-    puts("done");
+    printf("%d done\n", id);
 }
 
 int main(void) {
-    puts("allback 1 board place");
+    puts("allback 2 board place");
     for (;;) {
         char type[16], *task = hear();
-        if (sscanf(task, "task %15s", type) != 1) die("task");
+        if (sscanf(task, "task %d %15s", &id, type) != 2) die("task");
         const char *arguments = strstr(task, " : ") + 3;
         if (strcmp(type, "board") == 0)
             board(arguments);

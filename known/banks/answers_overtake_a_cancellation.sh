@@ -1,18 +1,18 @@
 # A task emits 1 MB and cancels its scope while that scope's home stands still. Four goals of 1 MB that it waits for finish afterwards, and fail the job.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 \$@
-while read -r _ type _; do
+echo allback 2 \$@
+while read -r _ id type _; do
     case \$type in
-    root) printf 'scope then : 0\nspawn decide : 0\n%s\nend\n' "\$(seq -f 'wait %g goal : 0' 4)" ;;
+    root) printf "\$id scope then : 0\n\$id spawn decide : 0\n%s\n\$id end\n" "\$(seq -f "\$id wait %g goal : 0" 4)" ;;
     decide | goal)
         echo >>"$top/began"
         until [ -e "$top/go-\$type" ]; do sleep 0.2; done
-        printf 'emit : "%01000000d"\n' 0
-        [ \$type = goal ] || printf 'cancel\nadd decided 1\n'
+        printf "\$id emit : \"%01000000d\"\n" 0
+        [ \$type = goal ] || printf "\$id cancel\n\$id add decided 1\n"
         ;;
     esac
-    echo done
+    echo \$id done
 done
 END
 touch "$top/began"

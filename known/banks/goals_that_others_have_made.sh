@@ -1,20 +1,20 @@
 # A wait takes its task to the bank of the job's goals after its run, though the goal has finished. So does a tag that was seen.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root again leaf
-while read -r _ type _; do
+echo allback 2 root again leaf
+while read -r _ id type _; do
     case \$type in
     root) then=again digits=1 ;;
     again) then=leaf digits=400000 ;;
     *) then= ;;
     esac
     if [ -n "\$then" ]; then
-        echo "scope \$then : 0"
-        for n in \$(seq 120); do printf "wait g\$n leaf : \"%0\${digits}d\"\n" 0; done
-        echo end
+        echo "\$id scope \$then : 0"
+        for n in \$(seq 120); do printf "\$id wait g\$n leaf : \"%0\${digits}d\"\n" 0; done
+        echo \$id end
     fi
     date +%s%3N >>"$top/ran"
-    echo done
+    echo \$id done
 done
 END
 narrow_link 32mbit

@@ -2,19 +2,18 @@
 # that waits for them fails the job. It is done if the late ways cancel too (LATE=cancel).
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 \$@
-while read -r _ type _ _ n; do
-    echo begin
+echo allback 2 \$@
+while read -r _ id type _ _ n; do
     case \$type in
-    root) printf 'scope then : 0\n%s\nend\n' "\$(seq 5 | sed 's/.*/wait & goal : &/')" ;;
-    goal) printf 'spawn first%d : 0\nspawn late%d : 0\n' \$n \$n ;;
+    root) printf "\$id scope then : 0\n%s\n\$id end\n" "\$(seq 5 | sed "s/.*/\$id wait & goal : &/")" ;;
+    goal) printf "\$id spawn first%d : 0\n\$id spawn late%d : 0\n" \$n \$n ;;
     first? | late?)
         echo >>"$top/began"
         until [ -e "$top/go-\${type%?}" ]; do sleep 0.05; done
-        if [ \${type%?} = first ]; then echo cancel; else printf 'emit : "%0900000d"\n' 0 && echo ${LATE:-add late 1}; fi
+        if [ \${type%?} = first ]; then echo \$id cancel; else printf "\$id emit : \"%0900000d\"\n" 0 && echo \$id ${LATE:-add late 1}; fi
         ;;
     esac
-    echo done
+    echo \$id done
 done
 END
 touch "$top/began"

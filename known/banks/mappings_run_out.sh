@@ -11,12 +11,11 @@ __attribute__((constructor)) static void take(void) {
 }
 END
 cat >"$top/prover" <<END
-echo allback 1 more
-while read -r _ _ _ _ n; do
-    echo begin
-    if [ \$n = 0 ]; then touch "$top/grown"; else echo "spawn more : \$((n - 1))"; fi
-    yes "spawn leaf : \$(printf %04000d 0)" | head -100
-    echo done
+echo allback 2 more
+while read -r _ id _ _ _ n; do
+    if [ \$n = 0 ]; then touch "$top/grown"; else echo "\$id spawn more : \$((n - 1))"; fi
+    yes "\$id spawn leaf : \$(printf %04000d 0)" | head -100
+    echo \$id done
 done
 END
 export ALLBACK_JOIN=127.0.0.1:7400

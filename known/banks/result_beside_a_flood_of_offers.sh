@@ -1,17 +1,16 @@
 # Offers overtake other work, and take half of a link of 2 MB/s. So three results of 900 KB are late, more so than beside a job that emits as much (FLOOD=emit).
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 flood root
-while read -r _ type _ _ n; do
-    echo begin
+echo allback 2 flood root
+while read -r _ id type _ _ n; do
     if [ \$type = flood ]; then
-        if [ "${FLOOD:-}" ]; then printf '${FLOOD:-} : "%0200000d"\n' 0; else printf "offer max best \$n"' : "%0200000d"\n' 0; fi
-        echo "spawn flood : \$((n + 1))"
+        if [ "${FLOOD:-}" ]; then printf \$id' ${FLOOD:-} : "%0200000d"\n' 0; else printf "\$id offer max best \$n"' : "%0200000d"\n' 0; fi
+        echo "\$id spawn flood : \$((n + 1))"
         touch "$top/began" && sleep 0.02
     else
-        printf 'emit : "%0900000d"\n' 1 2 3
+        printf "\$id emit : \"%0900000d\"\n" 1 2 3
     fi
-    echo done
+    echo \$id done
 done
 END
 narrow_link 16mbit

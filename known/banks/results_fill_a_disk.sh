@@ -1,10 +1,10 @@
 # A job emits 200 MB, which is within its limit. Its bank's only replica has a disk of 150 MB, and ends.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'
-echo allback 1 root leaf
-while read -r _ type _; do
-    if [ "$type" = root ]; then yes 'spawn leaf : 0' | head -200; else printf 'emit : "%01000000d"\n' 0; fi
-    echo done
+echo allback 2 root leaf
+while read -r _ id type _; do
+    if [ "$type" = root ]; then yes "$id spawn leaf : 0" | head -200; else printf "$id emit : \"%01000000d\"\n" 0; fi
+    echo $id done
 done
 END
 mkdir "$top/b" && mount -t tmpfs -o size=150m tmpfs "$top/b" || exit 2

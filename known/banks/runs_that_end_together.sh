@@ -2,14 +2,14 @@
 # those. Here all nodes share one slow link.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root parent leaf
-while read -r _ type task; do
+echo allback 2 root parent leaf
+while read -r _ id type task; do
     case \$type in
-    root) for n in \$(seq 16); do echo "spawn parent : \$n"; done ;;
-    parent) printf 'once tag%s leaf : %0400000d\nbest none\n' "\$\$" 0 && read -r _ && sleep 3 ;;
+    root) for n in \$(seq 16); do echo "\$id spawn parent : \$n"; done ;;
+    parent) printf "\$id once tag%s leaf : %0400000d\n\$id best none\n" "\$\$" 0 && read -r _ && sleep 3 ;;
     esac
     date +%s%3N >>"$top/times"
-    echo done
+    echo \$id done
 done
 END
 ip link set lo mtu 1500 || exit 2

@@ -2,14 +2,14 @@
 # and whose syncs take 2 s. The first try is called off after 4 s, but the next has more patience.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root step after
-while read -r _ type _; do
+echo allback 2 root step after
+while read -r _ id type _; do
     date +%s%3N >>"$top/times"
     case \$type in
-    root) printf 'scope after : 0\nspawn step : 0\nend\n' ;;
-    step) sleep 0.1 && [ ! -e "$top/enough" ] && echo 'spawn step : 0' ;;
+    root) printf "\$id scope after : 0\n\$id spawn step : 0\n\$id end\n" ;;
+    step) sleep 0.1 && [ ! -e "$top/enough" ] && echo "\$id spawn step : 0" ;;
     esac
-    echo done
+    echo \$id done
 done
 END
 for bank in 0 1 2; do slow_bank $bank 1; done

@@ -1,7 +1,7 @@
 # All disks are slow when the leader dies, and then all recover but that of the first candidate. That is in the middle
 # of their third write, so the others still go by their slow pace. A job takes no time if all recover (STAYS=0).
 . "$(dirname "$0")/../rig.sh"
-printf 'echo allback 1 root\nwhile read -r _; do echo done; done\n' >"$top/prover"
+printf 'echo allback 2 root\nwhile read -r _ id _; do echo $id done; done\n' >"$top/prover"
 slow_bank 0 5
 "$ALLBACK" worker --dir "$top/w" -- sh "$top/prover" >/dev/null 2>&1 &
 pids="$pids $!"

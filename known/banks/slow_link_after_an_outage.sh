@@ -2,16 +2,16 @@
 # and afterwards nothing runs until the link has carried nearly all of them.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root leaf
-while read -r _ type _; do
+echo allback 2 root leaf
+while read -r _ id type _; do
     if [ "\$type" = root ]; then
         touch "$top/began" && sleep 3
-        for _ in \$(seq 8); do echo 'spawn leaf : 0'; done
+        for _ in \$(seq 8); do echo "\$id spawn leaf : 0"; done
     else
-        printf 'emit : "%0900000d"\n' 0
+        printf "\$id emit : \"%0900000d\"\n" 0
     fi
     date +%s%3N >>"$top/times"
-    echo done
+    echo \$id done
 done
 END
 narrow_link 4mbit

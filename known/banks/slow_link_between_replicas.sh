@@ -2,12 +2,12 @@
 # Here all nodes share one slow link.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root leaf
-while read -r _ type task; do
+echo allback 2 root leaf
+while read -r _ id type task; do
     # The answer comes once the line before has been obeyed.
-    [ "\$type" = leaf ] || { printf 'once tag leaf : %01000000d\nbest none\n' 0 && read -r _; }
+    [ "\$type" = leaf ] || { printf "\$id once tag leaf : %01000000d\n\$id best none\n" 0 && read -r _; }
     date +%s%3N >"$top/\$type"
-    echo done
+    echo \$id done
 done
 END
 ip link set lo mtu 1500 || exit 2

@@ -2,10 +2,10 @@
 # in memory. Here 160 MB at 20 MB/s stand for gigabytes on a real disk.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'
-echo allback 1 root leaf
-while read -r _ type _; do
-    [ "$type" = leaf ] || printf 'spawn unknown : %01000000d\n' $(seq 20)
-    echo done
+echo allback 2 root leaf
+while read -r _ id type _; do
+    [ "$type" = leaf ] || printf "$id spawn unknown : %01000000d\n" $(seq 20)
+    echo $id done
 done
 END
 cc -shared -fPIC -o "$top/slow.so" -xc - <<END || exit 2

@@ -2,12 +2,11 @@
 # that job has every turn, and the newest of three gets none. It does without the restarts (RESTARTS=0).
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 endless short
-while read -r _ type _; do
-    echo begin
-    [ \$type = short ] || { sleep 2 && echo 'spawn endless : 0'; }
+echo allback 2 endless short
+while read -r _ id type _; do
+    [ \$type = short ] || { sleep 2 && echo "\$id spawn endless : 0"; }
     echo >>"$top/\$type"
-    echo done
+    echo \$id done
 done
 END
 one_bank 1

@@ -20,14 +20,14 @@ int main(int count, char **words) {
 END
 cat >"$top/prover" <<'END'
 import os, sys
-print("allback 1 start", flush=True)
+print("allback 2 start", flush=True)
 problem = b"x" * (60 << 20)
 for line in sys.stdin:
     os.mkfifo(fifo := f"{sys.argv[1]}/fifo{os.getpid()}")
     os.system(f"(sleep 1; : >{fifo}) &")
     os.posix_spawnp("true", ["true"], os.environ, file_actions=[(os.POSIX_SPAWN_OPEN, 0, fifo, 0, 0)])
     os.wait()
-    print("done", flush=True)
+    print(line.split()[1], "done", flush=True)
 END
 up --workers 1 --banks 1 -- "$top/forbid" "$ALLBACK" worker --slots 1 --prover-memory 100MiB -- python "$top/prover" "$top"
 ends 30 start 0 || exit 2

@@ -1,16 +1,16 @@
 # A worker whose disks have been quick so far lets a put of up to 2.25 MiB return, and the verdict then waits for the disks.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 root
-while read -r _; do
-    printf 'put 2000000\n%02000000d' 1
+echo allback 2 root
+while read -r _ id _; do
+    printf "\$id put 2000000\n%02000000d" 1
     read -r _ first
     sleep 1 && touch "$top/slow"
-    printf 'put 2000000\n%02000000d' 0
+    printf "\$id put 2000000\n%02000000d" 0
     read -r _ table
-    echo "emit tables=\$table : 1"
+    echo "\$id emit tables=\$table : 1"
     date +%s%3N >"$top/ended"
-    echo done
+    echo \$id done
 done
 END
 cc -shared -fPIC -o "$top/slow.so" -xc - <<END || exit 2

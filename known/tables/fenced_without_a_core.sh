@@ -2,17 +2,16 @@
 . "$(dirname "$0")/../rig.sh"
 head -c 500K /dev/urandom >"$top/bytes"
 cat >"$top/prover" <<END
-echo allback 1 root pass
-while read -r _ type tables _ _; do
-    echo begin
-    [ \$tables = 0 ] || { echo map 0 && read -r _; }
+echo allback 2 root pass
+while read -r _ id type tables _ _; do
+    [ \$tables = 0 ] || { echo \$id map 0 && read -r _; }
     if [ \$type = root ]; then
-        seq -f 'spawn pass key=%g : 0' $((4 * ${WORKERS:-100}))
+        seq -f "\$id spawn pass key=%g : 0" $((4 * ${WORKERS:-100}))
     elif [ ! -e "$top/stop" ]; then
-        echo "put file : $top/bytes" && read -r _ table
-        echo "spawn pass tables=\$table key=\$(date +%N) : 0"
+        echo "\$id put file : $top/bytes" && read -r _ table
+        echo "\$id spawn pass tables=\$table key=\$(date +%N) : 0"
     fi
-    echo done
+    echo \$id done
 done
 END
 up --banks 1 --workers "${WORKERS:-100}" --slots 4 --memory-budget 1GiB --cache-disk-budget 0 -- "$ALLBACK" worker -- sh "$top/prover"

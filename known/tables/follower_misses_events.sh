@@ -1,10 +1,10 @@
 # `events --follow` is paused while 30,000 tables are freed. A bank keeps 20,000 events, so it misses some, and says so.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'
-echo allback 1 make
-while read -r _; do
-    for n in $(seq 0 29999); do printf 'put 1\nx' && read -r _ && echo "emit tables=$n : 0"; done
-    echo done
+echo allback 2 make
+while read -r _ id _; do
+    for n in $(seq 0 29999); do printf "$id put 1\nx" && read -r _ && echo "$id emit tables=$n : 0"; done
+    echo $id done
 done
 END
 one_bank 1 --copies 1

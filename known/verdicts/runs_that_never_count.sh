@@ -3,20 +3,19 @@
 . "$(dirname "$0")/../rig.sh"
 printf 'emit : "%01000000d"\n' 0 >"$top/line"
 cat >"$top/prover" <<'END'
-echo allback 1 root stopped counted
-while read -r _ type _; do
-    echo begin
+echo allback 2 root stopped counted
+while read -r _ id type _; do
     case $type in
-    root) yes "spawn stopped :" | head -1000 && echo "spawn counted :" ;;
+    root) yes "$id spawn stopped :" | head -1000 && echo "$id spawn counted :" ;;
     stopped)
-        echo "limit 999 root :" && echo >>"$1/began"
+        echo "$id limit 999 root :" && echo >>"$1/began"
         flock -s "$1/gate" true
-        cat "$1/line" "$1/line" && exec sleep 999 ;;
+        sed "s/^/$id /" "$1/line" "$1/line" && exec sleep 999 ;;
     counted)
         flock -s "$1/gate" true
-        for _ in $(seq 60); do cat "$1/line"; done ;;
+        for _ in $(seq 60); do printf "$id " && cat "$1/line"; done ;;
     esac
-    echo done
+    echo $id done
 done
 END
 exec 8>"$top/gate" && flock 8 && touch "$top/began"

@@ -1,18 +1,18 @@
 # Runs that have begun go on though their job is throttled. Their waits pile up while the home of an outer scope is down.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<END
-echo allback 1 \$*
-while read -r _ type _; do
+echo allback 2 \$*
+while read -r _ id type _; do
     case \$type in
-    root) printf 'scope leaf : 0\nspawn inner : 0\nend\n' ;;
-    inner) printf 'scope leaf : 0\nspawn wide : 0\nspawn wide : 0\nspawn wide : 0\nend\n' ;;
+    root) printf "\$id scope leaf : 0\n\$id spawn inner : 0\n\$id end\n" ;;
+    inner) printf "\$id scope leaf : 0\n\$id spawn wide : 0\n\$id spawn wide : 0\n\$id spawn wide : 0\n\$id end\n" ;;
     wide)
         echo >>"$top/begun"
         until [ -e "$top/go" ]; do sleep 0.1; done
-        seq -f 'wait g%.0f leaf : "$(printf %01000d 0)"' 700000
-        echo 'add wide 1' ;;
+        seq -f "\$id wait g%.0f leaf : \"$(printf %01000d 0)\"" 700000
+        echo "\$id add wide 1" ;;
     esac
-    echo done
+    echo \$id done
 done
 END
 export ALLBACK_JOIN=127.0.0.1:7400

@@ -33,12 +33,15 @@ class Line:
         self._from, self._to = open(reading, "rb"), open(writing, "wb")  # noqa: SIM115
         self._errands: deque[_Errand] = deque()
         self._unsent, self._pid = 0, os.getpid()
+        # How each line about the running task begins.
+        self.prefix = b""
         self._turn = threading.Lock()
         self._calls: SimpleQueue[None] = SimpleQueue()
         threading.Thread(target=self._serve, name="allback", daemon=True).start()
 
     def say(self, lines: bytes, *, is_urgent: bool = False) -> None:
         """Unless they are urgent, they may wait for the next question or for the task's end."""
+        lines = self.prefix + lines[:-1].replace(b"\n", b"\n" + self.prefix) + b"\n"
         self._unsent += len(lines)
         if is_urgent or self._unsent > BUFFER_BYTES:
             self._wait_for(lines, b"", is_question=False)
@@ -47,7 +50,7 @@ class Line:
 
     def ask(self, line: bytes, data: bytes) -> list[bytes]:
         """The answer's first line, and the lines or the bytes that follow it."""
-        return self._wait_for(line, data, is_question=True)
+        return self._wait_for(self.prefix + line, data, is_question=True)
 
     def next_task(self) -> bytes:
         """Empty once the worker has gone. What is raised in here ends the process."""

@@ -84,10 +84,11 @@ def main(modules: list[str]) -> None:
         task._type = task.name, ""
     gc.freeze()
     worker.names = {word(name): name for name in TASKS}
-    worker.line.say(_line(f"allback 1 {' '.join(worker.names)}"))
+    worker.line.say(_line(f"allback 2 {' '.join(worker.names)}"))
     while line := worker.line.next_task():
         words, _, arguments = line.partition(b" : ")
-        _, name, count = words.decode().split(" ")
+        _, number, name, count = words.decode().split(" ")
+        worker.line.prefix = f"{number} ".encode()
         worker.serve(worker.names[name], _pickling.from_line(arguments), int(count))
 
 

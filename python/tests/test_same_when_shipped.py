@@ -177,7 +177,7 @@ def join_env(cluster):
 
 def test_no_json_is_taken_for_a_pickle(cluster, tmp_path):
     pickle = f"cos\nmkdir\n(V{tmp_path}/marker\ntR."
-    echo = 'echo allback 1 parrot; while read -r _ _ _ _ it; do printf "emit : %s\\ndone\\n" "$it"; done'
+    echo = 'echo allback 2 parrot; while read -r _ n _ _ _ it; do printf "$n emit : %s\\n$n done\\n" "$it"; done'
     worker = ["-m", "allback", "worker", "--slots=1", "--", "sh", "-c", echo]
     with started(*worker, env=join_env(cluster)) as prover:
         for data in [

@@ -1,5 +1,6 @@
 //! The load as a prover: a process that speaks the protocol of `docs/provers.md`, and may crash.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{Write, stdin, stdout};
 use std::os::unix::process::parent_id;
@@ -18,6 +19,11 @@ use crate::record::{self, Counted, End, Entry, RunNumber};
 
 /// The one type of task that it knows.
 pub const TASK_TYPE: &str = "step";
+
+thread_local! {
+    /// The number that the worker has given the running task.
+    static TASK: Cell<u32> = const { Cell::new(0) };
+}
 
 /// A task's arguments. `tables` says what its tables must hold, in their order.
 #[derive(Serialize, Deserialize)]
@@ -58,9 +64,11 @@ pub fn run() -> Result<()> {
 }
 
 fn serve(worker: u32) -> Result<std::convert::Infallible> {
-    say(format!("allback 1 {TASK_TYPE}"))?;
+    writeln!(stdout(), "allback 2 {TASK_TYPE}")?;
     loop {
-        let Step { branch, tables } = serde_json::from_str(&hear("task")?.1)?;
+        let ([task, _, _], arguments) = hear_words("task")?;
+        TASK.set(task.parse()?);
+        let Step { branch, tables } = serde_json::from_str(&arguments)?;
         let number = fastrand::u64(..1 << 48);
         let (job, index) = (branch.job, branch.index);
         // The protocol does not tell a prover its worker's identity.
@@ -223,8 +231,8 @@ fn emit(outcome: &Outcome, table: Option<usize>) -> Result<()> {
     say(format!("emit{tables} : {}", serde_json::to_string(outcome)?))
 }
 
-fn say(line: String) -> Result<()> {
-    Ok(writeln!(stdout(), "{line}")?)
+fn say(lines: String) -> Result<()> {
+    Ok(lines.lines().try_for_each(|line| writeln!(stdout(), "{} {line}", TASK.get()))?)
 }
 
 /// Reads a line that must begin with `verb`, and gives its other words and its free text.

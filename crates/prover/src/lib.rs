@@ -12,26 +12,22 @@
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
-//!  rest       whether one has said all that it will
-//!  orphans    whether it has left a process that could say more
+//!  pipeline   noticing that one has ended behind a filter
 //!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
 //!  family     the processes that it has started
-//!  files      what those have open
 //! ```
 
 mod archive;
 mod family;
-mod files;
 mod host;
 mod leash;
 mod memory;
 mod message;
-mod orphans;
+mod pipeline;
 mod process;
 mod program;
-mod rest;
 mod run;
 mod stderr;
 
@@ -129,8 +125,6 @@ pub enum Error {
         status: String,
         /// The end of its standard error.
         last_words: String,
-        /// Whether it never read its task.
-        was_idle: bool,
         /// Whether it ended by a signal that comes from outside, such as SIGKILL.
         was_killed: bool,
     },
@@ -151,15 +145,6 @@ pub enum Error {
         /// What is wrong with that.
         problem: String,
     },
-    /// It said this, or more, after its first line, `done` or `error`, and before it read its next task.
-    #[error("the prover said {0:?} while it had no task; logs belong on standard error")]
-    LateLine(String),
-    /// Nothing shows that it has said all of its last task, so it gets no other.
-    #[error(
-        "a prover that is not seen to be at rest after a task is replaced: to spare that, let it \
-         say `begin` as the first line of each task"
-    )]
-    Restless,
     /// A task from elsewhere has arguments that the protocol cannot carry.
     #[error("the arguments of a prover's task must be one line")]
     Arguments,

@@ -10,7 +10,6 @@ use allback::{Place, Role, Score};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
-    Begin,
     Spawn(Child<'a>),
     Once(Vec<u8>, Child<'a>),
     Scope(Child<'a>),
@@ -52,6 +51,7 @@ pub(crate) enum Message<'a> {
     Best(Cow<'a, str>),
     Add(Cow<'a, str>, u64),
     Max(Cow<'a, str>, u64),
+    Excuse,
     Done,
     Error(String),
 }
@@ -74,6 +74,8 @@ pub(crate) enum Given {
 }
 
 const ESCAPE: char = '\x1b';
+const UPGRADE: &str = "version 1 of the protocol is no longer spoken. To upgrade, greet with `allback 2`, read \
+    each task as `task N TYPE TABLES : ARGUMENTS`, start every line about it with that N, and say no `begin`";
 
 /// What is wrong with a line.
 pub(crate) type Problem = String;
@@ -84,11 +86,41 @@ pub(crate) type Types = BTreeMap<String, String>;
 /// The task types in a prover's first line.
 pub(crate) fn parse_greeting(line: &[u8]) -> Result<Types, Problem> {
     match &split(line)?.0[..] {
-        ["allback", "1", types @ ..] if !types.is_empty() => {
+        ["allback", "2", types @ ..] if !types.is_empty() => {
             let types = types.iter().map(|word| word.split_once('@').unwrap_or((word, "")));
             types.map(|(word, version)| Ok((name(word)?.into(), version.into()))).collect()
         }
-        _ => Err("its first line must be `allback 1` and the names of its task types".into()),
+        ["allback", "1", ..] => Err(UPGRADE.into()),
+        _ => Err("its first line must be `allback 2` and the names of its task types".into()),
+    }
+}
+
+/// Errs unless a line that lacks the `prefix` of the running task can be passed over as another task's.
+pub(crate) fn ensure_harmless(line: &[u8], prefix: &str) -> Result<(), Problem> {
+    let digits = line.iter().take_while(|it| it.is_ascii_digit()).count();
+    let Some(message) = line[digits..].strip_prefix(b" ").filter(|_| digits > 0) else {
+        return Err(
+            "that is no message: it lacks its task's number; logs belong on standard error".into(),
+        );
+    };
+    // If another task's line lacked its end, a child of this one would be passed over with it.
+    if line.windows(prefix.len()).any(|it| it == prefix.as_bytes()) {
+        return Err("that mixes the lines of two tasks".into());
+    }
+    match parse(message)?.is_question() {
+        // Whoever asked would take a line that is meant for this task as its answer.
+        true => Err("only the running task may ask".into()),
+        false => Ok(()),
+    }
+}
+
+impl Message<'_> {
+    /// Whether the worker answers it.
+    fn is_question(&self) -> bool {
+        use Message::*;
+        matches!(self, Results | Unresolved | Outcome | Flush(_) | Where | Best(_))
+            || matches!(self, Map(_) | Read { .. } | References(_) | About(_))
+            || matches!(self, Put(..) | PutFile(..) | Object(..))
     }
 }
 
@@ -139,7 +171,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["where"] => Message::Where,
         ["add", counter, amount] => Message::Add(free_name(counter)?, number(amount)?),
         ["max", counter, value] => Message::Max(free_name(counter)?, number(value)?),
-        ["begin"] => Message::Begin,
+        ["excuse"] => Message::Excuse,
         ["done"] => Message::Done,
         ["error"] => Message::Error(unescape(&String::from_utf8_lossy(text)).into()),
         _ => return Err("that is no message; logs belong on standard error".into()),
@@ -384,6 +416,17 @@ mod tests {
     }
 
     #[test]
+    fn only_a_whole_statement_of_another_task_is_passed_over() {
+        let is_harmless = |line: &str| ensure_harmless(line.as_bytes(), "102 ").is_ok();
+        assert!(["101 done", "101 spawn a : 102", "7 error : late"].into_iter().all(is_harmless));
+        for line in
+            ["done", " done", "101 spawn a : 102 spawn b :", "1102 done", "101 put 3", "5 6"]
+        {
+            assert!(!is_harmless(line), "{line}");
+        }
+    }
+
+    #[test]
     fn anything_else_is_refused() {
         let long = format!("add {} 1", "x".repeat(257));
         let lines = [
@@ -403,7 +446,7 @@ mod tests {
         for line in lines.into_iter().chain(waits) {
             assert!(parse(line.as_bytes()).is_err(), "{line}");
         }
-        for line in ["allback 1", "allback 2 goal", "hello"] {
+        for line in ["allback 2", "allback 1 goal", "allback 3 goal", "hello"] {
             assert!(parse_greeting(line.as_bytes()).is_err(), "{line}");
         }
     }

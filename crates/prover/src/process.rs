@@ -1,18 +1,15 @@
 //! A prover's process, and the line to it.
 //!
-//! Its lines do not say which task they are for. But it flushes before it reads, so once it has read the first
-//! byte of its next task, all that it has to say of the last one is here. That byte is always the same, and is
-//! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
-//!
-//! That shows nothing if a thread or a filter reads ahead for it. So it gets another task only if it is seen to be
-//! at [`rest`], or if it says `begin` before it speaks of each task. Neither helps if it has left [`Orphans`].
+//! Each task has a number, with which every line about it begins. So it does not matter when a line comes, or which
+//! of the prover's threads or children wrote it.
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
@@ -26,28 +23,20 @@ use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::files::{Channel, Line, locked_files, open_files};
 use crate::leash::{Groups, Leash};
-use crate::message::{self, Message, Problem, Types};
-use crate::orphans::{Orphan, Orphans};
-use crate::rest::{self, State};
+use crate::message::{self, Problem, Types};
+use crate::pipeline::Pipeline;
 use crate::stderr::Stderr;
-use crate::{Error, family, memory};
+use crate::{Error, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
-/// How often a task whose prover is silent looks whether all of its pipeline is still there.
-const SILENCE: Duration = Duration::from_millis(500);
 /// How long a prover that has closed its output may take to exit and to finish its last words.
 const DYING: Duration = Duration::from_millis(500);
 /// How long a program's file may be busy.
 const BUSY: Duration = Duration::from_secs(5);
-/// How long a task that has ended waits for its prover to read again. It may be tidying up.
-const TIDYING: Duration = Duration::from_secs(1);
-/// A prover that is busy between two tasks is looked at again after no less than this.
-const GLANCE: Duration = Duration::from_micros(100);
-/// How every task's line starts, in its two parts.
-const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
+/// The numbers of tasks. They fit in any language's integer, and are too long to turn up in a line by chance.
+const NUMBERS: Range<u32> = 100_000_001..1_000_000_000;
 const PIECE_BYTES: u64 = 256 << 10;
 /// A prover that has yet to take more answers than this is not heard until it does.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
@@ -55,8 +44,6 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const DEADLOCK: Duration = Duration::from_secs(10);
 /// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
 const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
-/// What so many of a prover's predecessors have left behind lives on. Some provers leave a process after each task.
-const MOST_PREDECESSORS: usize = 4;
 
 /// How to start a prover.
 pub(crate) struct Launch {
@@ -65,7 +52,7 @@ pub(crate) struct Launch {
     pub memory: Option<u64>,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
-    /// Whether it is this project's own, for which nothing reads ahead. Its arguments may be any
+    /// Whether it is this project's own. Its arguments may be any
     /// bytes, and are escaped only on the line, so that their limit is that of an installed task.
     pub is_own: bool,
 }
@@ -73,26 +60,22 @@ pub(crate) struct Launch {
 /// Dropping it kills the prover, and whatever that has started.
 pub(crate) struct Process {
     child: Child,
-    /// Its standard input. A socket has timeouts, and tells whether a prover that ended
-    /// had read everything; pipes do neither.
+    /// Its standard input. A socket has timeouts, which a pipe lacks.
     input: UnixStream,
     /// It is another socket, or it would cease to block when the prover has its input do so.
     output: BufReader<UnixStream>,
     _leash: Leash,
     groups: Groups,
-    orphans: Orphans,
+    pipeline: Option<Pipeline>,
     /// What it has been told, and the socket has had no room for.
     unsent: VecDeque<u8>,
     /// Has an event whenever the prover has read or written something.
     stirrings: OwnedFd,
-    /// Whether it has been sent the first byte of its next task.
-    is_prompted: bool,
     pub is_own: bool,
-    /// Whether it has said `begin`, and so will for each task.
-    pub says_begin: bool,
-    /// Whether it has had a task, and has not been seen at rest since.
-    may_speak: bool,
-    line: Line,
+    /// The numbers of the tasks to come.
+    numbers: std::iter::Cycle<Range<u32>>,
+    /// How each line about its task begins: the number and a space.
+    prefix: String,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -101,14 +84,8 @@ pub(crate) struct Process {
     pub lent: Vec<Lent>,
     /// Where its relative paths start.
     pub folder: PathBuf,
-    /// Whether it has said anything since it was given its task.
-    has_spoken: bool,
-    /// Whether its pipeline had lost a stage before that. A filter in front then takes the task all the same.
-    was_broken: bool,
-    /// The orphan with its line for which it was retired. That lives on, but can no longer write there.
-    orphan: Option<u32>,
-    /// The retired provers whose place it has taken. Their orphans end with it, as its own do.
-    pub predecessors: Vec<Process>,
+    /// Whether it has said anything about its task.
+    pub has_spoken: bool,
     is_reaped: bool,
     looked_at: Instant,
     /// The most memory that it may have.
@@ -135,7 +112,7 @@ impl Process {
         let cannot = |cause| Error::Start { program: launch.command[0].clone(), cause };
         let mut process = Process::spawn(launch, task).map_err(cannot)?;
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
-        let line = process.hear(&|| {
+        let line = process.hear_any(&|| {
             if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
                 tracing::warn!("waiting for the prover's first line; does it flush its output?");
             }
@@ -143,183 +120,44 @@ impl Process {
         })?;
         process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
         process.groups.follow(process.child.id());
-        process.orphans = Orphans::from_now_on();
+        process.pipeline = Pipeline::of(process.child.id());
         Ok(process)
     }
 
-    /// `parts` are what follows the word `task`.
+    /// `parts` are what follows the word `task` and the task's number.
     pub fn give_task(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
         self.has_spoken = false;
-        self.prompt();
-        while !self.awaits_task()? {
-            self.look(is_cancelled)?;
-            if self.has_exited() {
-                return Err(self.ended(true));
-            }
-        }
-        if !self.comes_to_rest()? {
-            return Err(Error::Restless);
-        }
-        self.may_speak = true;
-        let pid = self.child.id();
-        self.was_broken = !(self.is_own || self.says_begin)
-            && family::of(pid).len() > 1
-            && rest::has_lost_a_stage(pid, &self.line);
-        let first = if std::mem::take(&mut self.is_prompted) { &[] } else { TASK.0 };
-        self.say(&[&[first, TASK.1], parts].concat(), is_cancelled)?;
-        if self.says_begin { self.hear_begin(is_cancelled) } else { Ok(()) }
+        self.prefix = format!("{} ", self.numbers.next().expect("they go round"));
+        self.unsent.extend(b"task ".iter().chain(self.prefix.as_bytes()));
+        self.say(parts, is_cancelled)
     }
 
-    fn hear_begin(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
-        match self.hear(is_cancelled) {
-            Ok(line) if message::parse(&line) == Ok(Message::Begin) => Ok(()),
-            Ok(line) => Err(late_line(&line)),
-            Err(Error::Ended { status, last_words, was_killed, .. }) => {
-                Err(Error::Ended { status, last_words, was_killed, was_idle: true })
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
-    /// [`Process::give_task`] does. Says whether it may be offered another task.
-    pub fn end_task(&mut self) -> Result<bool, Error> {
-        if !self.unsent.is_empty() {
-            return Ok(false);
-        }
-        self.prompt();
-        let began = Instant::now();
-        while began.elapsed() < TIDYING && !self.has_exited() {
-            if self.awaits_task()? {
-                return self.comes_to_rest();
-            }
-        }
-        Ok(true)
-    }
-
-    /// It has read all. Waits for up to [`TIDYING`] to know that it will say no more of its last task.
-    fn comes_to_rest(&mut self) -> Result<bool, Error> {
+    /// Reads the next line about its task, without the number and the line's end.
+    pub fn hear(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
         static WARNING: Once = Once::new();
-        let (began, pid) = (Instant::now(), self.child.id());
-        while self.may_speak && !self.is_own {
-            // In this order, as in `awaits_task`.
-            let state = match self.says_begin {
-                true => self.orphans.speaker(pid, &self.line).map_or(State::AtRest, State::HasLeft),
-                false => rest::state(pid, &self.line, &mut self.orphans),
-            };
-            self.ensure_silence()?;
-            match state {
-                State::AtRest => self.may_speak = false,
-                _ if self.has_exited() => return Ok(false),
-                State::Busy | State::HasLeft(Orphan { is_awake: true, .. })
-                    if began.elapsed() < TIDYING =>
-                {
-                    thread::sleep(GLANCE.max(began.elapsed() / 10))
-                }
-                State::HasLeft(orphan) => {
-                    static WARNING: Once = Once::new();
-                    WARNING.call_once(|| {
-                        tracing::warn!(
-                            "a prover whose task leaves a process in the background with its input or \
-                             output is replaced: to spare that, give that process others"
-                        )
-                    });
-                    self.retire(orphan);
-                    return Ok(false);
-                }
-                State::Busy | State::Restless => {
-                    WARNING.call_once(|| tracing::warn!("{}", Error::Restless));
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
-    }
-
-    /// Ends it and its family, but not the rest of its group: later tasks may count on a server there.
-    fn retire(&mut self, orphan: Orphan) {
-        let (family, mut inherited) = (family::of(self.child.id()), locked_files(orphan.pid));
-        // A successor inherits those of the worker too, as under `flock FILE allback worker`.
-        if !inherited.is_empty() {
-            let own = locked_files(std::process::id());
-            inherited.retain(|it| !own.contains(it));
-        }
-        // Its successor would wait for ever for a lock that it shares with the orphan, so then they all end.
-        if family.iter().flat_map(|&pid| locked_files(pid)).any(|it| inherited.contains(&it)) {
-            return;
-        }
-        for pid in family {
-            // SAFETY: kill touches no memory.
-            unsafe { libc::kill(pid as i32, libc::SIGKILL) };
-        }
-        _ = self.input.shutdown(Shutdown::Both);
-        _ = self.output.get_ref().shutdown(Shutdown::Both);
-        (self.orphan, self.kept, self.lent) = (Some(orphan.pid), Vec::new(), Vec::new());
-    }
-
-    pub fn is_retired(&self) -> bool {
-        self.orphan.is_some()
-    }
-
-    /// The predecessors of the prover that takes the place of this retired one.
-    pub fn into_predecessors(mut self) -> Vec<Process> {
-        let mut all = std::mem::take(&mut self.predecessors);
-        all.push(self);
-        if all.len() > MOST_PREDECESSORS {
-            // A server is likely to be among the first, so the latest goes unless another's orphan has ended.
-            let has_files = |pid| open_files(pid).is_ok_and(|it| !it.is_empty());
-            let is_over = |it: &Process| !it.orphan.is_some_and(has_files);
-            all.remove(all.iter().position(is_over).unwrap_or(MOST_PREDECESSORS));
-        }
-        all
-    }
-
-    /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
-    fn prompt(&mut self) {
-        self.is_prompted = self.is_prompted || self.input.write_all(TASK.0).is_ok();
-    }
-
-    /// Waits a while for it to read all that it was sent, or to close its input. Errs if it has spoken.
-    fn awaits_task(&mut self) -> Result<bool, Error> {
-        let began = Instant::now();
         loop {
-            // In this order: what it said before it read is then certain to be found.
-            let is_ready = self.has_read_all();
-            self.ensure_silence()?;
-            let left = POLL.saturating_sub(began.elapsed());
-            if is_ready || left.is_zero() {
-                return Ok(is_ready);
+            let mut line = self.hear_any(is_cancelled)?;
+            if line.starts_with(self.prefix.as_bytes()) {
+                self.has_spoken = true;
+                line.drain(..self.prefix.len());
+                return Ok(line);
             }
-            self.await_stirring(left);
+            message::ensure_harmless(&line, &self.prefix).map_err(|it| breach(&line, it))?;
+            WARNING.call_once(|| {
+                let (line, number) = (start_of(&line), self.prefix.trim_end());
+                tracing::warn!("a prover said {line:?} during task {number}: it counts for nothing")
+            });
         }
     }
 
-    fn ensure_silence(&self) -> Result<(), Error> {
+    /// The start of what it has said and the worker has yet to hear.
+    fn unheard(&self) -> Vec<u8> {
         let (mut heard, flags) = ([0; 200], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-        let late = match self.output.buffer() {
+        match self.output.buffer() {
             [] => recv(self.output.get_ref(), &mut heard, flags)
-                .map_or(&[][..], |(len, _)| &heard[..len]),
-            buffered => buffered,
-        };
-        match late {
-            [] => Ok(()),
-            _ => Err(late_line(late)),
+                .map_or(Vec::new(), |(len, _)| heard[..len].into()),
+            buffered => buffered[..buffered.len().min(heard.len())].into(),
         }
-    }
-
-    fn has_read_all(&self) -> bool {
-        let mut unread: libc::c_int = 0;
-        // SAFETY: this request writes one int, to that local.
-        unsafe { libc::ioctl(self.input.as_raw_fd(), libc::TIOCOUTQ, &mut unread) };
-        // Linux counts the memory of what is unread, which is hundreds of bytes. It leaves 1 of
-        // those until it has announced the read.
-        unread <= 1
-    }
-
-    /// Whether it has yet to read something, or has closed its input without doing so.
-    fn has_left_unread(&self) -> bool {
-        // In this order: Linux notes that error before it drops what is unread.
-        !self.has_read_all() || self.input.take_error().is_ok_and(|error| error.is_some())
     }
 
     /// Writes one line, or as much of it as can be written before the prover has been heard.
@@ -343,24 +181,23 @@ impl Process {
                 }
                 Err(Errno::INTR) => {}
                 Err(Errno::AGAIN)
-                    if self.unsent.len() <= MAX_UNSENT_BYTES && self.ensure_silence().is_err() =>
+                    if self.unsent.len() <= MAX_UNSENT_BYTES && !self.unheard().is_empty() =>
                 {
                     return Ok(());
                 }
                 // Its own children may hold the socket open.
-                Err(Errno::AGAIN) if self.has_exited() => return Err(self.ended(false)),
-                Err(Errno::AGAIN) => match self.ensure_silence() {
-                    Err(Error::LateLine(line))
-                        if self.unsent.len() > MAX_UNSENT_BYTES
-                            && taken_at.elapsed() > DEADLOCK =>
-                    {
-                        let mib = MAX_UNSENT_BYTES >> 20;
-                        let problem = format!("it has left over {mib} MiB of answers unread");
-                        return Err(Error::Protocol { line, problem });
-                    }
-                    _ => self.await_stirring(POLL),
-                },
-                Err(_) => return Err(self.ended(!self.has_spoken)),
+                Err(Errno::AGAIN) if self.has_exited() => return Err(self.ended()),
+                Err(Errno::AGAIN)
+                    if self.unsent.len() > MAX_UNSENT_BYTES
+                        && taken_at.elapsed() > DEADLOCK
+                        && !self.unheard().is_empty() =>
+                {
+                    let mib = MAX_UNSENT_BYTES >> 20;
+                    let problem = format!("it has left over {mib} MiB of answers unread");
+                    return Err(breach(&self.unheard(), problem));
+                }
+                Err(Errno::AGAIN) => self.await_stirring(POLL),
+                Err(_) => return Err(self.ended()),
             }
         }
         self.unsent.shrink_to(PIECE_BYTES as usize);
@@ -373,7 +210,7 @@ impl Process {
     }
 
     /// Reads one line, without its end.
-    pub fn hear(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
+    fn hear_any(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
         let mut line = Vec::new();
         while line.pop_if(|last| *last == b'\n').is_none() {
             if line.len() >= MAX_LINE_BYTES {
@@ -386,7 +223,6 @@ impl Process {
                 socket.take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut line)
             })?;
         }
-        self.has_spoken = true;
         Ok(line)
     }
 
@@ -419,8 +255,6 @@ impl Process {
         }
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
-        let line =
-            Line { input: Channel::of_own(&their_input)?, output: Channel::of_own(&their_output)? };
         let mut prover = Command::new(&launch.command[0]);
         prover.args(&launch.command[1..]).stderr(their_stderr);
         prover.stdin(OwnedFd::from(their_input)).stdout(OwnedFd::from(their_output));
@@ -462,22 +296,17 @@ impl Process {
             unsent: VecDeque::new(),
             _leash: leash,
             groups: Groups::default(),
-            orphans: Orphans::default(),
+            pipeline: None,
             stirrings,
-            is_prompted: false,
             is_own: launch.is_own,
-            says_begin: false,
-            may_speak: false,
-            line,
+            numbers: NUMBERS.cycle(),
+            prefix: String::new(),
             stderr,
             types: Types::new(),
             kept: Vec::new(),
             lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
-            has_spoken: true,
-            was_broken: false,
-            orphan: None,
-            predecessors: Vec::new(),
+            has_spoken: false,
             is_reaped: false,
             looked_at,
             memory: launch.memory,
@@ -490,33 +319,24 @@ impl Process {
         is_cancelled: IsCancelled,
         mut attempt: impl FnMut(&mut BufReader<UnixStream>) -> io::Result<usize>,
     ) -> Result<usize, Error> {
-        let mut silent_since = Instant::now();
         loop {
             self.look(is_cancelled)?;
             self.send_unsent(is_cancelled)?;
             match attempt(&mut self.output).map_err(|error| error.kind()) {
-                Ok(0) => return Err(self.ended(!self.has_spoken && self.has_left_unread())),
+                Ok(0) => return Err(self.ended()),
                 Ok(bytes) => return Ok(bytes),
                 Err(ErrorKind::Interrupted) => {}
                 // Its own children may hold the socket open.
-                Err(ErrorKind::WouldBlock) if self.has_exited() => return Err(self.ended(false)),
-                Err(ErrorKind::WouldBlock) if silent_since.elapsed() < SILENCE => {}
-                Err(ErrorKind::WouldBlock) => {
-                    silent_since = Instant::now();
-                    self.end_if_broken();
-                }
-                Err(_) => return Err(self.ended(!self.has_spoken)),
+                Err(ErrorKind::WouldBlock) if self.has_exited() => return Err(self.ended()),
+                Err(ErrorKind::WouldBlock) => self.end_if_broken(),
+                Err(_) => return Err(self.ended()),
             }
         }
     }
 
     /// Ends the input of a pipeline that has lost a stage. The others then end too, and its shell says how.
     fn end_if_broken(&self) {
-        // In this order, as in `awaits_task`.
-        if self.has_read_all()
-            && rest::has_lost_a_stage(self.child.id(), &self.line)
-            && self.ensure_silence().is_ok()
-        {
+        if self.pipeline.as_ref().is_some_and(Pipeline::is_broken) {
             _ = self.input.shutdown(Shutdown::Write);
         }
     }
@@ -546,7 +366,7 @@ impl Process {
         }
     }
 
-    fn ended(&mut self, was_idle: bool) -> Error {
+    fn ended(&mut self) -> Error {
         let began = Instant::now();
         while !(self.has_exited() && self.stderr.has_ended()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));
@@ -562,8 +382,7 @@ impl Process {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
-        let was_idle = was_idle || (self.was_broken && !self.has_spoken);
-        Error::Ended { status, last_words, was_idle, was_killed }
+        Error::Ended { status, last_words, was_killed }
     }
 
     /// Ends its groups, and says how the prover itself ended.
@@ -595,10 +414,10 @@ impl Drop for Process {
     }
 }
 
-fn late_line(said: &[u8]) -> Error {
-    Error::LateLine(String::from_utf8_lossy(&said[..said.len().min(200)]).trim_end().into())
+fn start_of(line: &[u8]) -> String {
+    String::from_utf8_lossy(&line[..line.len().min(200)]).into()
 }
 
 pub(crate) fn breach(line: &[u8], problem: Problem) -> Error {
-    Error::Protocol { line: String::from_utf8_lossy(&line[..line.len().min(200)]).into(), problem }
+    Error::Protocol { line: start_of(line), problem }
 }

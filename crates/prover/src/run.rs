@@ -28,30 +28,21 @@ pub(crate) fn in_prover(
     cx: &mut Context,
 ) -> (Result<(), Error>, Option<Process>) {
     loop {
-        let predecessors = idle.take_if(|it| it.is_retired()).map(Process::into_predecessors);
         let is_new = idle.is_none();
         let mut process = match idle.take().map_or_else(|| start(cx), Ok) {
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };
-        process.predecessors.extend(predecessors.into_iter().flatten());
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_))) => {
-                cx.stop_the_clock();
-                match process.end_task() {
-                    Ok(is_fit) => (result, (is_fit || process.is_retired()).then_some(process)),
-                    Err(breach) => (result.and(Err(breach)), None),
-                }
+            result @ (Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_))) => {
+                (result, Some(process))
             }
-            result @ Err(Error::UnknownType(_)) => (result, Some(process)),
-            // It ended between two tasks, which is no fault of this one.
-            Err(Error::Ended { was_idle: true, .. } | Error::Restless) if !is_new => {
-                idle = process.is_retired().then_some(process);
-                continue;
-            }
-            Err(error @ Error::LateLine(_)) if !is_new => {
-                tracing::warn!("{error}; it is replaced");
+            // An earlier task may be the cause. If this one is, it will do the same to a new prover.
+            Err(error @ (Error::Ended { .. } | Error::Protocol { .. }))
+                if !is_new && !process.has_spoken =>
+            {
+                tracing::debug!("{error}; it is replaced");
                 continue;
             }
             Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
@@ -81,16 +72,12 @@ fn converse(
     let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
-    let has_begun = process.says_begin;
-    Conversation { process, program, has_begun, tables, mapped: HashMap::new(), copies: None }
-        .obey(cx, 0)
+    Conversation { process, program, tables, mapped: HashMap::new(), copies: None }.obey(cx, 0)
 }
 
 struct Conversation<'a> {
     process: &'a mut Process,
     program: Option<&'a TableRef>,
-    /// Whether the prover has said anything of this task.
-    has_begun: bool,
     /// The prover names tables by their index here. One that it has dropped leaves a gap.
     tables: Vec<Option<TableRef>>,
     /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
@@ -136,10 +123,7 @@ impl Conversation<'_> {
         loop {
             let line = self.process.hear(&|| cx.is_cancelled())?;
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
-            let has_begun = std::mem::replace(&mut self.has_begun, true);
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
-                Message::Begin if has_begun => return refuse("that must be a task's first line"),
-                Message::Begin => self.process.says_begin = true,
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
                 Message::Once(key, goal) => cx.spawn_once(key, &self.task(&line, goal)?)?,
                 Message::Scope(then) => {
@@ -158,6 +142,7 @@ impl Conversation<'_> {
                 }
                 Message::Outcome => self.answer(cx, &[b"outcome ", outcome(cx).as_bytes()])?,
                 Message::Cancel => cx.cancel_scope()?,
+                Message::Excuse => cx.excuse(),
                 Message::Results => self.tell_results(cx)?,
                 Message::Emit(result) => cx.emit(&self.output(&line, result)?)?,
                 Message::Offer { is_max, name, score, result } => {

@@ -70,14 +70,6 @@ impl Context {
         true
     }
 
-    /// The task's own work is over, so what follows does not count toward its limit.
-    #[doc(hidden)]
-    pub fn stop_the_clock(&mut self) {
-        if self.spending.has_limit {
-            self.with_own_run(Worker::hold_limit);
-        }
-    }
-
     /// Waits for the runtime, which does not count toward the run's limit.
     pub(super) fn off_the_clock<T>(&mut self, wait: impl FnOnce(&mut Context) -> T) -> T {
         if !self.spending.has_limit {

@@ -112,15 +112,15 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
 
         let program = turn.path("program");
         fs::create_dir(&program).unwrap();
-        let look = r#"echo allback 1 look; read -r _
+        let look = r#"echo allback 2 look; read -r _ id _
             umount -l $1/credentials $1/bank-0-0; unshare -Urm umount -l $1/credentials
             for d in $1 /proc/[0-9]*/root$1; do
                 cat $d/credentials/ca.key $d/credentials/operator/* $d/credentials/replica/* $d/bank-0-0/*
-            done | wc -c | sed 's/^/add secret /'
+            done | wc -c | sed "s/^/$id add secret /"
             for worker in $(jq '.processes[] | select(.role == "worker") | .pid' $1/cluster.json); do
-                cat /proc/$worker/root$1/credentials/worker/node.key >&2 && echo add workers 1
+                cat /proc/$worker/root$1/credentials/worker/node.key >&2 && echo $id add workers 1
             done
-            echo done; read -r _"#;
+            echo $id done; read -r _"#;
         fs::write(program.join("run.sh"), format!("exec 2>/dev/null; {look}")).unwrap();
         let join = describe(&dir)["join"].as_str().unwrap().to_owned();
         let mut submit = allback(&format!("submit job look --wait --json --join {join} --program"));
@@ -158,14 +158,14 @@ fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_sec
     let up = Up::new(&turn, &format!("{SMALL} --tls --allow-programs"));
     let (program, top) = (turn.path("program"), up.dir.parent().unwrap());
     fs::create_dir(&program).unwrap();
-    let look = r#"echo allback 1 look; read -r _; cd $1
+    let look = r#"echo allback 2 look; read -r _ id _; cd $1
         if [ ! -e moved ]; then
             mv cluster moved && mkdir cluster && cp -r moved/credentials cluster
             ln -s $1/moved/logs $1/moved/worker-0 cluster
             kill -KILL $PPID; sleep 60
         fi
-        cat moved/credentials/ca.key moved/bank-0-0/* | wc -c | sed 's/^/add secret /'
-        echo add looks 1; echo done; read -r _"#;
+        cat moved/credentials/ca.key moved/bank-0-0/* | wc -c | sed "s/^/$id add secret /"
+        echo $id add looks 1; echo $id done; read -r _"#;
     fs::write(program.join("run.sh"), format!("exec 2>/dev/null; {look}")).unwrap();
     let mut submit =
         allback(&format!("submit job look --wait --json --join {} --program", up.join));

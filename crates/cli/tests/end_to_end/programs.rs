@@ -10,19 +10,19 @@ const QUEENS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/prover
 
 /// A prover whose tasks make a binary tree, and whose leaves each count what a file beside it says.
 const TREE: &str = r#"#!/bin/sh
-echo allback 1 tree fail
-while read -r _ type _ _ depth; do
+echo allback 2 tree fail
+while read -r _ id type _ _ depth; do
     if [ "$type" = fail ]; then
         echo "looking at $depth" >&2
-        echo "error : no luck"
+        echo "$id error : no luck"
         continue
     elif [ "$depth" = 0 ]; then
-        echo "add leaves $(cat data/weight)"
+        echo "$id add leaves $(cat data/weight)"
     else
-        echo "spawn tree : $((depth - 1))"
-        echo "spawn tree : $((depth - 1))"
+        echo "$id spawn tree : $((depth - 1))"
+        echo "$id spawn tree : $((depth - 1))"
     fi
-    echo done
+    echo $id done
 done
 "#;
 
@@ -149,9 +149,9 @@ fn fail_a_program_s_disk(turn: &Turn) {
     }
     let (dir, once) = (disk.display(), turn.path("once"));
     let script = format!(
-        "#!/bin/sh\necho allback 1 write\nwhile read -r _; do\n\
+        "#!/bin/sh\necho allback 2 write\nwhile read -r _ id _; do\n\
          mkdir {once:?} 2>/dev/null && mount -o remount,ro {dir}\n\
-         touch note && echo done || echo 'error : cannot write'\ndone\n"
+         touch note && echo $id done || echo $id 'error : cannot write'\ndone\n"
     );
     fs::write(&program, script).unwrap();
     let worker = format!("exec {ALLBACK} worker --allow-programs --cache-dir {dir}");
@@ -170,8 +170,8 @@ fn fail_a_program_s_disk(turn: &Turn) {
 fn a_shipped_prover_may_spawn_its_own_type_with_its_version() {
     let turn = Turn::take();
     let program = turn.path("go.sh");
-    let script = "echo allback 1 go@2\nwhile read -r _ _ _ _ n; do\n\
-                  [ $n = 1 ] || echo 'spawn go@2 : 1'; echo done\ndone\n";
+    let script = "echo allback 2 go@2\nwhile read -r _ id _ _ _ n; do\n\
+                  [ $n = 1 ] || echo $id 'spawn go@2 : 1'; echo $id done\ndone\n";
     fs::write(&program, script).unwrap();
     let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1");
     assert_eq!(ship(&up, "job go 0", &program, &["sh", "go.sh"]).code, Some(0));
@@ -184,9 +184,9 @@ fn a_run_whose_child_is_stopped_with_its_worker_is_not_charged() {
     let turn = Turn::take();
     let (program, note) = (turn.path("solve.sh"), turn.path("note"));
     let script = format!(
-        "echo allback 1 solve\nwhile read -r _; do\n\
+        "echo allback 2 solve\nwhile read -r _ id _; do\n\
          sleep 60 & echo $PPID $! >>{note:?}\n\
-         [ $(wc -l <{note:?}) = 4 ] || wait $! && echo done || echo 'error : no solver'\ndone\n"
+         [ $(wc -l <{note:?}) = 4 ] || wait $! && echo $id done || echo $id 'error : no solver'\ndone\n"
     );
     fs::write(&program, script).unwrap();
     let up = Up::new(&turn, "--allow-programs --workers 4 --banks 1");
@@ -218,7 +218,7 @@ fn a_worker_that_cannot_start_a_sound_program_does_not_fail_its_job() {
     let (once, script) = (turn.path("once"), turn.path("script"));
     let text = format!(
         "#!/bin/sh\nmkdir {once:?} && rm -r \"$PWD\" && exit 1\n\
-         echo allback 1 tree\nwhile read -r _; do echo done; done\n"
+         echo allback 2 tree\nwhile read -r _ id _; do echo $id done; done\n"
     );
     fs::write(&script, text).unwrap();
     assert_eq!(run(Command::new("install").arg(&script).arg(&python)).code, Some(0));

@@ -139,6 +139,14 @@ fn no_task_is_charged_for_a_prover_that_is_killed() {
 }
 
 #[test]
+fn no_task_is_charged_for_an_error_that_its_prover_excuses() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    done(&submit(&client, "unlucky", "0"));
+    assert!(turn.path("unlucky5").exists());
+}
+
+#[test]
 fn a_prover_that_is_always_killed_is_tried_ever_less_often_and_named() {
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
@@ -179,8 +187,11 @@ fn a_line_after_the_end_of_a_task_counts_for_no_other() {
         let reason = failure(&submit(&client, "finally", seconds));
         assert!(reason.contains("the solver failed"), "{reason}");
     }
-    let reason = failure(&submit(&client, "afterthought", "0"));
-    assert!(reason.contains(r#"said "add lost 1" while it had no task"#), "{reason}");
+    let pid = prover_pid(&client);
+    for _ in 0..2 {
+        assert!(done(&submit(&client, "afterthought", "0")).counters.is_empty());
+    }
+    assert_eq!(prover_pid(&client), pid);
 
     // This one speaks only after its task has counted.
     let job = submit(&client, "dawdle", "0");
@@ -316,7 +327,9 @@ fn a_killed_worker_takes_its_prover_along() {
 #[test]
 fn a_program_that_is_no_prover_is_refused() {
     run(&mut allback("worker --join 127.0.0.1:1 -- no-such-prover")).assert_error("cannot start");
-    run(&mut allback("worker --join 127.0.0.1:1 -- echo hello")).assert_error("`allback 1`");
+    run(&mut allback("worker --join 127.0.0.1:1 -- echo hello")).assert_error("`allback 2`");
+    run(&mut allback("worker --join 127.0.0.1:1 -- echo allback 1 goal"))
+        .assert_error("To upgrade");
 }
 
 #[test]
@@ -351,16 +364,17 @@ fn a_prover_offers_to_bounds_and_reads_them() {
 /// Its first task puts a table, and keeps it mapped. Each counts whether that is `wrong`, and emits its file.
 const KEEPER: &str = r#"
 import mmap, os, sys
-ask = lambda words: (print(words, flush=True), sys.stdin.readline().split())[1]
-print("allback 1 read", flush=True)
+ask = lambda words: (print(id, words, flush=True), sys.stdin.readline().split())[1]
+print("allback 2 read", flush=True)
 file = None
-while sys.stdin.readline():
+while line := sys.stdin.readline():
+    id = line.split()[1]
     if not file:
-        print("put 2000000", "x" * 2000000, sep="\n", end="", flush=True)
+        print(f"{id} put 2000000", "x" * 2000000, sep="\n", end="", flush=True)
         file = os.open(ask(f"map {sys.stdin.readline().split()[1]}")[3], os.O_RDONLY)
         kept = mmap.mmap(file, 0, prot=mmap.PROT_READ)
-    print(f"add wrong {int(kept[0] != ord('x'))}")
-    print(f'emit : "/proc/{os.getpid()}/fd/{file}"', "done", sep="\n", flush=True)
+    print(f"{id} add wrong {int(kept[0] != ord('x'))}")
+    print(f'{id} emit : "/proc/{os.getpid()}/fd/{file}"', f"{id} done", sep="\n", flush=True)
 "#;
 
 #[test]
@@ -379,14 +393,14 @@ fn a_mapping_that_a_prover_has_kept_and_that_is_then_changed_misleads_no_later_r
 
 /// It says `done` twice for its first task, the second time once it is told to. `$1` is a folder for its notes.
 const STUTTERER: &str = r#"
-echo allback 1 root leaf pid
-while read -r _ type _; do
+echo allback 2 root leaf pid
+while read -r _ id type _; do
     case $type in
-    root) echo "spawn leaf :" && echo done && until [ -e "$1/go" ]; do sleep 0.05; done ;;
-    leaf) sleep 0.2 && echo "add leaves 1" ;;
-    pid) echo "emit : $$" ;;
+    root) echo "$id spawn leaf :" && echo $id done && until [ -e "$1/go" ]; do sleep 0.05; done ;;
+    leaf) sleep 0.2 && echo "$id add leaves 1" ;;
+    pid) echo "$id emit : $$" ;;
     esac
-    echo done
+    echo $id done
 done
 "#;
 
@@ -411,19 +425,20 @@ fn a_line_after_done_counts_for_no_other_task_though_a_filter_reads_ahead() {
 /// From outside, its wait before the stray line looks just like its wait for a task.
 const POLLER: &str = r#"
 import select, sys
-print("allback 1 root leaf", flush=True)
+print("allback 2 root leaf", flush=True)
 while select.select([0], [], []) and (line := sys.stdin.readline()):
+    id = line.split()[1]
     if "root" in line:
-        print("spawn leaf :", "done", sep="\n", flush=True)
+        print(f"{id} spawn leaf :", f"{id} done", sep="\n", flush=True)
         select.select([], [], [], 2)
     else:
         select.select([], [], [], 0.2)
-        print("add leaves 1")
-    print("done", flush=True)
+        print(id, "add leaves 1")
+    print(id, "done", flush=True)
 "#;
 
 #[test]
-fn an_event_loop_behind_a_filter_gets_no_second_task() {
+fn a_late_line_of_an_event_loop_behind_a_filter_counts_for_no_other_task() {
     let turn = Turn::take();
     let words = ["sh", "-c", r#"cat | python3 -c "$0""#, POLLER];
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
@@ -435,33 +450,32 @@ const MANIFOLD: &str = r#"
 import os, queue, signal, subprocess, sys, threading, time
 how, lines = sys.argv[1], queue.Queue()
 start = lambda work: threading.Thread(target=work, daemon=True).start()
-say = lambda *lines: os.write(1, "".join(f"{it}\n" for it in lines).encode())
+say = lambda id, *lines: os.write(1, "".join(f"{id} {it}\n" for it in lines).encode())
 def stray():
     while not os.path.exists(how): time.sleep(0.01)
-    say("done")
+    say(root, "done")
     os.remove(how)
 if "thread" in how: start(lambda: [*map(lines.put, sys.stdin)])
 if "ticker" in how: start(lambda: time.sleep(600))
 if "alarm" in how: signal.signal(signal.SIGALRM, lambda *_: os.path.exists(how) and (signal.alarm(0), stray()))
 if "solver" in how: solver = subprocess.Popen(["sleep", "600"], stdin=-1, stdout=-1)
 os.chdir(sys.argv[2])
-say("allback 1 root leaf pid")
+print("allback 2 root leaf pid", flush=True)
 while line := lines.get() if "thread" in how else sys.stdin.readline():
-    if "begin" in how: say("begin")
-    if "pid" in line: say(f"emit : {os.getpid()}", "done")
+    id = line.split()[1]
+    if "pid" in line: say(id, f"emit : {os.getpid()}", "done")
     elif "leaf" in line:
         open(how, "w").close()
-        time.sleep(0.2)
-        # After a stray line it says nothing, as one would that took longer than a worker waits for late lines.
-        if os.path.exists(how): say("add leaves 1", "done")
+        while how != "thread" and os.path.exists(how): time.sleep(0.01)
+        say(id, "add leaves 1", "done")
     else:
-        say("spawn leaf :", "done")
+        say(root := id, "spawn leaf :", "done")
         if "timer" in how: start(stray)
         elif "alarm" in how: signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
         elif "child" in how: os.fork() or (stray(), os._exit(0))
         else:
             while lines.empty(): time.sleep(0.01)
-            say("done")
+            say(root, "done")
 "#;
 
 fn manifold(turn: &Turn, how: &str) -> Up {
@@ -472,7 +486,7 @@ fn manifold(turn: &Turn, how: &str) -> Up {
 
 #[test]
 fn a_late_line_counts_for_no_other_task_whatever_reads_ahead() {
-    for how in ["thread", "thread-begin", "timer", "child", "alarm"] {
+    for how in ["thread", "timer", "child", "alarm"] {
         let turn = Turn::take();
         let up = manifold(&turn, how);
         let status = done(&submit(&up.client(), "root", "0"));
@@ -481,47 +495,35 @@ fn a_late_line_counts_for_no_other_task_whatever_reads_ahead() {
 }
 
 #[test]
-fn a_prover_is_kept_if_it_is_at_rest_or_says_begin() {
-    for (how, is_kept) in [("thread-solver", true), ("ticker-begin", true), ("ticker", false)] {
+fn a_prover_is_kept_whatever_else_it_runs() {
+    for how in ["thread-solver", "ticker", "alarm"] {
         let turn = Turn::take();
         let up = manifold(&turn, how);
         let client = up.client();
-        assert_eq!(prover_pid(&client) == prover_pid(&client), is_kept, "{how}");
+        assert_eq!(prover_pid(&client), prover_pid(&client), "{how}");
     }
 }
 
-#[test]
-fn a_prover_is_kept_though_its_shell_or_its_wrapper_catches_alarms() {
-    let turn = Turn::take();
-    let script = format!("trap : EXIT {STUTTERER}");
-    let words = ["timeout", "--foreground", "600", "bash", "-c", &script];
-    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
-    let client = up.client();
-    assert_eq!(prover_pid(&client), prover_pid(&client));
-}
-
-/// A `root` leaves an orphan, which says `done` during the next task. `$1` is a file that says when, `$2` starts the
-/// orphan, and `$3` starts each task. Two other orphans do no harm: one is of no task, and one has no output.
+/// A `root` leaves an orphan, which says `done` during the next task. `$1` is a file that says when, and `$2` starts the
+/// orphan. Two other orphans do no harm: one is of no task, and one has no output.
 const DESERTER: &str = r#"
 (sleep 600 &)
-echo allback 1 root leaf pid
-while read -r _ type _; do
-    $3
+echo allback 2 root leaf pid
+while read -r _ id type _; do
     case $type in
     root)
-        ($2 sh -c 'for _ in $(seq 999); do [ -e "$0" ] && echo done && rm "$0" && break; sleep 0.01; done' "$1" &)
-        echo "spawn leaf :" ;;
-    # If the orphan has spoken, this says nothing, as one would that took longer than a worker waits for late lines.
-    leaf) touch "$1" && sleep 0.5 && [ -e "$1" ] && echo "add leaves 1" || continue ;;
-    pid) (exec >/dev/null; sleep 600 &) && echo "emit : $$" ;;
+        ($2 sh -c 'for _ in $(seq 999); do [ -e "$0" ] && echo $1 done && rm "$0" && break; sleep 0.01; done' "$1" $id &)
+        echo "$id spawn leaf :" ;;
+    leaf) touch "$1" && while [ -e "$1" ]; do sleep 0.01; done && echo "$id add leaves 1" ;;
+    pid) (exec >/dev/null; sleep 600 &) && echo "$id emit : $$" ;;
     esac
-    echo done
+    echo $id done
 done
 "#;
 
 #[test]
 fn a_line_from_an_orphan_counts_for_no_other_task() {
-    for (n, rest) in ["env :", "setsid 'echo begin'", "env : | cat"].iter().enumerate() {
+    for (n, rest) in ["env", "setsid", "env | cat"].iter().enumerate() {
         let turn = Turn::take();
         let (command, began) =
             (format!(r#"sh -c "$0" - "$1" {rest}"#), turn.path(&format!("began{n}")));
@@ -534,15 +536,14 @@ fn a_line_from_an_orphan_counts_for_no_other_task() {
 }
 
 #[test]
-fn a_server_with_its_provers_output_outlives_that_but_few_orphans_do_and_none_its_worker() {
-    // Each step leaves an orphan that holds a lock, and counts those that are held.
-    const HOST: &str = r#"echo allback 1 step
-while read -r _ _ _ _ n; do
-    flock -n "$0/0" true || echo add served 1
-    for lock in "$0"/*; do [ $n = 9 ] && ! flock -n "$lock" true && echo add orphans 1; done
+fn a_server_with_its_provers_output_outlives_its_task_but_not_its_worker() {
+    // Each step leaves an orphan that holds a lock, and looks whether the first is held.
+    const HOST: &str = r#"echo allback 2 step
+while read -r _ id _ _ _ n; do
+    flock -n "$0/0" true || echo $id add served 1
     (exec 9>"$0/$n"; flock 9; sleep 600 &)
-    [ $n = 9 ] || echo "spawn step : $((n + 1))"
-    echo done
+    [ $n = 9 ] || echo "$id spawn step : $((n + 1))"
+    echo $id done
 done"#;
     let turn = Turn::take();
     let locks = turn.path("locks");
@@ -551,49 +552,17 @@ done"#;
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
     let counters = done(&submit(&up.client(), "step", "0")).counters;
     assert_eq!(counters.get("served"), Some(&9));
-    // One that has just been killed may still have its lock.
-    assert!((4..=6).contains(&counters["orphans"]), "{counters:?}");
     signal(up.pids("worker")[0], libc::SIGKILL);
     let server = fs::File::open(locks.join("0")).unwrap();
     eventually("the server has ended", || server.try_lock().is_ok());
 }
 
 #[test]
-fn an_orphan_does_not_keep_its_provers_lock_from_the_next_prover() {
-    const ALONE: &str = r#"exec 9>"$0"; flock 9; echo allback 1 step
-while read -r _ _ _ _ n; do
-    (sleep 600 &)
-    [ $n = 3 ] || echo "spawn step : $((n + 1))"
-    echo add steps 1; echo done
-done"#;
-    let turn = Turn::take();
-    let lock = turn.path("lock");
-    let words = ["sh", "-c", ALONE, lock.to_str().unwrap()];
-    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
-    assert_eq!(done(&submit(&up.client(), "step", "0")).counters["steps"], 4);
-}
-
-#[test]
-fn a_server_outlives_its_prover_though_both_have_their_workers_lock() {
-    const HOST: &str = r#"echo allback 1 step
-while read -r _ _ _ _ n; do
-    if [ $n = 0 ]; then (exec 9>"$0"; flock 9; sleep 600 &); echo "spawn step : 1"
-    else flock -w 1 "$0" true || echo add served 1; fi
-    echo done
-done"#;
-    let turn = Turn::take();
-    let [own, servers] = ["own", "servers"].map(|it| turn.path(it).display().to_string());
-    let words = ["flock", "-F", &own, ALLBACK, "worker", "--", "sh", "-c", HOST, &servers];
-    let up = Up::with_program(&turn, "--workers 1 --banks 1 --slots 1", &words);
-    assert_eq!(done(&submit(&up.client(), "step", "0")).counters.get("served"), Some(&1));
-}
-
-#[test]
 fn a_provers_limit_ends_at_its_done() {
-    const TIDY: &str = r#"echo allback 1 prove give-up
-while read -r _ type _; do
-    [ $type = prove ] && printf 'limit 0.7 give-up :\nadd proved 1\ndone\n' && sleep 600
-    echo done
+    const TIDY: &str = r#"echo allback 2 prove give-up
+while read -r _ id type _; do
+    [ $type = prove ] && printf "$id limit 0.7 give-up :\n$id add proved 1\n$id done\n" && sleep 600
+    echo $id done
 done"#;
     let turn = Turn::take();
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", TIDY]);
@@ -602,7 +571,11 @@ done"#;
 
 #[test]
 fn a_prover_that_dies_behind_a_filter_is_noticed() {
-    for (n, pipeline) in ["tee /dev/null | PROVER", "cat | cat | PROVER | cat"].iter().enumerate() {
+    const POLLED: &str = "python3 -c 'import os, select
+while not select.select([0], [], [], 0.1)[0] or os.write(1, os.read(0, 4096)): pass' | PROVER";
+    for (n, pipeline) in
+        ["tee /dev/null | PROVER", "cat | cat | PROVER | cat", POLLED].iter().enumerate()
+    {
         let turn = Turn::take();
         let notes = turn.path(&format!("notes{n}"));
         fs::create_dir(&notes).unwrap();
@@ -618,9 +591,10 @@ fn a_prover_that_dies_behind_a_filter_is_noticed() {
 /// It has 60 MiB. Its children share those, or each has as much of its own, or shares them until it has started.
 const FORKER: &str = r#"
 import os, sys, time
-print("allback 1 share own start", flush=True)
+print("allback 2 share own start", flush=True)
 problem = b"x" * (60 << 20)
 for line in sys.stdin:
+    id = line.split()[1]
     for n in range(2):
         if "start" in line:
             fifo = f"{sys.argv[1]}/fifo{os.getpid()}-{n}"
@@ -632,7 +606,7 @@ for line in sys.stdin:
             time.sleep(600 if more else 0.5)
             os._exit(0)
     os.wait(), os.wait()
-    print("done", flush=True)
+    print(id, "done", flush=True)
 "#;
 
 #[test]
@@ -653,10 +627,11 @@ import os, sys, time
 problem = b"x" * (300 << 20)
 for _ in range(60):
     os.fork() or (os.closerange(0, 3), time.sleep(600), os._exit(0))
-print("allback 1 talk", flush=True)
-while sys.stdin.readline():
+print("allback 2 talk", flush=True)
+while line := sys.stdin.readline():
+    id = line.split()[1]
     time.sleep(0.2)
-    print("add lines 1\n" * 5000 + "done", flush=True)
+    print(f"{id} add lines 1\n" * 5000 + f"{id} done", flush=True)
 "#;
     let (turn, flags) =
         (Turn::take(), "--workers 1 --banks 1 --slots 1 ALLBACK_PROVER_MEMORY=1GiB");
@@ -668,12 +643,13 @@ while sys.stdin.readline():
 fn a_prover_may_ask_many_questions_before_it_reads_an_answer() {
     const ASKER: &str = r#"
 import sys
-print("allback 1 ask", flush=True)
-while sys.stdin.readline():
-    print("put 1000", "x" * 1000 + "read 0 0 1000\n" * 3000 + "about 0\n" * 100000, sep="\n", end="", flush=True)
+print("allback 2 ask", flush=True)
+while line := sys.stdin.readline():
+    id = line.split()[1]
+    print(f"{id} put 1000", "x" * 1000 + f"{id} read 0 0 1000\n" * 3000 + f"{id} about 0\n" * 100000, sep="\n", end="", flush=True)
     answers = [sys.stdin.readline() for _ in range(106001)]
-    print("add right", int(answers[1:6001] == ["bytes 1000\n", "x" * 1000 + "\n"] * 3000 and len({*answers[6001:]}) == 1))
-    print("done", flush=True)
+    print(id, "add right", int(answers[1:6001] == ["bytes 1000\n", "x" * 1000 + "\n"] * 3000 and len({*answers[6001:]}) == 1))
+    print(id, "done", flush=True)
 "#;
     let turn = Turn::take();
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", ASKER]);
@@ -687,9 +663,10 @@ while sys.stdin.readline():
 fn a_prover_that_asks_on_with_too_many_answers_unread_is_told_so() {
     const ASKER: &str = r#"
 import sys
-print("allback 1 ask", flush=True)
-while sys.stdin.readline():
-    print("put 1000000", "x" * 1000000 + "read 0 0 1000000\n" * 100 + "about 0\n" * 1000000, sep="\n", end="", flush=True)
+print("allback 2 ask", flush=True)
+while line := sys.stdin.readline():
+    id = line.split()[1]
+    print(f"{id} put 1000000", "x" * 1000000 + f"{id} read 0 0 1000000\n" * 100 + f"{id} about 0\n" * 1000000, sep="\n", end="", flush=True)
 "#;
     let turn = Turn::take();
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["python3", "-c", ASKER]);
@@ -728,12 +705,13 @@ fn a_provers_output_blocks_though_it_has_made_its_input_non_blocking() {
     const POLLER: &str = r#"
 import os, select
 os.set_blocking(0, False)
-os.write(1, b"allback 1 poll\n")
+os.write(1, b"allback 2 poll\n")
 line = b""
 while not line.endswith(b"\n"):
     select.select([0], [], [])
     line += os.read(0, 100)
-os.write(1, b"begin\nadd blocks %d\ndone\n" % os.get_blocking(1))
+id = line.split()[1]
+os.write(1, b"%b add blocks %d\n%b done\n" % (id, os.get_blocking(1), id))
 select.select([], [], [])
 "#;
     let turn = Turn::take();
@@ -743,8 +721,8 @@ select.select([], [], [])
 
 #[test]
 fn no_task_is_charged_for_a_prover_that_ends_between_tasks_behind_a_filter() {
-    // It ends only once the filter has passed on the first byte of the next task, so that the filter lives on.
-    const ONCE: &str = "echo allback 1 once; read -r _; echo done; head -c 1 >/dev/null";
+    // It ends only once the filter has passed on the next task, so that the filter lives on.
+    const ONCE: &str = "echo allback 2 once; read -r _ id _; echo $id done; head -c 1 >/dev/null";
     let turn = Turn::take();
     let words = ["sh", "-c", r#"cat | sh -c "$0""#, ONCE];
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);

@@ -12,14 +12,14 @@ use allback::status::{Event, EventKind};
 use crate::harness::*;
 
 /// Spawns a child of 1 MB that must go through the bank, and so up the link and down again.
-const PROVER: &str = r#"echo allback 1 root leaf
-while read -r _ type _; do
+const PROVER: &str = r#"echo allback 2 root leaf
+while read -r _ id type _; do
     if [ "$type" = root ]; then
-        printf 'once tag leaf : %01000000d\n' 0
+        printf "$id once tag leaf : %01000000d\n" 0
     else
-        echo "add leaves 1"
+        echo "$id add leaves 1"
     fi
-    echo done
+    echo $id done
 done
 "#;
 
