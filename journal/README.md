@@ -71,6 +71,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 ## People and other languages
 
 - [Python](python.md): how thin a layer can be.
+- [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
+- [A worker's own output](own-output.md): a relay that drops, and logs that are cut.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.
 - [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.

@@ -102,6 +102,7 @@ fn main() -> ExitCode {
         logging.log_format = LogFormat::Json;
     }
     logging.start(if is_node { "info" } else { "warn" });
+    allback::reap_orphans();
     let out = Output { json };
     let exit = run(command, out, &logging).unwrap_or_else(|error| {
         out.error(&error, &logging);

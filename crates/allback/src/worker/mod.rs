@@ -149,9 +149,14 @@ impl Worker {
     /// the signals of a crash, by which a task that keeps ending the process fails its job.
     ///
     /// **It may replace the whole process.** If a task [will not return](WorkerOptions::stop_timeout), the
-    /// worker drains, kills the processes that this one has started, and executes its program anew.
+    /// worker drains, and executes its program anew. Whatever this process starts from now on is killed
+    /// then, or when it ends.
     pub fn run(mut self, options: WorkerOptions) -> Result<(), Error> {
         restart::restore_name();
+        crate::contain_children();
+        if restart::former_post().is_none() {
+            crate::process::relay_output()?;
+        }
         failure::locate_panics();
         let command = self.restart.take().unwrap_or_else(restart::own_command);
         tokio::runtime::Builder::new_current_thread()

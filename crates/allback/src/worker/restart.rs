@@ -103,9 +103,7 @@ pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
         // Nobody listens any more, and whoever wants the worker to end must not be ignored.
         libc::signal(libc::SIGTERM, libc::SIG_DFL);
         libc::signal(libc::SIGINT, libc::SIG_DFL);
-        for pid in descendants(std::process::id()) {
-            libc::kill(pid as i32, libc::SIGKILL);
-        }
+        crate::process::end_broods_before(&mut command);
         // The new program would never reap them. One that is slow to die must not hold it up, though.
         let began = Instant::now();
         while libc::waitpid(-1, std::ptr::null_mut(), libc::WNOHANG) >= 0
@@ -115,22 +113,4 @@ pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
         }
     }
     command.exec()
-}
-
-/// The processes that `root` has started, and theirs, as far as `/proc` shows them.
-fn descendants(root: u32) -> Vec<u32> {
-    let with_parent = |entry: io::Result<fs::DirEntry>| {
-        let pid: u32 = entry.ok()?.file_name().to_str()?.parse().ok()?;
-        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        Some((pid, stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?))
-    };
-    let mut others: Vec<(u32, u32)> =
-        fs::read_dir("/proc").into_iter().flatten().filter_map(with_parent).collect();
-    let (mut family, mut visited) = (vec![root], 0);
-    while let Some(&parent) = family.get(visited) {
-        family.extend(others.extract_if(.., |(_, of)| *of == parent).map(|(pid, _)| pid));
-        visited += 1;
-    }
-    family.split_off(1)
 }

@@ -73,6 +73,8 @@ pub fn run(mut args: Args, logging: &LogOptions) -> Result<Exit> {
         allback_prover::run_within(memory, args.prover, args.worker)?;
         return Ok(Exit::Success);
     }
+    // First, or the process that this forks would keep the meter's disk busy.
+    allback::contain_children();
     if let Some(dir) = &args.worker.tables.dir {
         meter::install(dir)
             .with_context(|| format!("cannot use the data folder {}", dir.display()))?;

@@ -2,6 +2,7 @@
 
 mod folder;
 mod layout;
+mod logs;
 mod machines;
 mod nodes;
 mod os;
@@ -28,6 +29,7 @@ use self::folder::DESCRIPTION;
 pub use self::folder::Folder;
 use self::layout::Layout;
 pub use self::layout::{Size, cores};
+use self::logs::LogCutter;
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
@@ -100,6 +102,7 @@ pub struct Owner {
     cluster: Cluster,
     // Dropped in this order.
     _supervisor: Supervisor,
+    _logs: LogCutter,
     _folder: Folder,
     _ports: Ports,
 }
@@ -151,7 +154,8 @@ impl Owner {
                     .with_context(|| format!("cannot point to the credentials for {address}"))?;
             }
         }
-        Ok(Owner { cluster, _supervisor: supervisor, _folder: folder, _ports: ports })
+        let _logs = LogCutter::start(cluster.dir.join("logs"));
+        Ok(Owner { cluster, _supervisor: supervisor, _logs, _folder: folder, _ports: ports })
     }
 
     pub fn cluster(&self) -> Cluster {

@@ -61,6 +61,8 @@ impl Queue {
         let logs = self.logs.display().to_string().replace('%', "%%");
         let mut sbatch = Command::new("sbatch");
         sbatch.args([mode, "--nodes=1", "--no-requeue", &format!("--job-name={}", self.name)]);
+        // `up` cuts the logs while they are being written.
+        sbatch.arg("--open-mode=append");
         run(sbatch.arg(format!("--output={logs}/slurm-%j.log")).arg(&self.script))
     }
 }

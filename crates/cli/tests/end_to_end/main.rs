@@ -22,6 +22,7 @@ mod goals;
 mod goodbyes;
 mod harness;
 mod hostile_callers;
+mod hosts;
 mod limits;
 mod names;
 mod odd_uses;

@@ -1,0 +1,115 @@
+//! Finds and ends all that descends from a process, whatever has become of its parents and its group.
+//!
+//! Such processes carry a **mark**: a huge number as their soft limit on file locks. Linux has not enforced
+//! that limit since 2.4, but hands it down through `fork`, `exec`, `setsid` and `env -i`, and lets anyone
+//! read it of their own processes. See journal/leftover-processes.md.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::mem::ManuallyDrop;
+use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, kill_process, prlimit};
+
+use super::companion;
+
+/// The low bits of a mark number one worker's broods. The others are drawn at random for that worker.
+const SERIALS: u64 = (1 << 24) - 1;
+
+/// A command's process and all of its descendants. They are killed when this is dropped, or the worker ends.
+#[derive(Debug)]
+pub struct Brood(u64);
+
+impl Brood {
+    /// That of a command which has yet to be started.
+    pub fn of(command: &mut Command) -> Brood {
+        static STARTED: AtomicU64 = AtomicU64::new(0);
+        let mark = own_mark() + 1 + STARTED.fetch_add(1, Relaxed) % SERIALS;
+        give_mark(command, Some(mark));
+        Brood(mark)
+    }
+
+    /// Sends each of them SIGKILL.
+    pub fn kill(&self) {
+        sweep(self.0..=self.0);
+    }
+}
+
+impl Drop for Brood {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// The first time, marks this process, and starts the one that sweeps up after it.
+pub(super) fn own_mark() -> u64 {
+    static OWN: OnceLock<u64> = OnceLock::new();
+    *OWN.get_or_init(|| {
+        let mark = (RandomState::new().hash_one(()) >> 2 | 1 << 62) & !SERIALS;
+        // Only root could raise a hard limit on locks, so that is no reason to turn the machine down.
+        if let Err(cause) = set_mark(None, Some(mark)).and_then(|()| start_sweeper(mark)) {
+            tracing::warn!("what tasks start may outlive this worker; see `ulimit -Hx`: {cause}");
+        }
+        mark
+    })
+}
+
+fn start_sweeper(mark: u64) -> io::Result<()> {
+    // Unlike a pipe's end, such a lock does not live on in a child that a task has forked.
+    let life = ManuallyDrop::new(memfd_create("life", MemfdFlags::CLOEXEC)?);
+    let lock = || rustix::io::retry_on_intr(|| fcntl_lock(&*life, FlockOperation::LockExclusive));
+    lock()?;
+    let sweep_up = || _ = lock().map(|()| sweep(mark..=mark + SERIALS));
+    // SAFETY: both steps make only system calls.
+    unsafe { companion::start(c"sweeper", &[life.as_raw_fd()], sweep_up) }
+}
+
+/// Kills all that this process has started. It is about to become `command`, which the sweeper must spare.
+pub(crate) fn end_broods_before(command: &mut Command) {
+    sweep(own_mark()..=own_mark() + SERIALS);
+    give_mark(command, None);
+}
+
+fn give_mark(command: &mut Command, mark: Option<u64>) {
+    // SAFETY: it is one system call. If that fails, `own_mark` has said so already.
+    unsafe { command.pre_exec(move || set_mark(None, mark).or(Ok(()))) };
+}
+
+/// Kills all other processes with these marks, and those that they start meanwhile.
+fn sweep(marks: RangeInclusive<u64>) {
+    let (own, mut has_found) = (getpid(), true);
+    while std::mem::take(&mut has_found) {
+        companion::for_each_number(c"/proc", |number, _| {
+            let Some(pid) = Pid::from_raw(number).filter(|&pid| pid != own) else { return };
+            if marks.contains(&mark_of(pid)) && kill_process(pid, Signal::KILL).is_ok() {
+                // It can start no other now, but would be found again for as long as it is a zombie.
+                has_found |= unmark(Some(pid));
+            }
+        });
+    }
+}
+
+/// It is 0 for a process that is gone, or another user's.
+fn mark_of(pid: Pid) -> u64 {
+    let (pid, mut limit) = (pid.as_raw_pid(), libc::rlimit { rlim_cur: 0, rlim_max: 0 });
+    // SAFETY: prlimit writes only to that local.
+    unsafe { libc::prlimit(pid, libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit) };
+    limit.rlim_cur
+}
+
+/// Without `pid`, of this process. Says whether it could.
+pub(super) fn unmark(pid: Option<Pid>) -> bool {
+    set_mark(pid, None).is_ok()
+}
+
+fn set_mark(pid: Option<Pid>, mark: Option<u64>) -> io::Result<()> {
+    prlimit(pid, Resource::Locks, Rlimit { current: mark, maximum: None })?;
+    Ok(())
+}

@@ -1,0 +1,17 @@
+//! What a worker owes its machine: to leave no process behind, and not to be stopped by its own output.
+
+mod brood;
+mod companion;
+mod relay;
+mod zombies;
+
+pub use self::brood::Brood;
+pub(crate) use self::brood::end_broods_before;
+pub(crate) use self::relay::relay_output;
+pub use self::zombies::reap_orphans;
+
+/// From now on, whatever this process starts ends with it. [`Worker::run`](crate::Worker::run) calls this.
+pub fn contain_children() {
+    reap_orphans();
+    brood::own_mark();
+}
