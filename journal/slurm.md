@@ -43,3 +43,18 @@ The scaler saves nothing. Its allocations are the jobs that have its folder's na
 
 Stand-ins for `sbatch` would test our own beliefs about Slurm. Each test starts a real one instead, with its own munge key, ports and folder. The four ran side by side in 34 s,
 most of which is waiting for half of a one-minute limit.
+
+## Sites that are not like ours
+
+Stand-ins for other sites' commands, and a reading of the manuals, showed that we trusted Slurm's commands too far.
+
+| | was | is |
+|---|---|---|
+| A banner around the job's id | an error and a growing pause, though the job was made | the last line that is an id |
+| `--clusters=other` | `squeue` showed none, so more were asked for without end, and none was cancelled | `sbatch`'s answer names the cluster, and all later commands get it |
+| `squeue` or `sbatch` fails | it went on with what it knew, and could pass `--max-allocations` | no `sbatch` without a list since the last failure |
+| A command hangs | it held a lock, so Ctrl-C hung too | 30 s |
+| `squeue` fails at the stop | nothing was cancelled, and the exit code was 0 | the known ids are cancelled |
+
+To find the cluster in the user's flags would mean knowing `-M`, its abbreviations, two variables and any wrapper. The answer covers all of those, but for one case: if the very first
+`sbatch` makes a job on another cluster and its answer is lost, that job is not counted. It ends by itself with our cluster. Several clusters at once would need ids with a cluster in them, and a list from each.

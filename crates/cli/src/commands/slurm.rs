@@ -39,5 +39,6 @@ pub fn run(Args { dir, cluster, program, slurm }: Args) -> Result<Exit> {
     note("Slurm will be asked for workers when tasks wait. Ctrl-C cancels them.");
     let follow = allocations.follow();
     interrupts.race(move || follow(&client))?;
+    allocations.stop()?;
     Ok(Exit::Success)
 }

@@ -4,6 +4,7 @@
 //! gets them from the `queue`. Each of them runs `allocation`.
 
 pub mod allocation;
+mod command;
 mod demand;
 mod queue;
 mod scaler;
@@ -32,6 +33,7 @@ pub struct Options {
     /// What to ask of sbatch for each allocation, which is on one node, as in
     /// "--partition=short --exclusive --time=1:00:00"
     #[arg(long, env = "ALLBACK_SBATCH", value_name = "FLAGS", allow_hyphen_values = true)]
+    #[arg(value_parser = vet_flags)]
     sbatch: Option<String>,
     /// The most allocations that run or are queued at once
     #[arg(long, env = "ALLBACK_MAX_ALLOCATIONS", value_name = "N", default_value_t = 4)]
@@ -87,13 +89,31 @@ impl Allocations {
             }
         }
     }
+
+    /// Cancels them, and asks for no more.
+    pub fn stop(&self) -> Result<()> {
+        self.0.lock().take().map_or(Ok(()), Scaler::stop)
+    }
 }
 
 impl Drop for Allocations {
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.0.lock().take().map(Scaler::stop) {
-            tracing::warn!("cannot cancel the allocations: {error:#}");
+        if let Err(error) = self.stop() {
+            tracing::warn!("{error:#}");
         }
+    }
+}
+
+/// Refuses the flags with which one `sbatch` makes several jobs, or does not return.
+fn vet_flags(flags: &str) -> Result<String, String> {
+    let is_refused = |word: &&str| {
+        ["--wait", "hetjob", "packjob"].contains(word)
+            || ["--ar", "-a", "-W"].iter().any(|start| word.starts_with(start))
+    };
+    let words = shlex::split(flags).ok_or("a quotation has no end")?;
+    match words.iter().map(String::as_str).find(is_refused) {
+        Some(flag) => Err(format!("each allocation is one plain job, so `{flag}` cannot be used")),
+        None => Ok(flags.into()),
     }
 }
 

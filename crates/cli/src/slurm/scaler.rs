@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use allback::status::ClusterStatus;
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::demand::{Demand, Load};
 use super::queue::{Id, Listed, Slurm, TimeLimit};
@@ -28,7 +28,7 @@ pub struct Scaler<Q> {
     drain_timeout: Duration,
     allocations: BTreeMap<Id, Allocation>,
     listed_at: Option<Instant>,
-    /// Whether Slurm answered then.
+    /// Whether Slurm answered then, and to every `sbatch` since. If not, there may be more than are known.
     has_listed: bool,
     /// When a bank was last seen to be away.
     outage_at: Option<Instant>,
@@ -60,6 +60,7 @@ struct Allocation {
     drain_at: Option<Instant>,
     is_running: bool,
     is_suspended: bool,
+    waits_for: Option<String>,
     /// Since when it has had no worker, unless it is still queued.
     empty_since: Option<Instant>,
 }
@@ -129,7 +130,7 @@ impl<Q: Slurm> Scaler<Q> {
         if is_whole || have == 0 && target > 0 && room == 0 {
             self.cancel_empty(now)?;
         }
-        if self.pause.is_none_or(|(_, until)| now >= until) {
+        if self.has_listed && self.pause.is_none_or(|(_, until)| now >= until) {
             (0..room.min(target.saturating_sub(have))).try_for_each(|_| self.submit(now))?;
         }
         Ok(())
@@ -137,7 +138,17 @@ impl<Q: Slurm> Scaler<Q> {
 
     /// Cancels every allocation, with any that `sbatch` made without saying so.
     pub fn stop(self) -> Result<()> {
-        self.queue.cancel(self.queue.list()?.into_keys())
+        let cancel = || match self.queue.list() {
+            Ok(listed) => self.queue.cancel(listed.into_keys()),
+            Err(error) => {
+                self.queue.cancel(self.allocations.keys().copied())?;
+                if self.has_listed { Ok(()) } else { Err(error) }
+            }
+        };
+        let ids: String = self.allocations.keys().map(|id| format!(" {id}")).collect();
+        cancel().or_else(|_| cancel()).with_context(|| {
+            format!("allocations may still be running: see `squeue --me`, and `scancel{ids}`")
+        })
     }
 
     /// Slurm's list is the truth. So a process that starts takes over what the last one left.
@@ -155,13 +166,17 @@ impl<Q: Slurm> Scaler<Q> {
                 last_lines(&log),
             ));
         }
-        for (id, Listed { limit, is_running, is_suspended }) in listed {
+        for (id, Listed { limit, is_running, is_suspended, waits_for }) in listed {
             // However short the limit, half of it is for work.
             let lead = |whole: Duration| (self.drain_timeout + MARGIN).min(whole / 2);
             let drain_at = |TimeLimit { whole, left }| now + left.saturating_sub(lead(whole));
             let allocation = self.allocations.entry(id).or_default();
             (allocation.drain_at, allocation.is_suspended) = (limit.map(drain_at), is_suspended);
             allocation.is_running = is_running;
+            if let Some(reason) = waits_for.filter(|it| allocation.waits_for.as_ref() != Some(it)) {
+                note(format_args!("Allocation {id} has not started. Slurm's reason: {reason}"));
+                allocation.waits_for = Some(reason);
+            }
         }
         Ok(())
     }
@@ -220,7 +235,10 @@ impl<Q: Slurm> Scaler<Q> {
     }
 
     fn submit(&mut self, now: Instant) -> Result<()> {
-        let id = self.queue.submit().inspect_err(|_| _ = self.back_off(now))?;
+        let id = self.queue.submit().inspect_err(|_| {
+            self.back_off(now);
+            self.has_listed = false;
+        })?;
         note(format_args!("Tasks are waiting: asked Slurm for allocation {id}."));
         if self.allocations.is_empty() {
             self.listed_at = Some(now);
@@ -262,18 +280,21 @@ mod tests {
         submitted: Cell<Id>,
         second: Cell<u64>,
         fails_once: Cell<bool>,
+        /// It then takes jobs, but its answers to `sbatch` and `squeue` are lost.
+        is_swamped: Cell<bool>,
     }
 
     impl Slurm for &Model {
         fn submit(&self) -> Result<Id> {
             self.submitted.update(|id| id + 1);
             self.running.borrow_mut().insert(self.submitted.get(), self.second.get());
+            anyhow::ensure!(!self.is_swamped.get(), "socket timed out");
             Ok(self.submitted.get())
         }
 
         fn list(&self) -> Result<BTreeMap<Id, Listed>> {
-            anyhow::ensure!(!self.fails_once.take(), "socket timed out");
-            let listed = || Listed { limit: None, is_running: true, is_suspended: false };
+            anyhow::ensure!(!self.fails_once.take() && !self.is_swamped.get(), "socket timed out");
+            let listed = || Listed { is_running: true, ..Listed::default() };
             Ok(self.running.borrow().keys().map(|&id| (id, listed())).collect())
         }
 
@@ -364,6 +385,27 @@ mod tests {
         let next = slurm.submitted.get() + 1;
         assert_eq!(story.run(400, 1, true, |_, age| age > 300), [next]);
         assert_eq!(slurm.submitted.get(), next);
+    }
+
+    #[test]
+    fn the_most_allocations_hold_while_slurms_answers_are_lost() {
+        let slurm = Model::default();
+        let mut story = Story::new(&slurm, 1);
+        story.run(5, 0, true, |_, _| false);
+        slurm.is_swamped.set(true);
+        story.run(1000, 1, true, |_, _| false);
+        assert_eq!(slurm.submitted.get(), 1);
+        assert!(story.0.stop().unwrap_err().to_string().contains("may still be running"));
+    }
+
+    #[test]
+    fn a_stop_cancels_those_that_it_knows_though_it_gets_no_list() {
+        let slurm = Model::default();
+        let mut story = Story::new(&slurm, 1);
+        assert_eq!(story.run(5, 1, true, |_, _| true), [1]);
+        slurm.is_swamped.set(true);
+        story.0.stop().unwrap();
+        assert!(slurm.running.borrow().is_empty());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -188,8 +189,10 @@ fn mistakes_are_explained_and_not_repeated_at_once() {
     let mut without_slurm = allback(args);
     without_slurm.arg("--dir").arg(turn.path("laptop")).env("PATH", turn.path("bin"));
     fs::create_dir(turn.path("bin")).unwrap();
-    std::os::unix::fs::symlink("/bin/sh", turn.path("bin/sh")).unwrap();
+    symlink("/bin/sh", turn.path("bin/sh")).unwrap();
     run(&mut without_slurm).assert_error("cannot run Slurm's sbatch");
+
+    run(without_slurm.arg("--sbatch=--array=1-9")).assert_error("one plain job");
 
     let up = Up::new(&turn, "--banks 1 --workers 1");
     let program = ["sh", "-c", "echo no licence server; exit 1"];
@@ -213,4 +216,40 @@ fn an_allocation_whose_worker_is_stopped_is_replaced() {
     within(60, "the task runs elsewhere", || gate.arrived().len() == 2);
     done(&job);
     signal(pid, libc::SIGCONT);
+}
+
+#[test]
+fn slurms_reason_is_given_for_an_allocation_that_never_starts() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let (_up, client) = slurm.up(&turn, "cluster", "", "--time=5:00:00");
+    let _job = client.submit("job", &Do::Count).unwrap();
+    eventually("it says why", || said(&turn, "cluster").contains("PartitionTimeLimit"));
+}
+
+/// Two real clusters would need Slurm's database, so this site is a stand-in.
+#[test]
+fn allocations_on_another_cluster_are_found_behind_a_banner_and_taken_over_and_cancelled() {
+    let turn = Turn::take();
+    let (up, site) = (Up::new(&turn, "--banks 1 --workers 1"), turn.path("site"));
+    fs::create_dir(&site).unwrap();
+    for name in ["sbatch", "squeue", "scancel"] {
+        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/other_site.sh"), site.join(name))
+            .unwrap();
+    }
+    let start = || {
+        let flags = "--max-allocations 1 --sbatch=--clusters=other";
+        let mut command = allback(&format!("slurm --join {} {flags} --dir", up.join));
+        command.arg(turn.path("scaler")).env("PATH", format!("{}:/usr/bin:/bin", site.display()));
+        Process::start(command.stderr(File::create(turn.path("scaler.log")).unwrap()))
+    };
+    let (first, _job) = (start(), up.client().submit("job", &Do::Count).unwrap());
+    eventually("it has asked", || said(&turn, "scaler").contains("for allocation 1."));
+    drop(first);
+
+    let second = start();
+    eventually("it is listed", || said(&turn, "scaler").contains("Allocation 1 has not started"));
+    signal(second.pid(), libc::SIGTERM);
+    assert_eq!(second.finish().code, Some(0));
+    let lines = |file| fs::read_to_string(site.join(file)).unwrap().lines().count();
+    assert_eq!((lines("submitted"), lines("queue")), (1, 0));
 }

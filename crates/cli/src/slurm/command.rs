@@ -1,0 +1,54 @@
+//! Runs one of Slurm's commands, which may fail or hang.
+
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+
+/// Slurm itself gives up on its controller after 10 s, unless a site has raised that.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A user's defaults that could hide allocations from us, multiply them, or keep `sbatch` from returning.
+const MISLEADING: [&str; 4] = ["SQUEUE_", "SCANCEL_", "SBATCH_ARRAY_INX", "SBATCH_WAIT"];
+
+/// Gives its output, if it succeeds.
+pub fn run(command: &mut Command) -> Result<String> {
+    run_within(PATIENCE, command)
+}
+
+fn run_within(patience: Duration, command: &mut Command) -> Result<String> {
+    for (name, _) in std::env::vars_os() {
+        if MISLEADING.iter().any(|start| name.to_string_lossy().starts_with(start)) {
+            command.env_remove(name);
+        }
+    }
+    let program = command.get_program().display().to_string();
+    // A pipe would have no end for as long as a child of a site's wrapper lives.
+    let (output, complaint) = (tempfile::tempfile()?, tempfile::tempfile()?);
+    command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(complaint.try_clone()?);
+    let mut child = command.spawn().with_context(|| format!("cannot run Slurm's {program}"))?;
+    let began = Instant::now();
+    while child.try_wait()?.is_none() {
+        if began.elapsed() > patience {
+            child.kill().and_then(|()| child.wait())?;
+            bail!("{program} did not end within {patience:?}");
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let status = child.wait()?;
+    ensure!(status.success(), "{program} ended with {status}: {}", text(complaint)?.trim());
+    text(output)
+}
+
+fn text(mut file: File) -> Result<String> {
+    let mut bytes = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+#[test]
+fn a_command_that_hangs_is_given_up() {
+    let error = run_within(Duration::from_millis(50), Command::new("sleep").arg("600"));
+    assert_eq!(error.unwrap_err().to_string(), "sleep did not end within 50ms");
+}
