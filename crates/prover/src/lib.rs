@@ -13,7 +13,6 @@
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
 //!  pipeline   noticing that one has ended behind a filter
-//!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
 //!  family     the processes that it has started
@@ -22,7 +21,6 @@
 mod archive;
 mod family;
 mod host;
-mod leash;
 mod memory;
 mod message;
 mod pipeline;

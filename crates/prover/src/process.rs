@@ -18,12 +18,11 @@ use std::sync::Once;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
+use allback::{Brood, Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::leash::{Groups, Leash};
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
 use crate::stderr::Stderr;
@@ -64,8 +63,8 @@ pub(crate) struct Process {
     input: UnixStream,
     /// It is another socket, or it would cease to block when the prover has its input do so.
     output: BufReader<UnixStream>,
-    _leash: Leash,
-    groups: Groups,
+    /// It is gone once the prover has been killed.
+    brood: Option<Brood>,
     pipeline: Option<Pipeline>,
     /// What it has been told, and the socket has had no room for.
     unsent: VecDeque<u8>,
@@ -86,7 +85,6 @@ pub(crate) struct Process {
     pub folder: PathBuf,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
-    is_reaped: bool,
     looked_at: Instant,
     /// The most memory that it may have.
     memory: Option<u64>,
@@ -119,7 +117,6 @@ impl Process {
             task.is_some_and(|(cx, _)| cx.is_cancelled())
         })?;
         process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
-        process.groups.follow(process.child.id());
         process.pipeline = Pipeline::of(process.child.id());
         Ok(process)
     }
@@ -274,7 +271,7 @@ impl Process {
                 Ok(())
             })
         };
-        let (began, leash) = (Instant::now(), Leash::new()?);
+        let (began, brood) = (Instant::now(), Some(Brood::of(&mut prover)));
         let child = loop {
             match prover.spawn() {
                 // Another thread forked while this file was being unpacked, and its child has not yet
@@ -287,15 +284,13 @@ impl Process {
                 spawned => break spawned?,
             }
         };
-        leash.tie(child.id());
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,
             input,
             output,
             unsent: VecDeque::new(),
-            _leash: leash,
-            groups: Groups::default(),
+            brood,
             pipeline: None,
             stirrings,
             is_own: launch.is_own,
@@ -307,7 +302,6 @@ impl Process {
             lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: false,
-            is_reaped: false,
             looked_at,
             memory: launch.memory,
         })
@@ -346,7 +340,6 @@ impl Process {
         if self.looked_at.elapsed() < POLL {
             return Ok(());
         }
-        self.groups.follow(self.child.id());
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
@@ -385,15 +378,13 @@ impl Process {
         Error::Ended { status, last_words, was_killed }
     }
 
-    /// Ends its groups, and says how the prover itself ended.
+    /// Ends all that it has started, and says how the prover itself ended.
     fn kill(&mut self) -> io::Result<ExitStatus> {
-        if !std::mem::replace(&mut self.is_reaped, true) {
-            // While it lives, since its orphans could not be found.
-            self.groups.follow(self.child.id());
+        if let Some(brood) = self.brood.take() {
             // SAFETY: killpg touches no memory. The prover is not reaped, so the id is still its own.
             unsafe { libc::killpg(self.child.id() as i32, libc::SIGKILL) };
             let _ = self.child.kill();
-            self.groups = Groups::default();
+            drop(brood);
         }
         self.child.wait()
     }

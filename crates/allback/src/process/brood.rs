@@ -35,16 +35,11 @@ impl Brood {
         give_mark(command, Some(mark));
         Brood(mark)
     }
-
-    /// Sends each of them SIGKILL.
-    pub fn kill(&self) {
-        sweep(self.0..=self.0);
-    }
 }
 
 impl Drop for Brood {
     fn drop(&mut self) {
-        self.kill();
+        sweep(self.0..=self.0);
     }
 }
 
