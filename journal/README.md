@@ -64,6 +64,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Small copies share files](packs.md): holes or compaction, whichever is less work, and why no library.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
 - [Rent, buy and evict](renting.md): blocks with proofs, copies that would stay, and transfers that end.
+- [Unlocked mappings](unlocked-mappings.md): a table is mapped from a disk only while it is locked, and otherwise waits for memory.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 - [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.

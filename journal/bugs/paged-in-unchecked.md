@@ -1,6 +1,6 @@
 # A table that was cached on disk was not checked when it was paged in
 
-**Found by** our own earlier notes, which a review of f82361c took up.
+**Found by** our own earlier notes, which a review of f82361c took up. These are the attempts that fell short. [What ended it](../unlocked-mappings.md) also removed the witness, and the two scripts that are named here.
 
 **How it showed.** With a cache folder on a loop device, we changed one byte of the image and had the kernel drop the file's pages. The next job was `done` with that byte, through `map` and through `read`.
 

@@ -3,7 +3,8 @@
 //!
 //! When room is short, readers that each hold a table and want another could wait for each other for
 //! ever, or all give up and begin again for ever. So the oldest of them waits and goes first, the
-//! younger ones give up at once, and those that hold nothing wait behind them.
+//! younger ones give up at once, and those that hold nothing wait behind them. A table that has long had no
+//! room also has new readers of the others [wait](make_way), so that those fall idle.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use allback_protocol::tables::Digest;
 use allback_protocol::{JobId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cache::{Cached, Claim, InHand, Need, Setback, Shortage, Wanted};
 use crate::node::StoreState;
@@ -34,6 +35,14 @@ const EVICTION_WAIT: Duration = Duration::from_millis(500);
 const ROOM_RETRY: Duration = Duration::from_millis(10);
 /// How many fetches of one table may come to nothing, before its reader is better off elsewhere.
 const MAX_FAILED_FETCHES: u32 = 3;
+
+/// Holds back a reader that holds no shared copy, while the machine makes room for a table that has long had none.
+pub(crate) async fn make_way(node: &StoreState, wanted: Wanted) -> Result<(), StoreError> {
+    timeout(FULL_WAIT, node.cache.wait_behind_wants(wanted)).await.map_err(|_| {
+        let reason = "another table has waited longer for room in this machine's cache".into();
+        StoreError::TablesFull { table: wanted.table, reason }
+    })
+}
 
 /// A whole copy of the table, for a reader that has these others `in_hand`.
 pub(crate) async fn get(

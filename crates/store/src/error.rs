@@ -39,7 +39,10 @@ pub enum StoreError {
     TooLarge(u64),
     /// The table, with the others that its reader has mapped, could never fit in this machine's cache.
     #[error(
-        "{} of tables at once are over this machine's budgets: {} in memory, and {} on the disk of {}",
+        "{} of tables at once are over this machine's budgets: {} in memory, of which an eighth is for small \
+         tables, and {} mapped from the disk of {}. Use `read` for the parts that you need, or raise \
+         --memory-budget. A table on disk is mapped only while it is locked in memory: raise `ulimit -l`, \
+         or pass --trust-cache-disk (ALLBACK_TRUST_CACHE_DISK=true) if that disk never gives wrong bytes",
         ByteSize(*len), ByteSize(*memory), ByteSize(*disk), folder.display()
     )]
     OverBudget {
@@ -47,7 +50,7 @@ pub enum StoreError {
         len: u64,
         /// The memory budget in bytes.
         memory: u64,
-        /// The most that the cache could put on disk.
+        /// The most that the cache could map from its disk.
         disk: u64,
         /// Where it would put that.
         folder: PathBuf,

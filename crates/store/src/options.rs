@@ -37,6 +37,12 @@ pub struct Options {
     /// The most that this machine's workers together cache on disk [default: until it is nearly full]
     #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     pub cache_disk_budget: Option<u64>,
+    // Gains: tasks map more than fits in memory or may be locked, and a library that outgrows the budget is not
+    // fetched again and again. Off, since a disk that gives a wrong byte then gives a wrong answer. Turn it on
+    // where the file system has checksums, as ZFS and Btrfs do. See journal/unlocked-mappings.md.
+    /// Map tables that are cached on disk without locking them in memory, so that nothing checks what the disk gives
+    #[arg(long, env = "ALLBACK_TRUST_CACHE_DISK")]
+    pub trust_cache_disk: bool,
     /// Share a cache, and its budgets, only with this machine's workers that give the same name
     #[arg(long, env = "ALLBACK_CACHE_NAME", value_name = "NAME")]
     pub cache_name: Option<String>,
@@ -74,6 +80,7 @@ impl Default for Options {
             memory_budget: default_memory_budget(),
             cache_dir: None,
             cache_disk_budget: None,
+            trust_cache_disk: false,
             cache_name: None,
             disk_budget: None,
             as_files: false,

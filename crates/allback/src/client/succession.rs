@@ -32,6 +32,8 @@ impl Succession {
     pub fn start(client: &ClientState) -> Result<Succession, Error> {
         let mut options = TableOptions::default();
         options.memory_budget = memory_budget(options.memory_budget);
+        options.trust_cache_disk =
+            std::env::var_os("ALLBACK_TRUST_CACHE_DISK").is_some_and(|it| it == "true");
         let mut node =
             client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
         let (join, cluster) = (client.first_bank_addresses(), client.cluster);

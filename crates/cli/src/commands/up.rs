@@ -85,6 +85,7 @@ fn allocate(
         ("ALLBACK_SLOTS", local.slots.map(|slots| slots.to_string())),
         ("ALLBACK_MEMORY_BUDGET", local.memory_budget.map(|size| size.0.to_string())),
         ("ALLBACK_CACHE_DISK_BUDGET", local.cache_disk_budget.map(|size| size.0.to_string())),
+        ("ALLBACK_TRUST_CACHE_DISK", Some(local.trust_cache_disk.to_string())),
     ];
     let variables = variables.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
     let (options, secrets) = (cluster.client_options(), cluster.secrets());

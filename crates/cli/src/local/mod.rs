@@ -52,6 +52,12 @@ pub struct Options {
     /// The most that they together cache on disk [default: until it is nearly full]
     #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE")]
     pub cache_disk_budget: Option<ByteSize>,
+    // Gains: tasks map more than fits in memory or may be locked, and a library that outgrows the budget is not
+    // fetched again and again. Off, since a disk that gives a wrong byte then gives a wrong answer. Turn it on
+    // where the file system has checksums, as ZFS and Btrfs do. See journal/unlocked-mappings.md.
+    /// Map tables that are cached on disk without locking them in memory, so that nothing checks what the disk gives
+    #[arg(long, env = "ALLBACK_TRUST_CACHE_DISK")]
+    pub trust_cache_disk: bool,
     // Gains: an edited program runs without a restart of the cluster (not measured). Off, since
     // whoever may submit then runs any code as you, and a shipped Python task costs 31 µs against
     // 4. Turn it on while you develop your tasks. See journal/shipping.md.

@@ -142,6 +142,7 @@ impl Node {
                 env.push(("ALLBACK_CORES", text(&cores)));
                 env.push(("ALLBACK_SLOTS", text(&options.slots.unwrap_or(slots))));
                 env.push(("ALLBACK_MEMORY_BUDGET", text(&memory_budget)));
+                env.push(("ALLBACK_TRUST_CACHE_DISK", text(&options.trust_cache_disk)));
                 env.push((
                     "ALLBACK_CACHE_DISK_BUDGET",
                     options.cache_disk_budget.and_then(|budget| text(&budget.0)),

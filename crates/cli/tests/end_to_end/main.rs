@@ -24,6 +24,7 @@ mod harness;
 mod hostile_callers;
 mod hosts;
 mod limits;
+mod locking;
 mod names;
 mod odd_uses;
 mod operators;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::harness::{
 };
 use crate::tasks::{Gate, pattern};
 
-const MB: usize = 1_000_000;
+pub const MB: usize = 1_000_000;
 
 /// Every task of these tests.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub enum Reader {
     /// Passes the table down a line of so many steps, of which only the last maps it. Counts whether
     /// that has `moved` from the process of the step before, which is given.
     Rare(TableRef, u32, u32),
+    /// Counts the table's `first` byte, while the disk in this image has a wrong one.
+    WrongDisk(TableRef, PathBuf),
+    /// Holds the table for so many milliseconds, counts that among the `reads`, and spawns itself.
+    Endless(TableRef, u64),
 }
 
 impl Task for Reader {
@@ -88,6 +92,16 @@ impl Task for Reader {
                 std::thread::sleep(Duration::from_millis(1));
                 cx.spawn(&Reader::Rare(table, steps - 1, std::process::id()))?;
             }
+            Reader::WrongDisk(table, image) => {
+                let first = crate::locking::first_byte_from_a_wrong_disk(&cx.map(&table)?, &image)?;
+                cx.max("first", first.into());
+            }
+            Reader::Endless(table, ms) => {
+                let _bytes = cx.map(&table)?;
+                std::thread::sleep(Duration::from_millis(ms));
+                cx.add("reads", 1);
+                cx.spawn(&Reader::Endless(table, ms))?;
+            }
             Reader::SpoilKept(gate) => {
                 let is_first = gate.arrived().is_empty();
                 gate.pass();
@@ -131,7 +145,7 @@ fn cut_short(path: &Path, len: u64) -> std::io::Result<()> {
     fs::File::options().write(true).open(path)?.set_len(len)
 }
 
-fn put(client: &Client, tables: usize, len: usize) -> Vec<TableRef> {
+pub fn put(client: &Client, tables: usize, len: usize) -> Vec<TableRef> {
     (0..tables).map(|_| client.put(pattern(len)).unwrap()).collect()
 }
 
@@ -139,8 +153,11 @@ fn put(client: &Client, tables: usize, len: usize) -> Vec<TableRef> {
 fn hold_three_each(flags: &str, tasks: u64) {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, &format!("--banks 1 {flags}"));
-    let client = up.client();
-    let (tables, mut rng) = (put(&client, 12, 2 * MB), fastrand::Rng::new());
+    hold_three_each_on(&up.client(), 2 * MB, tasks);
+}
+
+pub fn hold_three_each_on(client: &Client, len: usize, tasks: u64) {
+    let (tables, mut rng) = (put(client, 12, len), fastrand::Rng::new());
     let sets = (0..tasks).map(|_| {
         let mut set = rng.choose_multiple(tables.iter().cloned(), 3);
         rng.shuffle(&mut set);
@@ -207,29 +224,6 @@ fn a_task_can_map_more_than_the_memory_budget() {
     assert_eq!(status.counters["wrong"], 0);
     let peak = total(&client, |bank| bank.workers[0].usage.peak_memory_bytes);
     assert!(peak <= 8 * MB as u64, "{peak}");
-}
-
-#[test]
-fn a_worker_that_may_not_lock_memory_keeps_to_its_budget() {
-    const CAP_IPC_LOCK: libc::c_ulong = 14;
-    let turn = Turn::take();
-    let up = Up::new(&turn, "--banks 1 --workers 1");
-    let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());
-    // SAFETY: these are plain system calls.
-    unsafe {
-        std::os::unix::process::CommandExt::pre_exec(&mut reader, || {
-            libc::prctl(libc::PR_CAPBSET_DROP, CAP_IPC_LOCK, 0, 0, 0);
-            libc::setrlimit(libc::RLIMIT_MEMLOCK, &libc::rlimit { rlim_cur: 0, rlim_max: 0 });
-            Ok(())
-        })
-    };
-    let _reader = Process::start(reader.env("ALLBACK_MEMORY_BUDGET", "8MB"));
-    let tables = put(&client, 1, 20 * MB);
-    let status = done(&client.submit("job", &Reader::Hold(tables.clone())).unwrap());
-    assert_eq!(status.counters["wrong"], 0);
-    let on_disk =
-        || total(&client, |bank| bank.workers.iter().map(|it| it.usage.overflow_bytes).sum());
-    eventually("it is cached on disk", || on_disk() > 0);
 }
 
 #[test]

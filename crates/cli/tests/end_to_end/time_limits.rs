@@ -236,7 +236,7 @@ fn a_wait_for_a_table_does_not_use_up_a_limit() {
 #[unsafe(no_mangle)]
 extern "C" fn mlock(start: *const libc::c_void, len: usize) -> i32 {
     static CALLS: AtomicUsize = AtomicUsize::new(0);
-    if std::env::var_os("SLOW_THIRD_LOCK").is_some() && CALLS.fetch_add(1, Relaxed) == 2 {
+    if std::env::var_os("SLOW_SECOND_LOCK").is_some() && CALLS.fetch_add(1, Relaxed) == 1 {
         std::thread::sleep(Duration::from_millis(3500));
     }
     // SAFETY: the call changes no memory.
@@ -247,9 +247,14 @@ extern "C" fn mlock(start: *const libc::c_void, len: usize) -> i32 {
 fn reading_in_a_copy_that_is_cached_on_disk_does_not_count_toward_a_limit() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--workers 1 --banks 1");
-    let flags = [("ALLBACK_MEMORY_BUDGET", "0"), ("SLOW_THIRD_LOCK", "1")];
-    let (_reader, client) = (Process::start(lone_worker(&up).envs(flags)), up.client());
-    let [one, two] = [1, 2].map(|it| Timed::Map(client.put(vec![it; 1 << 20]).unwrap()));
-    let task = Timed::Within(3000, vec![one.clone(), two, one, Timed::Effects]);
+    let flags = [("ALLBACK_MEMORY_BUDGET", "0"), ("SLOW_SECOND_LOCK", "1")];
+    let (reader, client) = (Process::start(lone_worker(&up).envs(flags)), up.client());
+    let map = Timed::Map(client.put(vec![1; 1 << 20]).unwrap());
+    done(&client.submit("fetch", &map).unwrap());
+    eventually("its lock has lapsed", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", reader.pid())).unwrap();
+        status.lines().any(|it| it.split_whitespace().eq(["VmLck:", "0", "kB"]))
+    });
+    let task = Timed::Within(3000, vec![map, Timed::Effects]);
     assert!(!done(&client.submit("job", &task).unwrap()).counters.contains_key("instead"));
 }

@@ -20,7 +20,6 @@ use tokio::time::timeout;
 
 use super::files::{self, Aside, Backing, OnDisk};
 use super::machine::Room;
-use super::witness::Sight;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
@@ -56,7 +55,7 @@ pub(crate) struct Span<'a> {
     chunks: Range<usize>,
 }
 
-/// While this lives, a copy on disk is [locked](super::lock) in memory, unless that runs short.
+/// While this lives, a copy on disk is [locked](super::lock) in memory, and has the table's bytes.
 pub(super) struct Locked(Arc<Cached>);
 
 /// Why a copy will never be whole.
@@ -92,6 +91,7 @@ struct Whole {
     was_leased: bool,
     /// Whether its disk has been found to change or withhold it.
     is_spoilt: AtomicBool,
+    was_refused_a_lock: AtomicBool,
 }
 
 /// A disk that takes longer than this over one chunk is taken to hang.
@@ -117,13 +117,15 @@ impl Cached {
         self.on_disk().is_some()
     }
 
-    /// Whether somebody has tried to write to its file. This never waits for the disk.
+    /// Whether it is to get no more readers, since it could not be locked or somebody has tried to write to its
+    /// file. This never waits for the disk.
     pub fn is_threatened(&self) -> bool {
-        let whole = self.on_disk().zip(self.whole.get());
-        whole.is_some_and(|(disk, whole)| whole.was_leased && !disk.has_lease())
+        self.on_disk().zip(self.whole.get()).is_some_and(|(disk, whole)| {
+            whole.was_refused_a_lock.load(Relaxed) || whole.was_leased && !disk.has_lease()
+        })
     }
 
-    /// Whether somebody has succeeded, or its disk is known to have failed it.
+    /// Whether somebody has written to its file, or its disk is known to have failed it.
     pub fn is_damaged(&self) -> bool {
         let whole = self.on_disk().zip(self.whole.get());
         whole.is_some_and(|(disk, whole)| {
@@ -131,27 +133,23 @@ impl Cached {
         })
     }
 
-    /// Whether a reader may have `seen` other bytes than the table's. This may read the disk.
-    pub(super) fn has_misled(&self, seen: Sight) -> bool {
+    /// Whether a reader may have seen other bytes than the table's, or none.
+    pub(super) fn has_misled(&self) -> bool {
         if let Some((disk, whole)) = self.on_disk().zip(self.whole.get()) {
-            disk.vouch(self.table, whole.digest, seen, &whole.is_spoilt);
+            disk.try_opening(self.table, &whole.is_spoilt);
         }
         self.is_damaged()
     }
 
-    /// Locks a copy on disk in memory, if it can, and then checks it. This may read the disk.
-    pub(super) fn lock(&self) -> bool {
-        let on_disk = self.on_disk().zip(self.whole.get());
-        on_disk.is_some_and(|(disk, whole)| disk.lock((self.table, whole.digest), &whole.is_spoilt))
+    pub(super) fn has_lockers(&self) -> bool {
+        self.lockers.load(SeqCst) > 0
     }
 
-    /// Unlocks a copy on disk if memory `is_short` or no reader wants it locked, and says whether any does.
-    pub(super) fn unlock(&self, is_short: bool) -> bool {
-        let is_wanted = self.lockers.load(SeqCst) > 0;
-        if let Some(disk) = self.on_disk().filter(|_| is_short || !is_wanted) {
-            disk.unlock();
+    /// Unlocks a copy on disk, unless a reader wants it locked.
+    pub(super) fn unlock(&self) {
+        if let Some(disk) = self.on_disk() {
+            disk.unlock(|| self.has_lockers());
         }
-        is_wanted
     }
 
     /// Appends a `range` of its bytes to `out`, unless it is damaged, and says whether it has. This may read the disk.
@@ -214,7 +212,8 @@ impl Cached {
 
     fn declare_whole(&self, digest: Digest) {
         let was_leased = self.on_disk().is_some_and(OnDisk::has_lease);
-        self.whole.get_or_init(|| Whole { digest, was_leased, is_spoilt: false.into() });
+        let (is_spoilt, was_refused_a_lock) = Default::default();
+        self.whole.get_or_init(|| Whole { digest, was_leased, is_spoilt, was_refused_a_lock });
     }
 
     async fn wait(&self, mut reached: impl FnMut(&FillProgress) -> bool) -> Result<(), Setback> {
@@ -228,10 +227,15 @@ impl Cached {
 }
 
 impl Locked {
-    pub fn new(copy: &Arc<Cached>) -> Option<Locked> {
-        copy.on_disk()?;
+    /// Locks a whole copy on disk and checks it, unless either fails. This may read the disk.
+    pub fn new(copy: &Arc<Cached>, has_memory: &dyn Fn() -> bool) -> Option<Locked> {
+        let (disk, whole) = copy.on_disk().zip(copy.whole.get())?;
+        // It is counted first, or the lock could be given up just after it was found to be there.
         copy.lockers.fetch_add(1, SeqCst);
-        Some(Locked(copy.clone()))
+        let locked = Locked(copy.clone());
+        let is_locked = disk.lock((copy.table, whole.digest), &whole.is_spoilt, has_memory);
+        whole.was_refused_a_lock.store(!is_locked, Relaxed);
+        is_locked.then_some(locked)
     }
 }
 

@@ -18,7 +18,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use allback_protocol::TableId;
@@ -29,7 +29,6 @@ use parking_lot::Mutex;
 use super::bus_error::Explained;
 use super::lock;
 use super::machine::{Offer, Tier};
-use super::witness::{Sight, Witness};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
 pub(super) enum Backing {
@@ -45,10 +44,10 @@ struct MappedFile {
     _explained: Explained,
     memory: MmapRaw,
     file: Option<File>,
-    witness: Mutex<Witness>,
-    /// Held while it is being locked in memory and checked.
-    locking: Mutex<()>,
-    is_locked: AtomicBool,
+    /// One who has adopted a copy works it out from the file.
+    manifest: Mutex<Option<Arc<Manifest>>>,
+    /// Whether it is locked in memory, and has been checked since.
+    is_locked: Mutex<bool>,
 }
 
 /// Is dropped on a thread of its own, since letting go of a file takes as long as its disk likes.
@@ -130,10 +129,9 @@ impl Backing {
 impl OnDisk {
     fn map(file: File, keeps_file: bool) -> io::Result<OnDisk> {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
-        let witness = Mutex::new(Witness::new(&file)?);
         let _explained = Explained::new(&memory);
-        let (file, (locking, is_locked)) = (keeps_file.then_some(file), Default::default());
-        Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, witness, locking, is_locked })))
+        let (file, (manifest, is_locked)) = (keeps_file.then_some(file), Default::default());
+        Ok(OnDisk(Aside::new(MappedFile { _explained, memory, file, manifest, is_locked })))
     }
 
     fn file(&self) -> Option<&File> {
@@ -156,11 +154,7 @@ impl OnDisk {
         out: &mut Vec<u8>,
         is_spoilt: &AtomicBool,
     ) {
-        let mut witness = self.0.witness.lock();
-        let Some(manifest) = self.judge(of.0, is_spoilt, || witness.manifest(&*self.0, of)) else {
-            return;
-        };
-        drop(witness);
+        let Some(manifest) = self.judge(of.0, is_spoilt, || self.manifest(of)) else { return };
         for index in range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) {
             let Some(chunk) = self.judge(of.0, is_spoilt, || self.read(&manifest, index)) else {
                 return;
@@ -171,31 +165,66 @@ impl OnDisk {
         }
     }
 
-    /// Keeps it in memory, if it can, and says whether it does. Notes that it `is_spoilt` if the pages that it then
-    /// has are not the table's.
-    pub fn lock(&self, of: (TableId, Digest), is_spoilt: &AtomicBool) -> bool {
-        let _turn = self.0.locking.lock();
-        // It is noted first, so that an unlock which comes meanwhile has the last word.
-        if !self.0.is_locked.swap(true, SeqCst) {
-            if self.judge(of.0, is_spoilt, || lock::lock(&self.0.memory)) != Some(true) {
-                self.0.is_locked.store(false, SeqCst);
-                return false;
+    /// Keeps it in memory while the machine `has_memory`, and says whether it now has the table's pages there.
+    /// Notes that it `is_spoilt` if it got others.
+    pub fn lock(
+        &self,
+        of: (TableId, Digest),
+        is_spoilt: &AtomicBool,
+        has_memory: &dyn Fn() -> bool,
+    ) -> bool {
+        let mut is_locked = self.0.is_locked.lock();
+        if !*is_locked {
+            let lock = || match lock::lock(&self.0.memory, has_memory)? {
+                true => self.check_bytes(of).map(|()| true),
+                false => Ok(false),
+            };
+            *is_locked = self.judge(of.0, is_spoilt, lock) == Some(true);
+            if !*is_locked {
+                lock::unlock(&self.0.memory);
             }
-            let mut witness = self.0.witness.lock();
-            self.judge(of.0, is_spoilt, || witness.check_locked(&*self.0, of));
         }
-        true
+        *is_locked
     }
 
-    pub fn unlock(&self) {
-        lock::unlock(&self.0.memory);
-        self.0.is_locked.store(false, SeqCst);
+    /// Lets its pages go, unless it `is_wanted`. No reader can find it locked between that question and the unlock.
+    pub fn unlock(&self, is_wanted: impl FnOnce() -> bool) {
+        let mut is_locked = self.0.is_locked.lock();
+        if !is_wanted() {
+            lock::unlock(&self.0.memory);
+            *is_locked = false;
+        }
+    }
+
+    /// The hashes of the table's chunks. To work those out checks all of the file.
+    fn manifest(&self, (table, digest): (TableId, Digest)) -> io::Result<Arc<Manifest>> {
+        let (mut known, len) = (self.0.manifest.lock(), self.0.memory.len());
+        if known.is_none() {
+            let hash = |start: usize| {
+                let mut chunk = vec![0; CHUNK_BYTES.min(len - start)];
+                self.0.read_exact_at(&mut chunk, start as u64)?;
+                Ok(*blake3::hash(&chunk).as_bytes())
+            };
+            let hashes = (0..len).step_by(CHUNK_BYTES).map(hash).collect::<io::Result<_>>()?;
+            let manifest = Manifest::try_from((digest.len, hashes));
+            *known = manifest.ok().filter(|it| it.digest(table) == digest).map(Arc::new);
+        }
+        known.clone().ok_or_else(damaged)
+    }
+
+    fn check_bytes(&self, of: (TableId, Digest)) -> io::Result<()> {
+        let known = self.0.manifest.lock().clone();
+        known.map_or_else(|| self.manifest(of).map(drop), |it| self.check_chunks(&it))
+    }
+
+    fn check_chunks(&self, manifest: &Manifest) -> io::Result<()> {
+        (0..manifest.chunks()).try_for_each(|index| self.read(manifest, index).map(drop))
     }
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
     pub fn guard(&self, manifest: &Arc<Manifest>, digest: Digest) -> io::Result<()> {
-        let check_new = || self.0.witness.lock().check_new(&*self.0, manifest);
-        let Some(file) = self.file() else { return check_new() };
+        *self.0.manifest.lock() = Some(manifest.clone());
+        let Some(file) = self.file() else { return self.check_chunks(manifest) };
         // The writer takes a moment to close, above all while a child process is being started.
         let is_held_up = || {
             let is_held_up = os::take_lease(file).is_err();
@@ -206,22 +235,16 @@ impl OnDisk {
             return Err(damaged());
         }
         stamp(file, digest)?;
-        check_new()?;
+        self.check_chunks(manifest)?;
         self.check(digest)
     }
 
-    /// Notes that it `is_spoilt` if the disk has changed what a reader has `seen`, or lets nobody open it.
-    pub fn vouch(&self, table: TableId, digest: Digest, seen: Sight, is_spoilt: &AtomicBool) {
-        // Held until the verdict is in, since a chunk looks checked as soon as its check begins.
-        let mut witness = self.0.witness.lock();
-        // A reader in another process opens it anew, and its failure must not be charged to its task.
-        let opened = match seen {
-            Sight::Mapped(_) => self.file().and_then(|file| os::reader(file).err()),
-            Sight::All => None,
-        };
-        let failure = opened.filter(|error| error.raw_os_error() == Some(libc::EIO));
-        let check = || witness.check(&*self.0, (table, digest), seen);
-        self.judge(table, is_spoilt, || failure.map_or_else(check, Err));
+    /// Notes that it `is_spoilt` if its disk lets nobody open it. A reader in another process opens it anew, and
+    /// that failure must not be charged to its task.
+    pub fn try_opening(&self, table: TableId, is_spoilt: &AtomicBool) {
+        let failure = self.file().and_then(|file| os::reader(file).err());
+        let failure = failure.filter(|error| error.raw_os_error() == Some(libc::EIO));
+        self.judge(table, is_spoilt, || failure.map_or(Ok(()), Err));
     }
 
     /// Gives what a `check` finds, unless the copy `is_spoilt`, as it is once any has failed.
@@ -476,7 +499,7 @@ fn copy_without_a_file() -> (OnDisk, File, (TableId, Digest)) {
 fn a_copy_with_a_page_that_cannot_be_read_is_spoilt_before_it_is_locked() {
     let ((copy, writer, of), is_spoilt) = (copy_without_a_file(), AtomicBool::new(false));
     writer.set_len(0).unwrap();
-    assert!(!copy.lock(of, &is_spoilt) && is_spoilt.into_inner());
+    assert!(!copy.lock(of, &is_spoilt, &|| true) && is_spoilt.into_inner());
 }
 
 #[test]
@@ -491,8 +514,9 @@ fn a_want_of_descriptors_spoils_no_copy() {
         let said = String::from_utf8_lossy(&outcome.stdout);
         return assert!(outcome.status.success() && said.contains("1 passed"), "{said}");
     }
-    let ((copy, _, (table, digest)), is_spoilt) = (copy_without_a_file(), AtomicBool::new(false));
+    let ((copy, _, of), is_spoilt) = (copy_without_a_file(), AtomicBool::new(false));
     setrlimit(Nofile, Rlimit { current: Some(0), ..getrlimit(Nofile) }).unwrap();
-    copy.vouch(table, digest, Sight::All, &is_spoilt);
+    copy.try_opening(of.0, &is_spoilt);
+    assert!(copy.lock(of, &is_spoilt, &|| true));
     assert!(!is_spoilt.into_inner());
 }

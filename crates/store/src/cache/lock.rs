@@ -4,29 +4,35 @@
 //! before its reader sees it. So a copy is locked first and checked then. Every process that maps its file,
 //! such as a prover, gets those very pages.
 //!
-//! Those pages are beyond the budget, so tasks may need their memory. Every lock is given up once that runs short.
+//! A lock is never given up under a reader, and a copy that cannot be locked is not mapped. Its readers get one
+//! in memory instead, within the budget.
 
 use std::io;
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use memmap2::MmapRaw;
+use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::mm::{MlockFlags, mlock_with};
 use rustix::process::Resource::Memlock;
 use rustix::process::{Rlimit, getrlimit, setrlimit};
 use tokio::sync::Notify;
 
 use super::copy::{Cached, Locked};
+use super::index::uptime;
+use super::machine::Uptime;
 use super::spare;
 use crate::blocking::blocking;
 
 /// A node's copies that may be locked.
-#[derive(Default)]
 pub(super) struct Locks {
-    /// By their addresses.
-    copies: Mutex<FxHashMap<usize, Weak<Cached>>>,
+    /// By their addresses, each with when it was last seen to have a reader.
+    copies: Mutex<FxHashMap<usize, (Weak<Cached>, Uptime)>>,
     added: Notify,
+    refused_at: Mutex<Option<Uptime>>,
+    /// Says how much more the machine can afford to have locked.
+    left: fn() -> u64,
 }
 
 /// Other workers may be locking too, so it looks again what is left after each so many bytes.
@@ -35,63 +41,120 @@ const STEP_BYTES: usize = 16 << 20;
 const FASTEST_GROWTH: f64 = 10e9;
 const SHORTEST_NAP: Duration = Duration::from_millis(5);
 const LONGEST_NAP: Duration = Duration::from_millis(500);
+/// For so long after a refusal, readers get no new copy on disk. It is longer than a reader waits for room,
+/// or one that holds other tables would try again for ever and never give those up.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(3);
+
+impl Default for Locks {
+    fn default() -> Locks {
+        let (copies, added, refused_at) = Default::default();
+        Locks { copies, added, refused_at, left: spare::memory_to_lock }
+    }
+}
 
 impl Locks {
-    /// Locks a `copy` on disk, if it can, and then checks it. This may read the disk.
+    /// Locks a `copy` on disk and checks it, unless either fails. This may read the disk.
     pub fn lock(&self, copy: &Arc<Cached>) -> Option<Locked> {
-        let (locked, address) = (Locked::new(copy)?, Arc::as_ptr(copy).addr());
-        if self.copies.lock().insert(address, Arc::downgrade(copy)).is_none() {
-            self.unlock(false);
+        let has_memory = || {
+            (self.left)() > 0 || {
+                self.unlock_idle(true);
+                (self.left)() > 0
+            }
+        };
+        let Some(locked) = Locked::new(copy, &has_memory) else {
+            if !copy.is_damaged() {
+                *self.refused_at.lock() = Some(uptime());
+            }
+            return None;
+        };
+        let entry = (Arc::downgrade(copy), uptime());
+        if self.copies.lock().insert(Arc::as_ptr(copy).addr(), entry).is_none() {
             self.added.notify_one();
         }
-        copy.lock().then_some(locked)
+        Some(locked)
     }
 
-    /// Unlocks what has no reader, and everything whenever no more memory is `left` to lock.
-    ///
-    /// That takes time for each page, so no reader does it, whose task may have a limit.
-    pub async fn tend(self: Arc<Self>, left: fn() -> u64) {
+    pub fn was_refused_lately(&self) -> bool {
+        self.refused_at.lock().is_some_and(|at| uptime() < at + PAUSE_AFTER_REFUSAL)
+    }
+
+    /// Whether a new copy of `len` bytes is likely to get its lock.
+    pub fn has_room(&self, len: u64) -> bool {
+        !self.was_refused_lately() && len <= (self.left)()
+    }
+
+    /// Unlocks the copies that have no reader: after a while, or as soon as memory is short.
+    pub async fn tend(self: Arc<Self>) {
         loop {
-            if self.copies.try_lock().is_some_and(|it| it.is_empty()) {
+            if self.copies.lock().is_empty() {
                 self.added.notified().await;
             }
             let locks = self.clone();
             let look = move || {
-                let left = left();
-                locks.unlock(left == 0);
+                let left = (locks.left)();
+                locks.unlock_idle(left == 0);
                 Duration::from_secs_f64(left as f64 / FASTEST_GROWTH)
             };
             tokio::time::sleep(blocking(look).await.clamp(SHORTEST_NAP, LONGEST_NAP)).await;
         }
     }
 
-    fn unlock(&self, is_short: bool) {
-        self.copies.lock().retain(|_, copy| copy.upgrade().is_some_and(|it| it.unlock(is_short)));
+    fn unlock_idle(&self, is_short: bool) {
+        let (now, mut due) = (uptime(), Vec::new());
+        self.copies.lock().retain(|_, (copy, read_at)| {
+            let Some(copy) = copy.upgrade() else { return false };
+            if copy.has_lockers() {
+                *read_at = now;
+            } else if is_short || now > *read_at + linger(copy.len()) {
+                due.push(copy);
+                return false;
+            }
+            true
+        });
+        // That takes time for each page, during which others must be able to map.
+        due.iter().for_each(|copy| copy.unlock());
     }
 }
 
-/// Raises this process's limit on locked memory as far as it may go.
-pub(super) fn allow_much() {
+/// How long a copy stays locked without a reader. To lock it again means to hash all of it, which takes a few
+/// hundredths of this.
+fn linger(len: u64) -> Duration {
+    Duration::from_secs((1 + len / 50_000_000).min(30))
+}
+
+/// Raises this process's limit on locked memory as far as it may go, and gives how many bytes of copies it may lock.
+pub(super) fn allow_much() -> u64 {
     let maximum = getrlimit(Memlock).maximum;
     let _ = setrlimit(Memlock, Rlimit { current: maximum, maximum });
+    // Only the kernel knows whether the limit binds this process: root in a user namespace has the capability
+    // that lifts it, to no effect.
+    let may_lock = |len: u64| {
+        let memory = MmapOptions::new().len(len as usize).no_reserve_swap().map_anon();
+        // SAFETY: the range is that of the mapping. Its pages are never touched, so they take no memory.
+        memory.is_ok_and(|mut it| unsafe {
+            mlock_with(it.as_mut_ptr().cast(), it.len(), MlockFlags::ONFAULT).is_ok()
+        })
+    };
+    match getrlimit(Memlock).current {
+        _ if !may_lock(1) => 0,
+        // The kernel counts whole pages.
+        Some(limit) if !may_lock(limit + 1) => limit - limit / 16,
+        _ => u64::MAX,
+    }
 }
 
-/// Reads all of `memory` in and locks it, unless that is refused or would leave the machine too little.
+/// Reads all of `memory` in and locks it, for as long as that is allowed and the machine `has_memory`.
 /// It fails if the disk withholds a page.
-pub(super) fn lock(memory: &MmapRaw) -> io::Result<bool> {
-    let mut read = Ok(());
-    let is_locked = (0..memory.len()).step_by(STEP_BYTES).all(|at| {
-        let rest = memory.len() - at;
-        if rest as u64 > spare::memory_to_lock() {
-            return false;
+pub(super) fn lock(memory: &MmapRaw, has_memory: &dyn Fn() -> bool) -> io::Result<bool> {
+    for at in (0..memory.len()).step_by(STEP_BYTES) {
+        let len = STEP_BYTES.min(memory.len() - at);
+        read_in(memory, at, len)?;
+        // SAFETY: the range is inside the mapping.
+        if !has_memory() || unsafe { libc::mlock(memory.as_ptr().add(at).cast(), len) } != 0 {
+            return Ok(false);
         }
-        read = read_in(memory, at, rest.min(STEP_BYTES));
-        read.is_ok() && lock_step(memory, at, rest.min(STEP_BYTES))
-    });
-    if !is_locked {
-        unlock(memory);
     }
-    read.map(|()| is_locked)
+    Ok(true)
 }
 
 /// `mlock` would do this too, but it tries a page that cannot be read again for ever.
@@ -105,22 +168,6 @@ fn read_in(memory: &MmapRaw, at: usize, len: usize) -> io::Result<()> {
     Ok(())
 }
 
-fn lock_step(memory: &MmapRaw, at: usize, len: usize) -> bool {
-    static WARNED: Once = Once::new();
-    // SAFETY: the range is inside the mapping.
-    let is_locked = unsafe { libc::mlock(memory.as_ptr().add(at).cast(), len) } == 0;
-    if !is_locked {
-        let error = io::Error::last_os_error();
-        WARNED.call_once(|| {
-            tracing::warn!(
-                "cannot lock a table that is cached on disk, so it is checked only after it is read: {error}; \
-                 raise `ulimit -l` or --memory-budget"
-            )
-        });
-    }
-    is_locked
-}
-
 pub(super) fn unlock(memory: &MmapRaw) {
     // Its pages are only free to go then, so a failure harms no reader.
     _ = memory.unlock();
@@ -128,7 +175,7 @@ pub(super) fn unlock(memory: &MmapRaw) {
 
 #[tokio::test]
 #[cfg(target_os = "linux")]
-async fn a_lock_is_given_up_when_it_has_no_reader_and_when_memory_runs_short() {
+async fn a_lock_is_given_up_only_when_it_has_no_reader_and_a_copy_without_one_is_not_mapped() {
     use std::sync::atomic::AtomicU64;
     use std::sync::atomic::Ordering::SeqCst;
 
@@ -153,13 +200,17 @@ async fn a_lock_is_given_up_when_it_has_no_reader_and_when_memory_runs_short() {
             tokio::time::sleep(SHORTEST_NAP).await;
         }
     };
-    let locks = Arc::new(Locks::default());
-    tokio::spawn(locks.clone().tend(|| LEFT.load(SeqCst)));
-    for is_short in [false, true] {
+    let locks = Arc::new(Locks { left: || LEFT.load(SeqCst), ..Locks::default() });
+    tokio::spawn(locks.clone().tend());
+    for left in [1, 0] {
         let locked = locks.lock(&copy).unwrap();
-        tokio::time::sleep(4 * SHORTEST_NAP).await;
+        LEFT.store(left, SeqCst);
+        locks.unlock_idle(true);
+        copy.unlock();
         assert!(is_locked());
-        let _reader = is_short.then_some(locked).inspect(|_| LEFT.store(0, SeqCst));
+        drop(locked);
         tokio::time::timeout(Duration::from_secs(30), is_given_up()).await.unwrap();
     }
+    assert!(locks.lock(&copy).is_none() && !is_locked());
+    assert!(cache.get(copy.table).is_none() && locks.was_refused_lately());
 }

@@ -46,6 +46,16 @@ pub(super) struct Machine {
     pub crowded_until: Uptime,
     /// The latest last.
     misses: Vec<Miss>,
+    /// The oldest first.
+    wants: Vec<Want>,
+}
+
+/// A table for which readers have found no room.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Want {
+    table: TableId,
+    since: Uptime,
+    asked_at: Uptime,
 }
 
 /// A table that the machine has paid for doing without: by renting it, or by evicting it.
@@ -138,6 +148,10 @@ pub(super) enum Placement {
 /// A member that has not written for this long is paused: it will neither fill nor drop anything.
 const AWAKE: Duration = Duration::from_millis(2500);
 const CROWDED: Duration = Duration::from_millis(300);
+/// A reader that waits for room asks for it more often than this.
+const STILL_WANTED: Duration = Duration::from_millis(500);
+/// A task that has given up waiting, and runs again within this time, keeps its table's place in the line.
+const WANT_MEMORY: Duration = Duration::from_secs(60);
 /// The most that one fetch has on its way at a time, roughly.
 const WINDOW: u64 = 16 << 20;
 /// Each is a line in the index.
@@ -204,6 +218,31 @@ impl Machine {
         self.members.iter().filter(|it| it.is_awake(now)).filter_map(|it| it.oldest_waiter).min()
     }
 
+    /// Whether readers that hold nothing must wait before they map even a table that is cached. Otherwise they
+    /// could keep small tables in use for ever, and a large one would never find room.
+    ///
+    /// The oldest want has them wait from its 1st second to its 2nd, from its 4th to its 8th, and so on. One of those
+    /// turns outlasts the runs that are in its way. Between them the others go on, since a mapping may be kept for good.
+    pub fn is_making_room(&self, now: Uptime) -> bool {
+        let oldest = self.wants.iter().find(|it| now < it.asked_at + STILL_WANTED);
+        let doublings =
+            oldest.and_then(|it| now.saturating_sub(it.since).as_secs().checked_ilog2());
+        doublings.is_some_and(|it| it % 2 == 0)
+    }
+
+    pub fn wants(&self, table: TableId) -> bool {
+        self.wants.iter().any(|it| it.table == table)
+    }
+
+    /// Whether it has lately evicted or rented `table`.
+    pub fn has_missed(&self, table: TableId) -> bool {
+        self.misses.iter().any(|it| it.table == table)
+    }
+
+    pub fn has_memory_for(&self, len: u64, budget: Budget) -> bool {
+        self.used(Tier::Memory) + len <= self.memory_limit(budget)
+    }
+
     /// The bytes of all files in a tier.
     pub fn used(&self, tier: Tier) -> u64 {
         self.files(tier, Uptime::ZERO).values().map(|file| file.len).sum()
@@ -246,7 +285,7 @@ impl Machine {
         let (Wanted { table, len, .. }, memory) = (wanted, self.memory_limit(budget));
         let missed = self.misses.iter().filter(|it| it.table == table).map(|it| it.since);
         let missed = missed.chain(self.fills(now).map(|room| room.made_at)).fold(now, Uptime::min);
-        let placement = if self.used(Tier::Memory) + len <= memory {
+        let placement = if self.has_memory_for(len, budget) {
             Placement::In(Tier::Memory)
         } else if need != Need::Now && self.evict(Tier::Memory, len, memory, missed, now) {
             Placement::Soon
@@ -264,6 +303,16 @@ impl Machine {
         };
         if placement != Placement::Soon {
             self.take_miss(table);
+        }
+        self.wants.retain(|it| now < it.asked_at + WANT_MEMORY);
+        match (&placement, self.wants.iter().position(|it| it.table == table)) {
+            (Placement::In(_), Some(at)) => _ = self.wants.remove(at),
+            _ if need == Need::Optional => {}
+            (_, Some(at)) => self.wants[at].asked_at = now,
+            (Placement::Soon | Placement::Nowhere, None) if self.wants.len() < MAX_MISSES => {
+                self.wants.push(Want { table, since: now, asked_at: now })
+            }
+            _ => {}
         }
         placement
     }
@@ -480,6 +529,21 @@ mod tests {
         assert!(has_turn(&[1, 1, 1], 1, WINDOW) && !has_turn(&[1, 1, 1, 1], 1, WINDOW));
         assert!(has_turn(&[1, 1, 1, 1, 2], 2, WINDOW) && !has_turn(&[1, 1, 2], 1, WINDOW));
         assert!(has_turn(&[1, 2, 3, 4, 5], 6, WINDOW) && has_turn(&[1, 1, 1, 1], 1, WINDOW / 2));
+    }
+
+    #[test]
+    fn a_table_without_room_has_ever_longer_turns_while_it_is_asked_for() {
+        let mut machine = Machine { members: vec![member(1, &[(1, None)])], ..Machine::default() };
+        let at = |second| NOW + Uptime::from_secs(second);
+        let turns = Vec::from_iter((0..18).filter(|&second| {
+            machine.place(wanted(9, 50), Need::Now, BUDGET, at(second));
+            machine.is_making_room(at(second))
+        }));
+        assert_eq!(turns, [1, 4, 5, 6, 7, 16, 17]);
+        assert!(!machine.is_making_room(at(18)), "its reader has gone");
+        machine.members.clear();
+        machine.place(wanted(9, 50), Need::Now, BUDGET, at(18));
+        assert!(!machine.is_making_room(at(18)), "it has its room");
     }
 
     #[test]

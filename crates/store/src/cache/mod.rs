@@ -12,7 +12,7 @@
 //!  copy  parts     one copy, and filling it; what partial reads have fetched
 //!  index  machine  what the other workers hold, and where there is room
 //!  spare  lock     what memory is left beyond the budget; keeping a copy on disk in that
-//!  files  witness  what is behind a copy, and how it is kept from harm
+//!  files           what is behind a copy, and how it is kept from harm
 //! ```
 
 mod bus_error;
@@ -24,14 +24,13 @@ mod machine;
 mod parts;
 mod reader;
 mod spare;
-mod witness;
 
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::Duration;
 
 use allback_protocol::tables::{Digest, Usage};
@@ -48,6 +47,7 @@ pub(crate) use self::copy::{Cached, Filler, Setback, Span};
 use self::copy::{Charge, DISK_PATIENCE, on_disk};
 use self::files::{Backing, Overflow};
 use self::index::{CacheIndex, uptime};
+use self::lock::Locks;
 use self::machine::{
     Budget, Holding, Machine, Member, Offer, Placement, Room, State, Tier, Uptime,
 };
@@ -63,6 +63,12 @@ use crate::{Options, Role, StoreError};
 
 pub(crate) struct Cache {
     budget: Budget,
+    /// The most bytes on disk that could ever be mapped at once.
+    mappable: u64,
+    /// There are none if the disk is trusted.
+    locks: Option<Arc<Locks>>,
+    /// What [`Machine::is_making_room`] last said.
+    is_making_room: AtomicBool,
     overflow: Overflow,
     /// Each call that is making a file there has a clone.
     making: Arc<()>,
@@ -181,6 +187,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// How often such a node writes to the index anyway, and how often any other does.
 const REFRESH: Duration = Duration::from_millis(800);
 const IDLE_REFRESH: Duration = Duration::from_secs(5);
+const FULL_OF_LOCKS: &str = "tables in use fill this machine's cache, and no more can be locked in \
+    memory (see --memory-budget, `ulimit -l` and --trust-cache-disk)";
 
 impl Cache {
     pub fn new(options: &Options, role: Role) -> Result<Cache, StoreError> {
@@ -191,13 +199,23 @@ impl Cache {
             return Err(StoreError::Folder { path: overflow.0, cause });
         }
         let descriptors = files::allow_many();
-        lock::allow_much();
         let max_files = if options.as_files { descriptors as usize / 4 } else { usize::MAX };
         // A client has no flags, so what its disk cannot take may stay in the rest of its memory.
         let instead =
             if role == Role::Client { options.memory_budget.saturating_mul(2) } else { 0 };
         let disk =
             overflow.capacity().max(instead).min(options.cache_disk_budget.unwrap_or(u64::MAX));
+        let all = all_memory().unwrap_or(0);
+        let (disk, mappable) = match role {
+            _ if options.trust_cache_disk => (disk, disk),
+            Role::Client => (disk, disk.min(all)),
+            Role::Disk => {
+                // Each of a machine's workers may come to lock all its copies.
+                let disk = disk.min(lock::allow_much());
+                // Locks take up to half of the memory that is left, and no machine has all of it left.
+                (disk, disk.min(all / 3))
+            }
+        };
         let copies = || LruCache::unbounded_with_hasher(FxBuildHasher);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u64;
         let transfers = MIN_TRANSFERS.max(cores / 2);
@@ -216,6 +234,9 @@ impl Cache {
         };
         Ok(Cache {
             budget: Budget { memory: options.memory_budget, disk, transfers },
+            mappable,
+            locks: (!options.trust_cache_disk).then(Arc::default),
+            is_making_room: false.into(),
             overflow,
             making: Arc::default(),
             as_files: options.as_files,
@@ -229,6 +250,11 @@ impl Cache {
             putting_bytes: Arc::default(),
             changed: Notify::new(),
         })
+    }
+
+    /// Makes what watches this node's mappings.
+    pub fn watch(&self) -> Watch {
+        Watch::new(self.locks.clone())
     }
 
     /// Begins to share with the machine's other workers of `cluster`.
@@ -455,8 +481,11 @@ impl Cache {
         need: Need,
     ) -> Claim {
         let Wanted { table, len, job } = wanted;
-        let offers = self.offers(table);
+        let mut offers = self.offers(table);
         let tried: Vec<_> = offers.iter().map(|offer| offer.room).collect();
+        if self.locks.as_ref().is_some_and(|locks| locks.was_refused_lately()) {
+            offers.retain(|offer| offer.room.tier == Tier::Memory);
+        }
         if let Some(copy) = self.accept(offers, digest).await {
             return Claim::Wait(copy);
         }
@@ -465,12 +494,14 @@ impl Cache {
         let still_hangs =
             |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
-        // A disk may change a page under its reader, and a client has no run that could be voided for that. A copy
-        // there also takes a descriptor while it is filled. So such a copy stays in memory beyond the budget, but with all others of
-        // its kind it takes only half of what is left, unless a client's disk is in trouble.
-        let spare = (self.name.is_none() || !self.can_lend_descriptor()).then(self.spare_memory);
-        let has_no_other_way =
-            self.name.is_none() && trouble.is_some() && spare.is_some_and(|it| len <= it);
+        // A client has no run that could be voided if a file were changed. A copy on disk also takes a descriptor while
+        // it is filled. So such a copy stays in memory beyond the budget, but with all others of its kind it takes only
+        // half of what is left, unless a client's disk is not trusted or is in trouble.
+        let is_client = self.name.is_none();
+        let spare = (is_client || !self.can_lend_descriptor()).then(self.spare_memory);
+        let has_no_other_way = is_client
+            && (self.locks.is_some() || trouble.is_some())
+            && spare.is_some_and(|it| len <= it);
         let trouble = trouble.filter(|_| !has_no_other_way);
         let decision = self.update(|machine| {
             // The lock may have taken a while.
@@ -492,7 +523,20 @@ impl Cache {
             let is_behind = machine
                 .oldest_waiter(now)
                 .is_some_and(|oldest| in_hand.since.is_none_or(|since| since > oldest));
-            let budget = Budget { disk, ..self.budget };
+            // A copy on disk that cannot be locked would be of no use.
+            let lacks_lock = !has_no_other_way
+                && len <= disk
+                && !machine.has_memory_for(len, self.budget)
+                && self.locks.as_ref().is_some_and(|locks| is_client || !locks.has_room(len));
+            let budget = Budget { disk: if lacks_lock { 0 } else { disk }, ..self.budget };
+            if self.locks.is_some()
+                && need != Need::Optional
+                && len > budget.disk
+                && machine.has_missed(table)
+                && !machine.has_memory_for(len, budget)
+            {
+                warn_of_thrashing();
+            }
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
                     let shuns_disk =
@@ -516,7 +560,10 @@ impl Cache {
                     let is_at_fault =
                         |it: &DiskTrouble| !it.is_full || machine.used(Tier::Disk) == 0;
                     let is_hopeless = !is_behind && trouble.as_ref().is_some_and(is_at_fault);
-                    let full = "tables in use fill this machine's cache".into();
+                    let full = match self.locks {
+                        Some(_) => FULL_OF_LOCKS.into(),
+                        None => "tables in use fill this machine's cache".into(),
+                    };
                     let reason = trouble.as_ref().map_or(full, |trouble| trouble.reason.clone());
                     let is_filling = machine.is_filling(now);
                     Err(Claim::NoRoom(Shortage {
@@ -557,6 +604,21 @@ impl Cache {
                 || machine.filler(wanted.table, uptime()).is_some()
         })
         .await
+    }
+
+    /// Whether a reader that holds nothing may have to [wait](Cache::wait_behind_wants) before it maps `copy`.
+    pub fn may_hold_back(&self, copy: &Cached) -> bool {
+        self.is_making_room.load(Relaxed) && matches!(copy.charge, Charge::Shared(_))
+    }
+
+    /// Waits while the machine [makes room](Machine::is_making_room) for other tables. A client does not, since it
+    /// cannot tell which of its readers hold any.
+    pub async fn wait_behind_wants(&self, Wanted { table, len, .. }: Wanted) {
+        let may_go = |it: &Machine| !it.is_making_room(uptime()) || it.wants(table);
+        let is_shared = len > SMALL_BYTES || self.own.lock().shared.contains(&table);
+        if is_shared && self.name.is_some() && !may_go(&self.index().glance()) {
+            self.wait_until(may_go).await
+        }
     }
 
     async fn wait_until(&self, holds: impl Fn(&Machine) -> bool) {
@@ -615,14 +677,14 @@ impl Cache {
 
     /// Refuses to map `len` bytes beside those `in_hand`, if that could never be done here.
     pub fn check_fit(&self, len: u64, in_hand: u64) -> Result<(), StoreError> {
-        let (memory, disk) = (self.budget.shared_memory(), self.budget.disk);
+        let (memory, disk) = (self.budget.shared_memory(), self.mappable);
         let fits = len <= memory.max(disk) && in_hand + len <= self.budget.memory + disk;
         if fits { Ok(()) } else { Err(self.over_budget(in_hand + len)) }
     }
 
     /// Refuses `bytes` that fit, if at all, only by luck in how they are split over the tiers.
     pub fn check_sure_fit(&self, bytes: u64) -> Result<(), StoreError> {
-        let fits = bytes <= self.budget.shared_memory().max(self.budget.disk);
+        let fits = bytes <= self.budget.shared_memory().max(self.mappable);
         if fits { Ok(()) } else { Err(self.over_budget(bytes)) }
     }
 
@@ -697,7 +759,7 @@ impl Cache {
     }
 
     fn over_budget(&self, len: u64) -> StoreError {
-        let Budget { memory, disk, .. } = self.budget;
+        let (memory, disk) = (self.budget.memory, self.mappable);
         StoreError::OverBudget { len, memory, disk, folder: self.overflow.0.clone() }
     }
 
@@ -708,7 +770,10 @@ impl Cache {
         let create = move || overflow.create(len, has_descriptor).inspect(|_| drop(making));
         let made = match tier {
             Tier::Memory if !has_descriptor => Backing::private(len).map(|it| (it, None)),
-            Tier::Memory => Backing::sealed(table, len).map(|backing| (backing, None)),
+            // Linux before 5.1 cannot seal it, and no wait would cure that.
+            Tier::Memory => {
+                Backing::sealed(table, len).or_else(|_| Backing::private(len)).map(|it| (it, None))
+            }
             Tier::Disk => on_disk(DISK_PATIENCE, create)
                 .await
                 .map(|(backing, writer)| (backing, Some(writer))),
@@ -720,7 +785,7 @@ impl Cache {
                 Claim::Fill(filler)
             }
             Err(error) if tier == Tier::Disk => Claim::passing(self.blame_disk(&error)),
-            Err(error) => Claim::passing(format!("cannot make a file in memory: {error}")),
+            Err(error) => Claim::passing(format!("cannot get the memory for it: {error}")),
         }
     }
 
@@ -817,6 +882,7 @@ impl Cache {
 
     fn take_note(&self, machine: &Machine) {
         let (badge, small_bytes) = (self.index().badge(), self.small_bytes.load(Relaxed));
+        self.is_making_room.store(machine.is_making_room(uptime()), Relaxed);
         let seen = &mut self.own.lock().seen;
         *seen = Seen {
             at: uptime(),
@@ -854,6 +920,16 @@ impl Seen {
     fn raise_peak(&mut self, small_bytes: u64) {
         self.peak_bytes = self.peak_bytes.max(self.other_bytes + small_bytes);
     }
+}
+
+fn warn_of_thrashing() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        tracing::warn!(
+            "the tables that tasks map do not all fit in memory, so they are fetched again and again: \
+             use `read`, raise --memory-budget or `ulimit -l`, or pass --trust-cache-disk"
+        )
+    });
 }
 
 fn is_idle(copy: &Arc<Cached>) -> bool {
@@ -917,8 +993,12 @@ async fn a_client_without_a_disk_keeps_a_table_in_whatever_memory_is_left() {
     // No folder can be made there.
     let file = folder.path().join("file");
     std::fs::write(&file, "").unwrap();
-    let options =
-        Options { memory_budget: len, dir: Some(file.join("folder")), ..Options::default() };
+    let options = Options {
+        memory_budget: len,
+        dir: Some(file.join("folder")),
+        trust_cache_disk: true,
+        ..Options::default()
+    };
     let mut cache = Cache::new(&options, Role::Client).unwrap();
     cache.spare_memory = || 5 * SMALL_BYTES;
     cache.check_fit(len, 0).unwrap();
@@ -948,7 +1028,8 @@ async fn a_copy_needs_no_descriptor_when_few_are_left_and_still_counts() {
 async fn all_that_a_client_holds_beyond_its_budget_takes_at_most_half_of_the_spare_memory() {
     let (folder, len) = (tempfile::tempdir().unwrap(), 2 * SMALL_BYTES);
     let cache_dir = Some(folder.path().into());
-    let options = Options { memory_budget: 0, cache_dir, ..Options::default() };
+    let options =
+        Options { memory_budget: 0, cache_dir, trust_cache_disk: true, ..Options::default() };
     let mut cache = Cache::new(&options, Role::Client).unwrap();
     cache.spare_memory = || 8 * SMALL_BYTES;
     let (bank, mut held) = (allback_protocol::BankId::FIRST, Vec::new());
@@ -963,4 +1044,13 @@ async fn all_that_a_client_holds_beyond_its_budget_takes_at_most_half_of_the_spa
     }
     let on_disk = Vec::from_iter(held.iter().map(|it| it.copy().is_on_disk()));
     assert_eq!(on_disk, [false, false, true, true]);
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_trust_its_disk_never_maps_it() {
+    let options = Options { memory_budget: 0, ..Options::default() };
+    let mut cache = Cache::new(&options, Role::Client).unwrap();
+    cache.spare_memory = || 3 * SMALL_BYTES;
+    assert!(!claim_now(&cache, 0, 3 * SMALL_BYTES).await.unwrap().copy().is_on_disk());
+    assert!(claim_now(&cache, 1, 4 * SMALL_BYTES).await.is_none());
 }

@@ -14,12 +14,10 @@ use allback_protocol::tables::Access;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::copy::{Cached, Locked};
+use super::copy::{Cached, Charge, Locked};
 use super::index::uptime;
 use super::lock::Locks;
 use super::machine::Uptime;
-use super::spare;
-use super::witness::Sight;
 
 /// A table's bytes, read-only and page-aligned, shared by every reader on this machine.
 ///
@@ -48,13 +46,14 @@ pub(crate) struct InHand {
 
 struct Hold {
     copy: Arc<Cached>,
-    /// For a copy on disk, since no other can be damaged: who watches it, by which number, and since when.
-    watch: Option<(Arc<Watch>, u64, Uptime)>,
+    /// For a copy on disk, since no other can be damaged: who watches it, and by which number.
+    watch: Option<(Arc<Watch>, u64)>,
     _locked: Option<Locked>,
 }
 
-/// A node's mappings of copies on disk. A run may read one that another has made, and may keep what it has
-/// read for another. So once one has misled anybody, no run of the node can be believed.
+/// A node's mappings of copies on disk, whose files a lock does not keep from being written. A run may read one that
+/// another has made, and may keep what it has read for another. So once one has misled anybody, no run of the node
+/// can be believed.
 #[derive(Default)]
 pub(crate) struct Watch {
     mappings: Mutex<FxHashMap<u64, Watched>>,
@@ -64,19 +63,25 @@ pub(crate) struct Watch {
     /// Whether runs may hand each other mappings even while they last.
     are_all_shared: AtomicBool,
     has_misled: AtomicBool,
-    locks: Arc<Locks>,
+    /// There are none if the disk is trusted.
+    locks: Option<Arc<Locks>>,
 }
 
 struct Watched {
     copy: Arc<Cached>,
     has_outlived_its_run: bool,
-    checked_at: Uptime,
 }
 
 impl Watch {
+    pub(super) fn new(locks: Option<Arc<Locks>>) -> Watch {
+        Watch { locks, ..Watch::default() }
+    }
+
     /// Keeps its locks from taking memory that is needed.
     pub async fn tend_locks(&self) {
-        self.locks.clone().tend(spare::memory_to_lock).await
+        if let Some(locks) = self.locks.clone() {
+            locks.tend().await
+        }
     }
 
     pub fn share_all(&self) {
@@ -101,42 +106,28 @@ impl Watch {
     #[cold]
     fn check_mappings(&self, reader: &Reader) {
         let own = Vec::from_iter(reader.holds.iter().filter_map(Weak::upgrade));
-        let (are_all_shared, now) = (self.are_all_shared.load(Relaxed), uptime());
-        let mut due = FxHashMap::<*const Cached, (Arc<Cached>, Uptime)>::default();
-        let mut add = |copy: &Arc<Cached>, since: Uptime| {
-            let (_, earliest) = due.entry(Arc::as_ptr(copy)).or_insert((copy.clone(), since));
-            *earliest = since.min(*earliest);
-        };
+        let are_all_shared = self.are_all_shared.load(Relaxed);
         let mut mappings = self.mappings.lock();
-        for (_, number, since) in own.iter().filter_map(|hold| hold.watch.as_ref()) {
-            let watched = mappings.get_mut(number).expect("its hold is alive");
-            watched.has_outlived_its_run = true;
-            add(&watched.copy, *since);
+        for (_, number) in own.iter().filter_map(|hold| hold.watch.as_ref()) {
+            mappings.get_mut(number).expect("its hold is alive").has_outlived_its_run = true;
         }
-        for watched in mappings.values_mut().filter(|it| are_all_shared || it.has_outlived_its_run)
-        {
-            add(&watched.copy, std::mem::replace(&mut watched.checked_at, now));
-        }
+        let due = mappings.values().filter(|it| are_all_shared || it.has_outlived_its_run);
+        let due = FxHashMap::from_iter(due.map(|it| (Arc::as_ptr(&it.copy), it.copy.clone())));
         drop(mappings);
-        due.into_values().for_each(|(copy, since)| self.check_copy(&copy, since));
+        due.values().for_each(|copy| self.check_copy(copy));
     }
 
-    fn check_copy(&self, copy: &Cached, since: Uptime) {
-        if copy.has_misled(Sight::Mapped(uptime().saturating_sub(since))) {
+    fn check_copy(&self, copy: &Cached) {
+        if copy.has_misled() {
             self.has_misled.store(true, SeqCst);
         }
     }
 
-    fn add(
-        self: &Arc<Self>,
-        copy: Arc<Cached>,
-        has_outlived_its_run: bool,
-    ) -> (Arc<Watch>, u64, Uptime) {
-        let (number, now) = (self.made.fetch_add(1, Relaxed), uptime());
-        let watched = Watched { copy, has_outlived_its_run, checked_at: now };
-        self.mappings.lock().insert(number, watched);
+    fn add(self: &Arc<Self>, copy: Arc<Cached>, has_outlived_its_run: bool) -> (Arc<Watch>, u64) {
+        let number = self.made.fetch_add(1, Relaxed);
+        self.mappings.lock().insert(number, Watched { copy, has_outlived_its_run });
         self.count.fetch_add(1, SeqCst);
-        (self.clone(), number, now)
+        (self.clone(), number)
     }
 }
 
@@ -166,11 +157,6 @@ impl Mapped {
             (&*self.0, |file: &File| Some(file.metadata().ok()?.ino()));
         let watch = watch.as_ref()?.0.clone();
         Some(Lent { inode: inode(copy.file()?)?, copy: Arc::downgrade(copy), watch })
-    }
-
-    /// Reads all that is not known to be sound, and says whether it is.
-    pub(crate) fn verify(&self) -> bool {
-        !self.0.copy.has_misled(Sight::All)
     }
 
     /// A read-only file of these very bytes, for this user's other processes to map for as long as
@@ -219,6 +205,12 @@ impl Reader {
         }
     }
 
+    /// Whether anything that it has mapped takes room that the machine's workers share.
+    pub(crate) fn holds_shared(&self) -> bool {
+        let mut holds = self.holds.iter().filter_map(Weak::upgrade);
+        holds.any(|hold| matches!(hold.copy.charge, Charge::Shared(_)))
+    }
+
     pub(crate) fn job(&self) -> Option<JobId> {
         self.job
     }
@@ -245,7 +237,10 @@ impl Reader {
 
 impl Hold {
     fn new(copy: Arc<Cached>, watch: &Arc<Watch>, has_outlived_its_run: bool) -> Option<Arc<Hold>> {
-        let _locked = watch.locks.lock(&copy);
+        let _locked = match &watch.locks {
+            Some(locks) if copy.is_on_disk() => Some(locks.lock(&copy)?),
+            _ => None,
+        };
         if copy.is_damaged() {
             return None;
         }
@@ -256,9 +251,9 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        if let Some((watch, number, since)) = &self.watch {
+        if let Some((watch, number)) = &self.watch {
             // It is watched until the verdict is in, since another run may end meanwhile.
-            watch.check_copy(&self.copy, *since);
+            watch.check_copy(&self.copy);
             watch.mappings.lock().remove(number);
             watch.count.fetch_sub(1, SeqCst);
         }

@@ -298,7 +298,13 @@ async fn a_reader_outside_any_run_maps_no_bytes_that_a_disk_has_changed_meanwhil
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
-    let path = table.map(&nodes[0].store).await.unwrap().path().unwrap();
+    let mapped = table.map(&nodes[0].store).await.unwrap();
+    let (start, path) = (mapped.as_ptr(), mapped.path().unwrap());
+    drop(mapped);
+    // No disk can change a page that is locked, and the kernel refuses this call for one.
+    // SAFETY: the pages of a shared mapping come back when they are touched.
+    let is_unlocked = || unsafe { libc::madvise(start as _, 1, libc::MADV_DONTNEED) } == 0;
+    within(30, "its lock lapses", is_unlocked).await;
     change_unnoticed(&path, |file| file.set_len(0).and_then(|()| file.set_len(MB as u64)).unwrap());
     table.read(&nodes[0]).await;
 }
