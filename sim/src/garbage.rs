@@ -72,6 +72,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             payload,
             keeps_lemmas: true,
             call: None,
+            extra_slots: 0,
         }
     };
     let pin = Request::Pin { name: String::new(), table, extent: Default::default() };
@@ -244,21 +245,11 @@ impl Peers {
 /// The deliveries that would confirm the claims in a return.
 fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
     let Ok(Datagram::Return(back)) = codec::decode(datagram) else { return Vec::new() };
-    let (keyed, is_reader, moved, is_suspect) = Default::default();
+    let (keyed, is_reader, moved, needs) = Default::default();
     let deliveries =
         back.claimed.into_iter().map(|(claim, Spawn { label, tables, payload, .. })| {
             let claim = Some(claim.serial);
-            Delivery {
-                label,
-                keyed,
-                is_reader,
-                moved,
-                is_suspect,
-                hindered: 0,
-                claim,
-                tables,
-                payload,
-            }
+            Delivery { label, keyed, is_reader, moved, needs, hindered: 0, claim, tables, payload }
         });
     deliveries.collect()
 }
@@ -349,5 +340,6 @@ fn profile(nonce: u64) -> Profile {
         slots: 2,
         disk: None,
         types: [(Kind(0), "")].into_iter().collect(),
+        memory: Default::default(),
     }
 }

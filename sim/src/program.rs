@@ -20,6 +20,8 @@ pub type TaskNo = u32;
 pub enum Step {
     /// Computes for this long.
     Work(Duration),
+    /// Does nothing, but has its parent give it so many slots.
+    Slots(u16),
     /// Makes a table, and adds it to the list.
     Put,
     /// The same for a table of so many bytes, as an unsaved table if it can.
@@ -236,6 +238,12 @@ impl Program {
 
     pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {
         self.tasks.get(task as usize).cloned()
+    }
+
+    /// How many slots a task asks for, if it says.
+    pub fn slots(&self, task: TaskNo) -> Option<u16> {
+        let mut steps = self.tasks.get(task as usize)?.iter();
+        steps.find_map(|step| if let Step::Slots(slots) = step { Some(*slots) } else { None })
     }
 
     /// `root` and all of its descendants, each once.

@@ -28,6 +28,10 @@ pub struct Shape {
     pub first_workers: usize,
     /// How many tasks a worker runs at once.
     pub slots: u32,
+    /// One worker that is twice the size of the others.
+    pub larger_worker: Option<usize>,
+    /// Whether every seventh task takes several slots, as far as the workers have them.
+    pub has_wide_tasks: bool,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -93,6 +97,8 @@ impl Default for Shape {
             keepers: 2,
             first_workers: usize::MAX,
             slots: 2,
+            larger_worker: None,
+            has_wide_tasks: false,
             is_mixed: false,
             clients: 1,
             copies: 2,
@@ -135,6 +141,8 @@ impl Shape {
         Shape {
             workers: wishes,
             seed,
+            larger_worker: None,
+            has_wide_tasks: (seed >> 48) % 3 == 0,
             is_mixed: seed % 5 == 0,
             banks,
             first_banks,

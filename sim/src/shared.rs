@@ -26,6 +26,8 @@ pub(crate) struct Shared {
     pub orders: RefCell<Vec<(Order, bool)>>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
+    /// The most slots that a task is given unasked.
+    pub widest: u32,
     pub forces_bursts: bool,
     pub forces_sending_ahead: bool,
     pub save_rate: Option<u32>,
@@ -45,6 +47,7 @@ impl Shared {
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
+            widest: if shape.has_wide_tasks { shape.slots } else { 1 },
             forces_bursts: shape.forces_bursts,
             forces_sending_ahead: shape.forces_sending_ahead,
             save_rate: shape.save_rate,

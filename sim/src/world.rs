@@ -77,7 +77,8 @@ impl World {
             );
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
-            let duty = Duty::Work { wish: wish.map(BankId), slots: shape.slots, is_outdated };
+            let slots = shape.slots << u32::from(shape.larger_worker == Some(worker));
+            let duty = Duty::Work { wish: wish.map(BankId), slots, is_outdated };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {

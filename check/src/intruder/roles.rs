@@ -295,7 +295,16 @@ fn all_but(allowed: &[Role]) -> impl Iterator<Item = Role> {
 
 pub fn joining(slots: u32) -> Caller {
     let (nonce, host, types) = (fastrand::u64(..), "intruder".into(), Default::default());
-    Caller::Joining(Profile { nonce, host, pid: 0, slots, disk: None, inbox: None, types })
+    Caller::Joining(Profile {
+        nonce,
+        host,
+        pid: 0,
+        slots,
+        disk: None,
+        inbox: None,
+        types,
+        memory: Default::default(),
+    })
 }
 
 /// A node says nothing until it is asked, except to turn a caller away.

@@ -40,6 +40,9 @@ pub enum Error {
     /// A job, pin, counter or bound has an empty or overlong name.
     #[error("a name must have 1 to {MAX_NAME_BYTES} bytes, not {0}")]
     BadName(usize),
+    /// A task asks for no [slots](crate::Task::slots), or for more than a worker can have.
+    #[error("a task takes 1 to 65536 slots, not {0}")]
+    BadSlots(u32),
     /// A task offered NaN, which is neither better nor worse than any bound.
     #[error("a bound cannot be NaN")]
     NotANumber,

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Context, DynamicTask};
+use crate::{Context, DynamicTask, Error};
 
 /// A piece of work. Its fields are its arguments, and may include [`TableRef`](crate::TableRef)s.
 pub trait Task: Serialize + DeserializeOwned + 'static {
@@ -35,11 +35,27 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         self.priority().into()
     }
 
+    /// How many of its worker's slots it takes, for a task that keeps several cores busy: 1 to 65,536.
+    ///
+    /// It runs only on a worker that has as many. While there is none it waits, and the status says so.
+    /// A task with more than one goes wherever there is room, whatever its [`Place`](crate::Place).
+    #[inline(always)]
+    fn slots(&self) -> u32 {
+        1
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn as_dynamic(&self) -> Option<&DynamicTask> {
         None
     }
+}
+
+/// How many slots a task takes besides the first.
+#[inline(always)] // Part of every tiny task.
+pub(crate) fn extra_slots(task: &impl Task) -> Result<u16, Error> {
+    let slots = task.slots();
+    slots.wrapping_sub(1).try_into().map_err(|_| Error::BadSlots(slots))
 }
 
 /// Any error that a task may end in.

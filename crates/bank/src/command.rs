@@ -9,8 +9,8 @@ use allback_protocol::limits::{
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
+use allback_protocol::size::{Class, Sizes};
 use allback_protocol::summary::Pass;
-use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -166,7 +166,7 @@ pub(crate) enum Command<'a> {
     /// Another bank is to have so many `bytes` of the waiting tasks of each of these types and jobs.
     SendStrays {
         to: BankId,
-        wanted: Vec<(Kind, JobId)>,
+        wanted: Vec<(Class, JobId)>,
         bytes: u32,
     },
     Catalog(Change),
@@ -181,6 +181,11 @@ pub(crate) enum Command<'a> {
     HandOver(BankId),
     /// At a retiring bank: another is out of reach, and would hold up the hand-over.
     CallOff,
+    /// How large the workers of `bank` are.
+    Sizes {
+        bank: BankId,
+        sizes: Sizes,
+    },
 }
 
 /// What a bank has no more of.

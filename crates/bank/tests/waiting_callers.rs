@@ -10,7 +10,8 @@ use allback_protocol::{BankId, ClusterId, codec};
 fn a_worker_that_redials_while_the_log_stands_still_is_not_fenced() {
     let mut bank = Leader::new();
     let (host, pid, disk, inbox, types) = Default::default();
-    let profile = Profile { nonce: 7, host, pid, slots: 1, disk, inbox, types };
+    let profile =
+        Profile { nonce: 7, host, pid, slots: 1, disk, inbox, types, memory: Default::default() };
     bank.call(1, None, Caller::Joining(profile));
     let Some(FromBank::Welcome { cluster, worker: Some(worker), .. }) =
         bank.run(2, |it| matches!(it, FromBank::Welcome { .. }))

@@ -209,6 +209,8 @@ pub enum Request {
         /// Drawn at random for each call, and the same in each of its tries. A try starts no job if an
         /// earlier one has, even if that has been deleted since.
         call: Option<u64>,
+        /// How many slots the task takes besides the first.
+        extra_slots: u16,
     },
     /// Ends a job early.
     Cancel(JobId),

@@ -10,6 +10,7 @@ use crate::bound::Bound;
 use crate::fleet::Member;
 use crate::kind::TaskTypes;
 use crate::loan::Epoch;
+use crate::size::Sizes;
 use crate::tables::Disk;
 use crate::{BankId, JobId, WorkerId};
 
@@ -36,6 +37,8 @@ pub enum Fact {
     /// How many credentials the bank knows to be revoked. One that knows of fewer passes none of this feed
     /// on, or it might tell a revoked worker the secrets that were made to shut it out.
     Revocations(usize),
+    /// How large the bank's workers are.
+    Sizes(Sizes),
 }
 
 /// What a [`Fact`] is about. It replaces any earlier one with the same subject.
@@ -47,6 +50,7 @@ pub enum Subject {
     Types,
     Bounds(JobId),
     Revocations,
+    Sizes,
 }
 
 /// A page of what has changed in one bank's feed.
@@ -84,6 +88,7 @@ impl Fact {
             Fact::Bucket(bucket, _) => Subject::Bucket(bucket),
             Fact::Disk(worker, _) => Subject::Disk(worker),
             Fact::Types(_) => Subject::Types,
+            Fact::Sizes(_) => Subject::Sizes,
             Fact::Bounds(job, _) => Subject::Bounds(job),
             Fact::Revocations(_) => Subject::Revocations,
         }

@@ -14,6 +14,7 @@ use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
 use crate::membership::Membership;
+use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
@@ -99,7 +100,7 @@ pub enum ToBank<'a> {
     Strays {
         /// The types and jobs of some, each with the priority and depth of its best task.
         #[serde(deserialize_with = "codec::at_most::<MAX_STRAYS, _, _>")]
-        some: Vec<((Kind, JobId), (i32, u32))>,
+        some: Vec<((Class, JobId), (i32, u32))>,
         /// How many such pairs there are.
         of: u32,
     },
@@ -107,7 +108,7 @@ pub enum ToBank<'a> {
     SendStrays {
         /// Their types and jobs.
         #[serde(deserialize_with = "codec::at_most::<MAX_STRAYS, _, _>")]
-        wanted: Vec<(Kind, JobId)>,
+        wanted: Vec<(Class, JobId)>,
         /// How much of each it takes, as tasks count in memory.
         bytes: u32,
     },
@@ -175,8 +176,8 @@ pub enum FromBank<'a> {
         /// How many of every hundred slots in the cluster have no task. It is a hint.
         idle_percent: u8,
     },
-    /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
-    ShedSuspects,
+    /// Another worker has room: give up the [large](crate::size) tasks that wait.
+    ShedLarge,
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
     /// Nobody wants these shared goals any more: give back those that have not started.
@@ -298,9 +299,18 @@ pub struct Profile {
     pub inbox: Option<Inbox>,
     /// The tasks that it can run.
     pub types: TaskTypes,
+    /// What those may use.
+    #[serde(default)]
+    pub memory: Memory,
 }
 
 impl Profile {
+    /// What it has for tasks.
+    pub fn size(&self) -> Size {
+        let extra_slots = self.slots.saturating_sub(1).try_into().unwrap_or(u16::MAX);
+        Size { extra_slots, memory_mib: self.memory.limit_mib.unwrap_or(u32::MAX) }
+    }
+
     /// Whether it runs no tasks.
     pub fn is_client(&self) -> bool {
         self.slots == 0

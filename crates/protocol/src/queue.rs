@@ -278,6 +278,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.turn
     }
 
+    /// Has the next turn be that of `job`, which could not use its last.
+    pub fn return_turn(&mut self, job: JobId) {
+        self.turn = self.jobs.range(..job).next_back().map(|(&before, _)| before);
+    }
+
     /// Takes a task of `job`. It finds one if there is one, unless `end` names an empty level.
     pub fn pop(&mut self, job: JobId, end: End) -> Option<T> {
         let levels = self.jobs.get_mut(&job)?;
@@ -320,7 +325,15 @@ mod tests {
 
     fn label(job: u64, priority: i32, depth: u32) -> Label {
         let job = JobId::new(BankId::FIRST, job);
-        Label { job, scope: None, kind: Kind(0), depth, priority, family: Family::FIRST }
+        Label {
+            job,
+            scope: None,
+            kind: Kind(0),
+            depth,
+            priority,
+            family: Family::FIRST,
+            extra_slots: 0,
+        }
     }
 
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {
@@ -369,7 +382,15 @@ fn members_of_many_scopes_are_taken_without_a_look_at_the_rest() {
     let (mut queue, looks) = (Queue::default(), std::cell::Cell::new(0));
     for task in 0..3000 {
         let (job, scope, family) = (account(0), Some(account(1 + task / 3)), Family::default());
-        let label = Label { job, scope, kind: crate::task::Kind(0), depth: 0, priority: 0, family };
+        let label = Label {
+            job,
+            scope,
+            kind: crate::task::Kind(0),
+            depth: 0,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         queue.push(&label, task);
     }
     let is_cancelled = |_| {

@@ -8,6 +8,7 @@ pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
 use crate::scope::Role;
+use crate::size::Needs;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
@@ -28,6 +29,9 @@ pub struct Label {
     pub priority: i32,
     /// Which part of its job it is in.
     pub family: Family,
+    /// How many slots it takes besides the first. Its children do not inherit that.
+    #[serde(default)]
+    pub extra_slots: u16,
 }
 
 /// One of up to 16 parts into which a job's first forks divide it. Tasks inherit it.
@@ -146,8 +150,8 @@ pub struct Delivery<'a> {
     pub is_reader: bool,
     /// Whether its parent ran on another worker.
     pub moved: bool,
-    /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.
-    pub is_suspect: bool,
+    /// What it needs of its worker, if it is [large](crate::size).
+    pub needs: Option<Needs>,
     /// How many of its runs were [hindered](crate::commit::Hindrance), up to 255.
     pub hindered: u8,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.

@@ -7,8 +7,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::count::Count;
 use crate::kind::Unmatched;
 use crate::link::Address;
+use crate::size::Size;
 use crate::tables::{DiskId, Trouble};
 use crate::{AccountId, BankId, TableId};
 
@@ -85,6 +87,15 @@ pub enum Need {
     Room,
     /// It and this other bank both have leaders, but one cannot reach the other.
     Link(BankId),
+    /// Workers know the type of these tasks, but none of them is large enough.
+    LargerWorker {
+        /// The name of the type.
+        name: String,
+        /// How many tasks wait.
+        tasks: u64,
+        /// What a worker must have.
+        size: Size,
+    },
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -115,6 +126,7 @@ impl Wait {
             Need::Bank(_) => "bank",
             Need::AnyWorker => "any_worker",
             Need::Worker(_) => "worker",
+            Need::LargerWorker { .. } => "larger_worker",
             Need::Unhindered { .. } => "hindered",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -141,6 +153,10 @@ impl Wait {
             Need::Bank(wish) => format!("a worker waits to join bank {wish}, which does not exist"),
             Need::AnyWorker => format!("tasks wait at bank {bank}, and the cluster has no worker"),
             Need::Worker(tasks) => tasks.to_string(),
+            Need::LargerWorker { name, tasks, size } => format!(
+                "{} of type `{name}` cannot start: no worker that knows it has {size}",
+                Count(*tasks, "task")
+            ),
             Need::Unhindered { runs, reason } => format!(
                 "a task{} was stopped {runs} times through no fault of its own, and is being tried \
                  again. The last time, {reason}",
@@ -255,6 +271,11 @@ impl Wait {
             }
             Need::Worker(_) => {
                 "start a worker that matches or, unless it is an object's clean-up that waits, run \
+                 `allback cancel JOB`"
+                    .into()
+            }
+            Need::LargerWorker { .. } => {
+                "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
                     .into()
             }

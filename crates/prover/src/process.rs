@@ -94,6 +94,10 @@ pub(crate) struct Process {
 pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 
 impl Process {
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     /// Has the copies on disk that it still maps watched, while the result lives. If one can no longer be,
     /// it must be given no more tasks.
     pub fn watch_mappings(&mut self) -> Option<Vec<Mapped>> {

@@ -33,6 +33,7 @@ pub(crate) fn in_prover(
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };
+        cx.runs_in(process.pid());
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
             result @ (Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_))) => {

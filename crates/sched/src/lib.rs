@@ -6,6 +6,7 @@
 //!
 //! - A worker asks a [`Policy`], which is [`Soonest`], and [`FairShare`] whose job's turn it is.
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
+//! - [`Room`] says when a task can start that needs more than one slot.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
 //! - [`tuning`] has all the constants.
 
@@ -16,6 +17,7 @@ pub mod mixing;
 mod order;
 mod policy;
 mod read_stats;
+mod room;
 mod soonest;
 mod spread;
 mod task_stats;
@@ -27,6 +29,7 @@ pub use policy::{
     Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation,
 };
 pub use read_stats::{Carried, ReadStats};
+pub use room::{Occupancy, Room};
 pub use soonest::Soonest;
 pub use spread::{Spread, WaitingReaders};
 pub use task_stats::TaskStats;

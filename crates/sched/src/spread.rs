@@ -220,6 +220,7 @@ mod tests {
             depth: 0,
             priority: 0,
             family: Default::default(),
+            extra_slots: 0,
         };
         let (run, fetch) = (Duration::from_millis(10), Duration::from_secs(1));
         WaitingReaders { label, table, readers: tasks, tasks, run, width: 1, fetch, rent: None }

@@ -104,3 +104,6 @@ pub const SURVEY_SAVINGS: Duration = Duration::from_millis(2);
 pub const LOAD_REFRESH: Duration = Duration::from_millis(100);
 /// If a worker has shed nothing by now, it or another is asked again.
 pub const SHED_PATIENCE: Duration = Duration::from_millis(40);
+
+/// For so long at first, no small task starts while a large one waits for room.
+pub const FIRST_RESERVATION: Duration = Duration::from_secs(1);

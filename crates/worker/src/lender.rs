@@ -392,6 +392,7 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
         depth: 0,
         priority: 0,
         family: Default::default(),
+        extra_slots: 0,
     };
     let (tables, payload) = Default::default();
     let task = Call { label, place: Place::Anywhere, tables, payload };
@@ -428,6 +429,7 @@ mod tests {
             depth: 0,
             priority: 0,
             family: Default::default(),
+            extra_slots: 0,
         };
         let (tables, payload) = Default::default();
         Call { label, place: Place::Anywhere, tables, payload }

@@ -194,7 +194,16 @@ impl Session {
 #[test]
 fn a_commit_stays_in_flight_until_its_own_receipt() {
     let (host, disk, inbox, types) = Default::default();
-    let profile = Profile { nonce: 0, host, pid: 0, slots: 1, disk, inbox, types };
+    let profile = Profile {
+        nonce: 0,
+        host,
+        pid: 0,
+        slots: 1,
+        disk,
+        inbox,
+        types,
+        memory: Default::default(),
+    };
     let mut session = Session::new(Dialer::new(&[], 0), BankId::FIRST, None, profile);
     assert!(!session.handle_receipt(1, 0), "none was sent");
     session.commit(Bytes::new(), Time::ZERO);

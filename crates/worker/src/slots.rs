@@ -26,24 +26,41 @@ pub struct Leave {
     since: Time,
     keeps_slot: bool,
     has_bytes_since: Option<Time>,
+    needs_slot: bool,
 }
 
 impl Leave {
+    /// Its run is in a process of its own, where it holds no lock of the worker's. So it never goes on without a slot.
+    pub fn insist_on_slot(&mut self) {
+        self.needs_slot = true;
+    }
+
+    /// For how long such a run has had its bytes.
+    pub(crate) fn waited_for_slot(&self, now: Time) -> Time {
+        now.saturating_sub(self.has_bytes_since.filter(|_| self.needs_slot).unwrap_or(now))
+    }
+
     /// Whether its run waits in its slot, because too many are out.
     pub(crate) fn keeps_slot(&self) -> bool {
         self.keeps_slot
     }
 }
 
-/// After this long a run goes on without a slot. It may hold a lock that those in the slots wait for.
+/// After this long a run on one of the worker's threads goes on without a slot. It may hold a lock that those in the slots wait for.
 const MAX_WAIT_FOR_SLOT: Time = Time::from_secs(1);
 
 impl Slots {
-    /// How many tasks should have begun, counting those that wait for bytes. So many runs are `abandoned`.
-    pub fn width(&self, stats: &TaskStats, abandoned: u32) -> u32 {
-        let waiting = self.out - self.returning;
-        let room = (stats.slots() + waiting).saturating_sub(abandoned);
+    /// How many tasks should have begun, counting those that wait for bytes. No other task can have
+    /// the slots that are `lost` to abandoned runs, or to those that take several.
+    pub fn width(&self, stats: &TaskStats, lost: u32) -> u32 {
+        let waiting = self.waiting();
+        let room = (stats.slots() + waiting).saturating_sub(lost);
         (stats.width(self.aside.saturating_sub(waiting)) + waiting).min(room)
+    }
+
+    /// How many runs are out, and still wait for their bytes.
+    pub fn waiting(&self) -> u32 {
+        self.out - self.returning
     }
 
     /// How many of all that are `running` have a thread.
@@ -72,7 +89,7 @@ impl Slots {
     pub fn leave(&mut self, limit: u32, now: Time) -> Leave {
         let keeps_slot = self.out >= limit;
         *if keeps_slot { &mut self.seated } else { &mut self.out } += 1;
-        Leave { since: now, keeps_slot, has_bytes_since: None }
+        Leave { since: now, keeps_slot, has_bytes_since: None, needs_slot: false }
     }
 
     /// Whether a run that has its bytes can go on, when so many are `running` on so many `slots`.
@@ -94,7 +111,8 @@ impl Slots {
             self.seated -= 1;
         } else {
             self.returning += u32::from(leave.has_bytes_since.is_none());
-            let may_wait = now < has_bytes_since + MAX_WAIT_FOR_SLOT && !is_abandoned;
+            let may_wait =
+                (leave.needs_slot || now < has_bytes_since + MAX_WAIT_FOR_SLOT) && !is_abandoned;
             if may_wait && !self.has_room_to_return(running, slots) {
                 return Err(Leave { has_bytes_since: Some(has_bytes_since), ..leave });
             }

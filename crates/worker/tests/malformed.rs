@@ -15,7 +15,16 @@ const NOISE: Bytes = Bytes::from_static(&[0xff; 20]);
 /// A worker that has joined, and its link to the leader.
 fn joined() -> (Worker, LinkId) {
     let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
-    let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+    let profile = Profile {
+        nonce: 1,
+        host,
+        pid: 1,
+        slots: 1,
+        disk,
+        inbox,
+        types,
+        memory: Default::default(),
+    };
     let replicas = vec!["leader:7400".into()];
     let mut worker = Worker::new(WorkerConfig {
         bank,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::kind::Kind;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
+use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId, codec};
 use allback_worker::{Emitted, Event, Outcome, Run, WaitsFor, Worker, WorkerConfig};
@@ -26,7 +27,16 @@ fn job() -> JobId {
 impl Story {
     fn new() -> Story {
         let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
-        let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+        let profile = Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        };
         let (replicas, cluster) = (vec!["leader:7400".into()], None);
         let config = WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
         let mut worker = Worker::new(config);
@@ -46,14 +56,15 @@ impl Story {
 
     fn deliver(&mut self, is_suspect: bool, hindered: u8) {
         let (scope, depth, priority, family) = Default::default();
-        let label = Label { job: self.job, scope, kind: Kind(0), depth, priority, family };
+        let label =
+            Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             label,
             keyed,
             is_reader,
             moved,
-            is_suspect,
+            needs: is_suspect.then(|| Needs { is_suspect, ..Needs::default() }),
             hindered,
             claim,
             tables,
@@ -196,4 +207,23 @@ fn a_run_whose_results_get_its_job_throttled_waits_on_but_is_not_unseated() {
         story.tell(&FromBank::Throttled(Vec::new()));
         assert_eq!(goes_on(&mut story), !is_seated);
     }
+}
+
+#[test]
+fn a_run_in_a_process_is_handed_back_rather_than_go_on_without_a_slot() {
+    let mut story = Story::new();
+    let run = story.start(false, 0);
+    let mut leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    leave.insist_on_slot();
+    story.worker.step_aside();
+    let _in_its_slot = story.start(false, 0);
+    for _ in 0..3 {
+        let Err(refused) = story.worker.return_to_slot(leave, &run, story.now) else {
+            panic!("two run in one slot")
+        };
+        leave = refused;
+        assert!(!story.is_unseated_within(10, &run));
+    }
+    assert!(story.worker.return_to_slot(leave, &run, story.now).is_ok());
+    assert!(story.worker.is_abandoned(&run));
 }

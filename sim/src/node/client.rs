@@ -155,6 +155,7 @@ impl Identity {
             payload: codec::encode(&mission.root).into(),
             keeps_lemmas: self.search_of(mission.root).is_some(),
             call: None,
+            extra_slots: 0,
         };
         match self.request(request, tables).await {
             Outcome::Job(job) => {

@@ -116,7 +116,7 @@ impl Client {
     pub fn submit_json(&self, name: &str, type_name: &str, json: &str) -> Result<Job, Error> {
         serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
         payload::check_size(json.as_bytes(), &Handles::new())?;
-        let task = (type_name, Kind::of_json(type_name));
+        let task = (type_name, Kind::of_json(type_name), 0);
         self.submit_encoded(name, task, json.as_bytes(), Handles::new(), false, new_call()?)
     }
 
@@ -273,13 +273,15 @@ impl Client {
         call: u64,
     ) -> Result<Job, Error> {
         let (payload, tables) = payload::encode_first_task(task)?;
-        self.submit_encoded(name, shape::type_of(task)?, &payload, tables, keeps_lemmas, call)
+        let (type_name, kind) = shape::type_of(task)?;
+        let first = (type_name, kind, crate::task::extra_slots(task)?);
+        self.submit_encoded(name, first, &payload, tables, keeps_lemmas, call)
     }
 
     fn submit_encoded(
         &self,
         name: &str,
-        (type_name, kind): (&str, Kind),
+        (type_name, kind, extra_slots): (&str, Kind, u16),
         payload: &[u8],
         tables: Handles,
         keeps_lemmas: bool,
@@ -299,6 +301,7 @@ impl Client {
                 payload,
                 keeps_lemmas,
                 call: Some(call),
+                extra_slots,
             },
             tables,
         )? {

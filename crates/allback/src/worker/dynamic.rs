@@ -52,17 +52,26 @@ impl DynamicTask {
 
     /// The same task, with a [float](Task::float_priority) in place of its priority.
     pub fn with_priority(self, priority: f64) -> Prioritized {
-        Prioritized { task: self, priority }
+        Prioritized { task: self, priority, slots: 1 }
     }
 }
 
-/// A [`DynamicTask`] whose priority is a float.
+/// A [`DynamicTask`] whose priority is a float, and which may take several slots.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Prioritized {
     task: DynamicTask,
     #[serde(skip)]
     priority: f64,
+    #[serde(skip)]
+    slots: u32,
+}
+
+impl Prioritized {
+    /// The same task, which takes so many [slots](Task::slots).
+    pub fn with_slots(self, slots: u32) -> Prioritized {
+        Prioritized { slots, ..self }
+    }
 }
 
 impl Task for Prioritized {
@@ -70,6 +79,10 @@ impl Task for Prioritized {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         self.task.run(cx)
+    }
+
+    fn slots(&self) -> u32 {
+        self.slots
     }
 
     fn float_priority(&self) -> f64 {

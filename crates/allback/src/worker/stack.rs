@@ -100,7 +100,7 @@ impl Stack {
     pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
         let (mut handles, mut payloads) = (self.tables.drain(..), &self.payloads[..]);
         calls.extend(self.children.drain(..).map(|Packed { kind, depth, bytes, tables }| Call {
-            label: Label { kind, depth, ..ancestor },
+            label: Label { kind, depth, extra_slots: 0, ..ancestor },
             place: Place::Anywhere,
             tables: handles.by_ref().take(tables as usize).collect(),
             payload: Payload::from_slice(

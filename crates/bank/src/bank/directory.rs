@@ -10,6 +10,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Address;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::BankInfo;
+use allback_protocol::size::{Class, Sizes};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -34,6 +35,15 @@ pub(crate) struct Route {
     pub has_opened: bool,
     /// What its workers can run.
     pub types: TaskTypes,
+    #[serde(default)]
+    pub sizes: Sizes,
+}
+
+impl Route {
+    /// Whether one of its workers can run such tasks.
+    pub fn can_run(&self, Class { kind, size }: Class) -> bool {
+        self.types.contains(kind) && size.is_none_or(|size| self.sizes.fit(kind, size))
+    }
 }
 
 impl Directory {
@@ -119,6 +129,7 @@ impl Directory {
                     open: false,
                     has_opened: false,
                     types: TaskTypes::default(),
+                    sizes: Sizes::default(),
                 },
             ),
         }
@@ -136,6 +147,12 @@ impl Directory {
     pub(super) fn set_types(&mut self, bank: BankId, types: TaskTypes) {
         if let Ok(index) = self.find(bank) {
             self.routes[index].types = types;
+        }
+    }
+
+    pub(super) fn set_sizes(&mut self, bank: BankId, sizes: Sizes) {
+        if let Ok(index) = self.find(bank) {
+            self.routes[index].sizes = sizes;
         }
     }
 

@@ -107,7 +107,7 @@ impl Bank {
         let mut report = TaskReport::empty(self.ledger.split(&mut task.job));
         report.tally.requeued = 1;
         self.send_home(report);
-        match task.tables.last().filter(|_| task.is_reader && !task.is_suspect()) {
+        match task.tables.last().filter(|_| task.is_reader && !task.is_large()) {
             // Readers of one table stay together, or every worker would fetch it.
             Some(table) => self.place(Place::Reader(table.account().serial()), task),
             None => self.place_here(Place::Anywhere, task),
@@ -119,7 +119,16 @@ impl Bank {
 fn a_stale_hello_does_not_excuse_the_next() {
     let mut bank = Bank::new(allback_protocol::BankId::FIRST);
     let (host, disk, inbox, types) = Default::default();
-    bank.join(Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types });
+    bank.join(Profile {
+        nonce: 1,
+        host,
+        pid: 1,
+        slots: 1,
+        disk,
+        inbox,
+        types,
+        memory: Default::default(),
+    });
     let worker = bank.identities.with_nonce(1).unwrap();
     bank.identities.doubt();
     bank.check_returning(worker, 0);

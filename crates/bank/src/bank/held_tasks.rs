@@ -23,6 +23,8 @@ pub(crate) struct HeldTasks {
     /// The serial numbers under which the worker has claimed some.
     claims: BTreeMap<TaskId, u64>,
     hindered: BTreeSet<TaskId>,
+    #[serde(default)]
+    large: BTreeSet<TaskId>,
     sizes: SizesByJob,
     /// How many are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
@@ -83,6 +85,11 @@ impl HeldTasks {
         self.hindered.iter().filter_map(|id| self.get(id))
     }
 
+    /// Those that need more than any one slot.
+    pub(super) fn large(&self) -> impl Iterator<Item = &Task> {
+        self.large.iter().filter_map(|id| self.get(id))
+    }
+
     /// Hands the worker a task. The server sends it, and sends it again until the worker has it.
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
@@ -107,6 +114,7 @@ impl HeldTasks {
         self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
+        self.large.extend(task.is_large().then_some(id));
         self.by_id.insert(id, task);
     }
 
@@ -114,6 +122,7 @@ impl HeldTasks {
         let task = self.by_id.remove(&id)?;
         self.claims.remove(&id);
         self.hindered.remove(&id);
+        self.large.remove(&id);
         self.sizes.remove(task.memory_size());
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;

@@ -194,25 +194,6 @@ impl Identities {
             .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
     }
 
-    /// Where a suspect is soonest alone.
-    pub(super) fn emptiest(&self, task: &Task) -> Option<(&WorkerId, &Identity)> {
-        let open = self.live.iter().filter(|(_, it)| it.demand.want > 0 && it.can_run(task));
-        open.min_by_key(|(_, identity)| identity.held())
-    }
-
-    /// The workers on which a suspect waits for other tasks to end, while an idle one could run it now.
-    pub fn crowded_suspects(&self) -> impl Iterator<Item = WorkerId> {
-        let has_idle_worker =
-            |task: &Task| self.emptiest(task).is_some_and(|(_, it)| it.held() == 0);
-        // A worker that has a suspect wants no other tasks.
-        let closed = self.live.iter().filter(|(_, it)| it.demand.want == 0 && it.held() > 1);
-        closed
-            .filter(move |(_, it)| {
-                it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
-            })
-            .map(|(&worker, _)| worker)
-    }
-
     /// A newcomer takes no loans from before the `epoch` in which it joins.
     pub(super) fn add(&mut self, id: WorkerId, profile: Profile, epoch: Epoch) {
         self.joined += 1;
@@ -292,7 +273,7 @@ impl Identity {
     }
 
     pub(super) fn can_run(&self, task: &Task) -> bool {
-        self.profile.types.contains(task.kind)
+        self.profile.types.contains(task.kind) && self.profile.size().covers(task.needs().least)
     }
 
     /// Keeps the name of a type that it has spawned and cannot run, for as long as it lives.
@@ -389,7 +370,16 @@ fn a_worker_that_knows_no_type_gets_no_keys_and_so_no_loans() {
     let id = WorkerId { bank: allback_protocol::BankId::FIRST, serial: 0 };
     identities.add(
         id,
-        Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types },
+        Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        },
         Epoch::default(),
     );
     assert_eq!((identities.members().len(), identities.live[&id].demand.want), (0, 0));

@@ -32,8 +32,16 @@ impl Story {
         let (bank, worker) =
             (Bank::new(BankId::FIRST), WorkerId { bank: BankId::FIRST, serial: 0 });
         let types = [(KIND, "task")].into_iter().collect();
-        let profile =
-            Profile { nonce: 1, host: "".into(), pid: 1, slots: 8, disk: None, inbox: None, types };
+        let profile = Profile {
+            nonce: 1,
+            host: "".into(),
+            pid: 1,
+            slots: 8,
+            disk: None,
+            inbox: None,
+            types,
+            memory: Default::default(),
+        };
         let mut story = Story { bank, worker };
         story.apply(Command::Found { nonce: 1, rules });
         story.apply(Command::Join(profile));
@@ -89,6 +97,7 @@ fn submission(name: usize) -> Request {
         payload,
         keeps_lemmas: false,
         call: None,
+        extra_slots: 0,
     }
 }
 
@@ -127,7 +136,8 @@ fn a_scope_that_claims_too_many_members_takes_none_of_another_job() {
     let (opener, other) = (story.submit(0), story.submit(1));
     let child = |job, place| {
         let family = Default::default();
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         Spawn { label, place, tables: Default::default(), payload: &[] }
     };
     let sent = vec![child(opener, Place::After(Members(u32::MAX))), child(other, Place::Anywhere)];
@@ -195,7 +205,8 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
     {
         let mut story = Story::new(rules);
         let (job, family) = (story.submit(0), Default::default());
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         let child =
             |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload: &[] };
         story.commit(Commit { sent: (0..6).map(child).collect(), ..Commit::default() });
@@ -235,7 +246,7 @@ fn large_frontier() -> (Story, JobId) {
 fn stranger() -> Profile {
     let (host, disk, inbox) = Default::default();
     let types = [(Kind(1 << 32), "other")].into_iter().collect();
-    Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }
+    Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types, memory: Default::default() }
 }
 
 #[test]
@@ -430,8 +441,15 @@ fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
 fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(100_000));
-    let label =
-        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family: Default::default() };
+    let label = Label {
+        job,
+        scope: None,
+        kind: KIND,
+        depth: 1,
+        priority: 0,
+        family: Default::default(),
+        extra_slots: 0,
+    };
     let child = || Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
     story.commit(Commit { logged: vec![child()], dropped: tables.clone(), ..Commit::default() });
 
@@ -509,7 +527,8 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     let mut story = Story::new(Rules::default());
     let (job, parent, payload) = (story.submit(0), TaskId::delivered(0), vec![0; 1_000_000]);
     let family = Default::default();
-    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+    let label =
+        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
     for place in [Place::After(Members(40))].into_iter().chain([Place::Anywhere; 40]) {
         let children = vec![Spawn { label, place, tables: Default::default(), payload: &payload }];
         let part = Part {
@@ -531,7 +550,8 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
     for ending in ["given up", "job cancelled", "scope cancelled"] {
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
         let members = (0..20).map(|_| (0..5000).map(|_| child(Place::Anywhere)).collect());
         for children in [vec![child(Place::After(Members(100_000)))]].into_iter().chain(members) {
@@ -567,7 +587,8 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
         let mut story = Story::new(Rules::default());
         let (job, tables) = (story.submit(0), story.open_tables(3));
         let family = Default::default();
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         let child = |place| Spawn { label, place, tables: tables[..].into(), payload: &[] };
         let sent = [Place::After(Members(1)), Place::Anywhere, Place::Key(0)].map(child).into();
         let (finished, dropped) = (vec![TaskId::delivered(0)], tables.clone());
@@ -593,7 +614,8 @@ fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(1000));
     let family = Default::default();
-    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+    let label =
+        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
     let child =
         |_| Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
     let (finished, sent) = (vec![TaskId::delivered(0)], (0..600).map(child).collect());
@@ -727,7 +749,8 @@ fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_t
     for is_job_cancelled in [true, false] {
         let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
         let (job, family) = (story.submit(0), Default::default());
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         let inner = [Place::After(Members(1)), Place::Anywhere].repeat(SCOPES);
         let places = [Place::After(Members(inner.len() as u32))].into_iter().chain(inner);
         let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
@@ -757,7 +780,8 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
         let tables = story.open_tables(20);
-        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        let label =
+            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         // The inner scopes do not end where the parts do.
         let place = |n| match n {
             0 => Place::After(Members(101 * 1000)),
@@ -800,7 +824,16 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
         let (host, disk, inbox) = Default::default();
         story.worker.serial += 1;
         let (nonce, types) = (u64::from(story.worker.serial) + 1, types.into_iter().collect());
-        story.apply(Command::Join(Profile { nonce, host, pid: 1, slots: 8, disk, inbox, types }));
+        story.apply(Command::Join(Profile {
+            nonce,
+            host,
+            pid: 1,
+            slots: 8,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        }));
         story.commit(Commit::default());
     };
     let delivered = |story: &Story| {
@@ -897,6 +930,6 @@ fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_el
     story.bank.directory.learn(info);
     settle(&mut story, Command::Types { bank, types: types(elsewhere) });
     story.bank.directory.route(bank, true, true);
-    assert_eq!(story.bank.strays(bank), [((elsewhere, job), (0, 0))]);
+    assert_eq!(story.bank.strays(bank), [((elsewhere.into(), job), (0, 0))]);
     assert_eq!(story.bank.queues.len(), kinds.len() - 1);
 }

@@ -1,4 +1,4 @@
-//! Keeps tasks from workers that do not know their type, in their shape and version.
+//! Keeps tasks from workers that do not know their type, in their shape and version, or are too small for them.
 //!
 //! A new task that only other banks can run goes there at once, and the throttle paces its job. Nothing
 //! would pace those that were waiting already, and they may be gigabytes. These **strays** stay, on disk
@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_protocol::kind::Unmatched;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
+use allback_protocol::size::Class;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, JobId};
@@ -16,7 +17,7 @@ use allback_protocol::{BankId, JobId};
 use super::Bank;
 use super::channel::Item;
 use super::identities::Identity;
-use super::queues::{banks_knowing, other_banks, workers};
+use super::queues::{banks_that_run, other_banks, workers};
 use super::ready_queue::ReadyQueue;
 use super::task::Task;
 
@@ -27,11 +28,11 @@ const MAX_OTHERS: usize = 4;
 impl Bank {
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
     pub(super) fn enqueue(&mut self, place: Place, task: Task) {
-        let kind = task.kind.without_results();
-        if self.queues.hands_out(kind) {
+        let class = task.class();
+        if self.queues.hands_out(class) {
             return self.queues.push(task);
         }
-        let banks = banks_knowing(&self.directory, kind);
+        let banks = banks_that_run(&self.directory, class);
         let choice = match place {
             Place::Key(key) | Place::Reader(key) => key,
             _ => self.position,
@@ -44,9 +45,7 @@ impl Bank {
 
     /// Has a task that was waiting already, here or at another bank, go on waiting here.
     pub(super) fn keep(&mut self, mut task: Task) {
-        if self.queues.hands_out(task.kind.without_results())
-            || self.cancelled.covers(&task.label())
-        {
+        if self.queues.hands_out(task.class()) || self.cancelled.covers(&task.label()) {
             return self.place_here(Place::Anywhere, task);
         }
         task.since = self.events.now();
@@ -54,11 +53,11 @@ impl Bank {
     }
 
     /// The types and jobs of the strays that could go to bank `to`, each with the rank of its best.
-    pub(crate) fn strays(&self, to: BankId) -> Vec<((Kind, JobId), (i32, u32))> {
-        let queues = self.queues.unmatched().filter(move |(kind, _)| self.may_send(**kind, to));
-        let by_job = queues.flat_map(|(&kind, tasks)| {
+    pub(crate) fn strays(&self, to: BankId) -> Vec<((Class, JobId), (i32, u32))> {
+        let queues = self.queues.unmatched().filter(move |(class, _)| self.may_send(*class, to));
+        let by_job = queues.flat_map(|(class, tasks)| {
             let tasks = tasks.in_memory();
-            tasks.jobs().filter_map(move |job| Some(((kind, job), tasks.best_of(job)?)))
+            tasks.jobs().filter_map(move |job| Some(((class, job), tasks.best_of(job)?)))
         });
         by_job.collect()
     }
@@ -67,31 +66,31 @@ impl Bank {
     /// or none as good as the `best`. A search may never run out of worse ones until that has run.
     pub(crate) fn is_short_of(
         &self,
-        (kind, job): (Kind, JobId),
+        (class, job): (Class, JobId),
         best: (i32, u32),
         bytes: u32,
     ) -> bool {
         let has_enough = |tasks: &ReadyQueue| {
             tasks.is_stocked(job, bytes as usize) && tasks.in_memory().best_of(job) >= Some(best)
         };
-        self.queues.known().contains(kind) && !self.queues.of_kind(kind).is_some_and(has_enough)
+        self.queues.can_run(class) && !self.queues.of_class(class).is_some_and(has_enough)
     }
 
     /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
-    pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Kind, JobId)], bytes: u32) {
+    pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Class, JobId)], bytes: u32) {
         let queued = self.channels.queued().filter(|&(bank, _)| bank == to);
         let backed_up: BTreeSet<_> = queued.flat_map(|(_, it)| it.jobs()).collect();
         // The throttle must not take this for a flood.
         let part = self.channels.window_bytes() / 2 / wanted.len().max(1);
-        for &(kind, job) in wanted {
-            if backed_up.contains(&job) || !self.may_send(kind, to) {
+        for &(class, job) in wanted {
+            if backed_up.contains(&job) || !self.may_send(class, to) {
                 continue;
             }
-            // All that know the kind may ask in one entry.
-            let takers = banks_knowing(&self.directory, kind).count();
+            // All that run the class may ask in one entry.
+            let takers = banks_that_run(&self.directory, class).count();
             let mut left = (part / takers).min(bytes as usize).max(1);
             while left > 0
-                && let Some(task) = self.queues.pop_of_kind(kind, job)
+                && let Some(task) = self.queues.pop_of_class(class, job)
             {
                 left = left.saturating_sub(task.memory_size().1);
                 self.channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
@@ -100,32 +99,41 @@ impl Bank {
     }
 
     /// A bank that hands over sends all to the first, and must be done with the others.
-    fn may_send(&self, kind: Kind, to: BankId) -> bool {
+    fn may_send(&self, class: Class, to: BankId) -> bool {
         self.removal(self.id) != Some(Removal::HandingOver)
-            && self.directory.get(to).is_some_and(|it| it.open && it.types.contains(kind))
+            && self.directory.get(to).is_some_and(|it| it.open && it.can_run(class))
     }
 
     /// The tasks that no worker can run, by job and type, or `only` those of one job.
     pub(crate) fn unmatched(&self, only: Option<JobId>) -> impl Iterator<Item = Wait> {
-        let is_unknown = |kind| banks_knowing(&self.directory, kind).next().is_none();
-        let unknown = self.queues.unmatched().filter(move |(kind, _)| is_unknown(**kind));
-        let by_job = unknown.flat_map(move |(&kind, tasks)| {
+        let is_unknown = |class| banks_that_run(&self.directory, class).next().is_none();
+        let unknown = self.queues.unmatched().filter(move |(class, _)| is_unknown(*class));
+        let by_job = unknown.flat_map(move |(class, tasks)| {
             tasks
                 .in_memory()
                 .jobs()
                 .filter(move |&job| only.is_none_or(|it| it == job))
-                .map(move |job| (job, kind, tasks.count(job, None, usize::MAX) as u64))
+                .map(move |job| (job, class, tasks.count(job, None, usize::MAX) as u64))
         });
         // Nobody counts the unsorted by type, so one task of each job stands for the rest.
         let unsorted = self.queues.unsorted().in_memory();
         let jobs = unsorted.jobs().filter(move |&job| only.is_none_or(|it| it == job));
-        let examples = jobs.filter_map(|job| {
-            Some((job, unsorted.example_of(job, |task| task.kind.without_results())?, 1))
-        });
-        by_job.chain(examples).take(MAX_LISTED).map(|(job, kind, tasks)| {
-            let need = Need::Worker(self.describe_unmatched(job, kind, tasks));
+        let examples =
+            jobs.filter_map(|job| Some((job, unsorted.example_of(job, |task| task.class())?, 1)));
+        by_job.chain(examples).take(MAX_LISTED).map(|(job, class, tasks)| {
+            let unmatched = self.describe_unmatched(job, class.kind, tasks);
+            let need = match (class.size, self.name_of(class.kind)) {
+                (Some(size), Some(name)) => Need::LargerWorker { name: name.into(), tasks, size },
+                _ => Need::Worker(unmatched),
+            };
             Wait { bank: self.id, account: Some(job), need }
         })
+    }
+
+    /// The name of a type that some worker within reach knows.
+    fn name_of(&self, kind: Kind) -> Option<&str> {
+        let all = other_banks(&self.directory).map(|it| &it.types).chain([self.queues.known()]);
+        all.flat_map(|types| types.iter()).find(|it| it.0 == kind).map(|(_, name)| name)
     }
 
     fn describe_unmatched(&self, job: JobId, kind: Kind, tasks: u64) -> Unmatched {

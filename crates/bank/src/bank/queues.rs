@@ -1,7 +1,8 @@
 //! The tasks that wait at a bank for a worker, in memory and on disk.
 //!
 //! The common queue has only tasks that every worker of this bank can run, so nothing that hands it out
-//! needs to ask. The others wait by kind. When all workers are alike, there are none.
+//! needs to ask. The others wait by kind. When all workers are alike, there are none. Large tasks always wait
+//! apart, by their kind and size.
 //!
 //! Every entry visits every queue, and tasks may have any number of kinds that no worker knows. So only a
 //! few of those get queues of their own, and the rest share one until a worker brings a new type.
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::MIN_BLOB_BYTES;
+use allback_protocol::size::{Class, Sizes};
 use allback_protocol::task::{Kind, Label};
 use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -36,12 +38,19 @@ pub(crate) struct Queues {
     known: TaskTypes,
     /// Those that some worker of any bank knows.
     known_anywhere: BTreeSet<Kind>,
-    /// Those that all of them know. A bank without workers goes by the other banks, and if
+    /// How large the workers of this bank are, and those of any.
+    #[serde(default)]
+    sizes: Sizes,
+    #[serde(default)]
+    sizes_anywhere: Sizes,
+    /// The types that all workers of this bank know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
     common: ReadyQueue,
     by_kind: BTreeMap<Kind, ReadyQueue>,
-    /// Tasks of kinds that no worker of any bank knows, and that have found no room in `by_kind`.
+    #[serde(default)]
+    large: BTreeMap<Class, ReadyQueue>,
+    /// Tasks that no worker of any bank can run, and that have found no room in those.
     unsorted: ReadyQueue,
     /// Tasks that have a better place to wait now, or lie on disk among many that are cancelled. They may be
     /// millions, and move a part at a time.
@@ -55,6 +64,21 @@ pub(crate) struct Queues {
 impl Queues {
     pub fn known(&self) -> &TaskTypes {
         &self.known
+    }
+
+    pub fn sizes(&self) -> &Sizes {
+        &self.sizes
+    }
+
+    /// Whether a worker of this bank can run such tasks.
+    pub(super) fn can_run(&self, Class { kind, size }: Class) -> bool {
+        size.map_or_else(|| self.known.contains(kind), |size| self.sizes.fit(kind, size))
+    }
+
+    /// Whether one of any bank can, even if that is out of reach just now.
+    pub(super) fn can_run_anywhere(&self, Class { kind, size }: Class) -> bool {
+        let is_known = || self.known_anywhere.contains(&kind);
+        size.map_or_else(is_known, |size| self.sizes_anywhere.fit(kind, size))
     }
 
     /// Whether the cluster has workers that differ in their types.
@@ -74,19 +98,33 @@ impl Queues {
         self.common_types.as_ref().is_none_or(|common| common.contains(kind))
     }
 
-    /// Whether tasks of this kind can be handed out from here.
-    pub(super) fn hands_out(&self, kind: Kind) -> bool {
-        self.is_common(kind) || self.known.contains(kind)
+    /// Whether such tasks can be handed out from here.
+    pub(super) fn hands_out(&self, class: Class) -> bool {
+        class.size.is_none() && self.is_common(class.kind) || self.can_run(class)
     }
 
-    /// Where tasks of this kind wait, if any have.
-    pub(super) fn of_kind(&self, kind: Kind) -> Option<&ReadyQueue> {
-        if self.is_common(kind) { Some(&self.common) } else { self.by_kind.get(&kind) }
+    /// Where such tasks wait, if any have.
+    pub(super) fn of_class(&self, class: Class) -> Option<&ReadyQueue> {
+        match class.size {
+            Some(_) => self.large.get(&class),
+            None if self.is_common(class.kind) => Some(&self.common),
+            None => self.by_kind.get(&class.kind),
+        }
     }
 
-    /// The next task of a job, of a kind that is not common.
-    pub(super) fn pop_of_kind(&mut self, kind: Kind, job: JobId) -> Option<Task> {
-        self.by_kind.get_mut(&kind)?.pop_next_of(job)
+    /// The next task of a job, of a class that is not common.
+    pub(super) fn pop_of_class(&mut self, class: Class, job: JobId) -> Option<Task> {
+        let tasks = match class.size {
+            Some(_) => self.large.get_mut(&class),
+            None => self.by_kind.get_mut(&class.kind),
+        };
+        tasks?.pop_next_of(job)
+    }
+
+    /// The queues that have one class each.
+    fn by_class(&self) -> impl Iterator<Item = (Class, &ReadyQueue)> {
+        let by_kind = self.by_kind.iter().map(|(&kind, tasks)| (kind.into(), tasks));
+        by_kind.chain(self.large.iter().map(|(&class, tasks)| (class, tasks)))
     }
 
     /// How many tasks wait here.
@@ -105,13 +143,13 @@ impl Queues {
 
     /// The queues whose tasks some worker of this bank can run.
     pub fn runnable(&self) -> impl Iterator<Item = &ReadyQueue> {
-        let known = self.by_kind.iter().filter(|(kind, _)| self.known.contains(**kind));
+        let known = self.by_class().filter(|&(class, _)| self.can_run(class));
         known.map(|(_, tasks)| tasks).chain([&self.common])
     }
 
     /// The others.
-    pub(super) fn unmatched(&self) -> impl Iterator<Item = (&Kind, &ReadyQueue)> {
-        self.by_kind.iter().filter(|(kind, _)| !self.known.contains(**kind))
+    pub(super) fn unmatched(&self) -> impl Iterator<Item = (Class, &ReadyQueue)> {
+        self.by_class().filter(|&(class, _)| !self.can_run(class))
     }
 
     /// Those that have no queue of their own kind.
@@ -121,36 +159,48 @@ impl Queues {
 
     /// Every queue, those whose tasks are on their way to another included.
     pub(super) fn all(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.by_kind.values().chain(&self.displaced).chain([&self.common, &self.unsorted])
+        self.by_class()
+            .map(|(_, tasks)| tasks)
+            .chain(&self.displaced)
+            .chain([&self.common, &self.unsorted])
     }
 
     pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
         self.by_kind
             .values_mut()
+            .chain(self.large.values_mut())
             .chain(&mut self.displaced)
             .chain([&mut self.common, &mut self.unsorted])
     }
 
-    /// The queues that tasks are handed out from, each with its kind unless it is the common one.
+    /// The queues that small tasks are handed out from, each with its kind unless it is the common one.
     pub(super) fn by_kind_mut(&mut self) -> impl Iterator<Item = (Option<Kind>, &mut ReadyQueue)> {
         let by_kind = self.by_kind.iter_mut().map(|(&kind, tasks)| (Some(kind), tasks));
         by_kind.chain([(None, &mut self.common)])
     }
 
+    pub(super) fn large_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
+        self.large.values_mut()
+    }
+
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind.values_mut().chain([&mut self.common, &mut self.unsorted])
+        self.by_kind
+            .values_mut()
+            .chain(self.large.values_mut())
+            .chain([&mut self.common, &mut self.unsorted])
     }
 
     pub(super) fn push(&mut self, task: Task) {
-        let kind = task.kind.without_results();
-        let queue = if self.is_common(kind) {
-            &mut self.common
-        } else if self.by_kind.len() < self.known_anywhere.len() + UNKNOWN_KINDS
-            || self.known_anywhere.contains(&kind)
-        {
-            self.by_kind.entry(kind).or_default()
-        } else {
-            self.by_kind.get_mut(&kind).unwrap_or(&mut self.unsorted)
+        let class = task.class();
+        let has_room = |queues: usize| {
+            queues < self.known_anywhere.len() + UNKNOWN_KINDS || self.can_run_anywhere(class)
+        };
+        let queue = match class.size {
+            None if self.is_common(class.kind) => &mut self.common,
+            None if has_room(self.by_kind.len()) => self.by_kind.entry(class.kind).or_default(),
+            None => self.by_kind.get_mut(&class.kind).unwrap_or(&mut self.unsorted),
+            Some(_) if has_room(self.large.len()) => self.large.entry(class).or_default(),
+            Some(_) => self.large.get_mut(&class).unwrap_or(&mut self.unsorted),
         };
         queue.push(&task.label(), task);
     }
@@ -183,7 +233,7 @@ impl Queues {
                     return taken;
                 }
                 let task = queue.pop_next_of(job).expect("it was just counted");
-                if !can_run(task.kind) {
+                if !can_run(task.kind) || task.is_large() {
                     queue.push(&task.label(), task);
                     break;
                 }
@@ -222,11 +272,13 @@ impl Queues {
     /// Displaces the tasks that have a better place to wait, now that the workers have changed.
     pub(super) fn rematch(&mut self, identities: &Identities, directory: &Directory) {
         self.by_kind.retain(|_, tasks| !tasks.is_empty());
+        self.large.retain(|_, tasks| !tasks.is_empty());
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
         let is_less_common = self.count_types(identities, directory);
-        if self.count_kinds_anywhere(directory) && !self.unsorted.is_empty() {
+        let is_larger = self.count_sizes(identities, directory);
+        if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty() {
             self.displaced.push(std::mem::take(&mut self.unsorted));
         }
         if is_less_common {
@@ -303,7 +355,12 @@ impl Queues {
     /// One of [`Queues::iter_mut`], and the job that has more in it than any has in any.
     fn next_to_spill(&self, cancelled: &Cancelled) -> Option<(usize, JobId)> {
         let most = self.spill_above?;
-        let queues = || self.by_kind.values().chain([&self.common, &self.unsorted]).enumerate();
+        let queues = || {
+            self.by_class()
+                .map(|(_, tasks)| tasks)
+                .chain([&self.common, &self.unsorted])
+                .enumerate()
+        };
         if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {
             return None;
         }
@@ -325,6 +382,20 @@ impl Queues {
         let kinds = all.flat_map(|types| types.iter().map(|(kind, _)| kind)).collect();
         let before = std::mem::replace(&mut self.known_anywhere, kinds);
         !self.known_anywhere.is_subset(&before)
+    }
+
+    /// Says whether some task fits now that did not.
+    fn count_sizes(&mut self, identities: &Identities, directory: &Directory) -> bool {
+        let profiles = workers(identities).map(|(_, it)| (&it.profile.types, it.profile.size()));
+        let mut profiles = Vec::from_iter(profiles);
+        profiles.dedup();
+        let here =
+            profiles.iter().flat_map(|&(types, size)| types.iter().map(move |it| (it.0, size)));
+        self.sizes = here.collect();
+        let all = directory.routes().iter().map(|route| &route.sizes).chain([&self.sizes]);
+        let before =
+            std::mem::replace(&mut self.sizes_anywhere, all.flat_map(Sizes::iter).collect());
+        self.sizes_anywhere.iter().any(|(kind, size)| !before.fit(kind, size))
     }
 
     /// Says whether a type has stopped being common.
@@ -353,13 +424,11 @@ pub(super) fn other_banks(directory: &Directory) -> impl Iterator<Item = &Route>
     directory.routes().iter().filter(|route| route.open && !route.types.is_empty())
 }
 
-pub(super) fn banks_knowing(
+pub(super) fn banks_that_run(
     directory: &Directory,
-    kind: Kind,
+    class: Class,
 ) -> impl Iterator<Item = BankId> + Clone {
-    other_banks(directory)
-        .filter(move |route| route.types.contains(kind))
-        .map(|route| route.info.id)
+    other_banks(directory).filter(move |route| route.can_run(class)).map(|route| route.info.id)
 }
 
 #[test]
@@ -381,7 +450,8 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
     for (serial, known, common) in [(0, 2, 2), (1, 1, 1)] {
         let types = kinds[..known].iter().map(|&kind| (kind, "task")).collect();
         let (nonce, host, pid, disk, inbox) = Default::default();
-        let profile = Profile { nonce, host, pid, slots: 1, disk, inbox, types };
+        let profile =
+            Profile { nonce, host, pid, slots: 1, disk, inbox, types, memory: Default::default() };
         identities.add(WorkerId { bank, serial }, profile, Default::default());
         queues.note_change();
         queues.rematch(&identities, &Directory::default());

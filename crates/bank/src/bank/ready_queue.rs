@@ -155,6 +155,12 @@ impl ReadyQueue {
         self.pop_next_of(job)
     }
 
+    /// Undoes [`ReadyQueue::pop_ready`].
+    pub(super) fn put_back(&mut self, task: Task) {
+        self.queue.return_turn(task.job());
+        self.push(&task.label(), task);
+    }
+
     /// Takes the task that another bank should have next.
     pub(super) fn pop_spare(&mut self, throttle: &Throttle) -> Option<Task> {
         let job = self.take_turn(throttle)?;

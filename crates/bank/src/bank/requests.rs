@@ -86,11 +86,12 @@ impl Bank {
                 payload,
                 keeps_lemmas,
                 call,
+                extra_slots,
             } => {
                 let tables = tables.to_vec();
                 let task =
                     FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call };
-                self.submit(worker, name, task)
+                self.submit(worker, name, task, extra_slots)
             }
             Request::Cancel(job) => {
                 self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
@@ -130,6 +131,7 @@ impl Bank {
         client: WorkerId,
         name: String,
         first_task: FirstTask,
+        extra_slots: u16,
     ) -> Result<Reply, Refusal> {
         let tables = &first_task.tables;
         if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
@@ -148,7 +150,8 @@ impl Bank {
         }
         let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
         let task =
-            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
+            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
+                .with_extra_slots(extra_slots);
         let id = task.job();
         self.jobs.open(id, name, first_task, self.events.unix_ms);
         self.totals.tasks_logged += 1;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
+use allback_protocol::size::{Class, Needs};
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
 use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
@@ -83,6 +84,9 @@ pub(crate) struct History {
     pub is_cleanup: bool,
     /// Whether such a one has been given a job of its own.
     pub is_set_apart: bool,
+    /// What it needs of a worker, but for being a suspect. Few need anything, so its slots are kept here too.
+    #[serde(default)]
+    pub needs: Needs,
 }
 
 /// A task, and where it would like to run.
@@ -91,7 +95,7 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority, family } = spawn.label;
+        let Label { job, scope, kind, depth, priority, family, extra_slots } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -108,6 +112,14 @@ impl Task {
             payload: spawn.payload.into(),
             history: None,
         }
+        .with_extra_slots(extra_slots)
+    }
+
+    pub fn with_extra_slots(mut self, extra_slots: u16) -> Task {
+        if extra_slots > 0 {
+            self.history.get_or_insert_default().needs.least.extra_slots = extra_slots;
+        }
+        self
     }
 
     /// The first task of a job.
@@ -178,10 +190,25 @@ impl Task {
     }
 
     /// Whether it must run alone.
-    pub fn is_suspect(&self) -> bool {
+    fn is_suspect(&self) -> bool {
         self.history
             .as_ref()
             .is_some_and(|it| it.crashes > 0 || it.crashes_beside >= SUSPECT_CRASHES_BESIDE)
+    }
+
+    /// What it needs of its worker.
+    pub fn needs(&self) -> Needs {
+        let needs = self.history.as_ref().map_or_else(Needs::default, |it| it.needs);
+        Needs { is_suspect: self.is_suspect(), ..needs }
+    }
+
+    /// Whether it needs more than any one slot.
+    pub fn is_large(&self) -> bool {
+        self.history.is_some() && self.needs().is_large()
+    }
+
+    pub fn class(&self) -> Class {
+        Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
     }
 
     pub fn suspect(&self) -> Option<Suspect> {
@@ -210,7 +237,8 @@ impl Task {
 
     pub fn label(&self) -> Label {
         let Task { kind, depth, priority, family, .. } = *self;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family }
+        let extra_slots = self.needs().least.extra_slots;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family, extra_slots }
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
@@ -220,7 +248,7 @@ impl Task {
             keyed: self.keyed,
             is_reader: self.is_reader && self.keyed,
             moved: self.born.worker() != to,
-            is_suspect: self.is_suspect(),
+            needs: self.is_large().then(|| self.needs()),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),

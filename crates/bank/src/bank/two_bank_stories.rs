@@ -56,6 +56,7 @@ fn submit(bank: &mut Bank, name: &str) -> JobId {
         payload,
         keeps_lemmas,
         call: None,
+        extra_slots: 0,
     };
     let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };
     job
@@ -111,7 +112,16 @@ fn two_banks() -> [Bank; 2] {
             apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
         }
         let (host, disk, inbox) = Default::default();
-        let profile = Profile { nonce: 1, host, pid: 1, slots, disk, inbox, types: types() };
+        let profile = Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots,
+            disk,
+            inbox,
+            types: types(),
+            memory: Default::default(),
+        };
         apply(bank, Command::Join(profile));
     }
     apply(&mut first, Command::Types { bank: second.id, types: types() });
@@ -485,7 +495,7 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     let [mut first, mut second] = two_banks();
     apply(&mut first, Command::Route { bank: second.id, reachable: true, open: true });
     let (mut share, born) = (first.ledger.open(), identity(&first));
-    let strays = (KIND, share.account());
+    let strays = (KIND.into(), share.account());
     for _ in 0..10_000 {
         let task = Task::first(first.ledger.split(&mut share), KIND, Vec::new(), &[0; 1000], born);
         first.place_here(Place::Anywhere, task);
@@ -495,7 +505,16 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     let types = [(Kind(1 << 32), "other")].into_iter().collect();
     apply(
         &mut first,
-        Command::Join(Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }),
+        Command::Join(Profile {
+            nonce: 2,
+            host,
+            pid: 2,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        }),
     );
     while first.is_behind() {
         first.apply(&[]);

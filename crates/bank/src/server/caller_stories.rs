@@ -94,7 +94,7 @@ impl Story {
 
 fn client(nonce: u64) -> Profile {
     let (host, pid, slots, disk, inbox, types) = Default::default();
-    Profile { nonce, host, pid, slots, disk, inbox, types }
+    Profile { nonce, host, pid, slots, disk, inbox, types, memory: Default::default() }
 }
 
 fn worker(nonce: u64) -> Profile {

@@ -174,7 +174,16 @@ fn patience_elsewhere(state: &ServerState) -> Duration {
 #[test]
 fn the_time_that_a_leader_stands_still_does_not_make_a_duplicate() {
     let (host, disk, inbox, types) = Default::default();
-    let newcomer = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+    let newcomer = Profile {
+        nonce: 1,
+        host,
+        pid: 1,
+        slots: 1,
+        disk,
+        inbox,
+        types,
+        memory: Default::default(),
+    };
     let (mut duplicate_disks, patience) = (DuplicateDisks::default(), 2 * ABSENCE);
     let mut is_held = |now| {
         let holder = DiskHolder { name: String::new(), seems_alive: true, patience };

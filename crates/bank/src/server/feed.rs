@@ -132,7 +132,11 @@ impl Feed {
 fn bytes_of(fact: &Fact) -> usize {
     match fact {
         Fact::Bounds(_, bounds) => bounds.iter().map(|bound| 32 + bound.name.len()).sum(),
-        Fact::Bucket(..) | Fact::Disk(..) | Fact::Types(_) | Fact::Revocations(_) => 128,
+        Fact::Bucket(..)
+        | Fact::Disk(..)
+        | Fact::Types(_)
+        | Fact::Sizes(_)
+        | Fact::Revocations(_) => 128,
     }
 }
 

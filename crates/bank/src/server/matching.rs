@@ -4,7 +4,7 @@
 use allback_protocol::limits::MAX_STRAYS;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
-use allback_protocol::task::Kind;
+use allback_protocol::size::Class;
 use allback_protocol::{BankId, JobId};
 use allback_sched::balance::Excess;
 
@@ -37,7 +37,7 @@ impl Leader {
         &mut self,
         state: &ServerState,
         from: BankId,
-        some: Vec<((Kind, JobId), (i32, u32))>,
+        some: Vec<((Class, JobId), (i32, u32))>,
         of: u32,
         now: Time,
     ) {

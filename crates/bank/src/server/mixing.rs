@@ -133,6 +133,7 @@ fn one_good_task_among_poor_ones_in_the_ready_queue_is_wished_for() {
                     depth: 0,
                     priority,
                     family: Default::default(),
+                    extra_slots: 0,
                 },
                 (),
             );

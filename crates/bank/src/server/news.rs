@@ -8,6 +8,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
+use allback_protocol::size::Sizes;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, JobId, WorkerId};
 
@@ -77,10 +78,11 @@ impl Feeds {
                 .for_each(|it| feed.publish(Fact::Disk(worker, it)));
         }
         feed.publish(Fact::Types(bank.queues.known().clone()));
+        feed.publish(Fact::Sizes(bank.queues.sizes().clone()));
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
             Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
-            Subject::Bucket(_) | Subject::Types | Subject::Revocations => false,
+            Subject::Bucket(_) | Subject::Types | Subject::Sizes | Subject::Revocations => false,
         });
     }
 
@@ -98,6 +100,14 @@ impl Feeds {
     pub fn types(&self, bank: BankId) -> Option<&TaskTypes> {
         match self.by_bank.get(&bank)?.get(Subject::Types)? {
             Fact::Types(types) => Some(types),
+            _ => None,
+        }
+    }
+
+    /// How large the workers of `bank` are, once it has said.
+    pub fn sizes(&self, bank: BankId) -> Option<&Sizes> {
+        match self.by_bank.get(&bank)?.get(Subject::Sizes)? {
+            Fact::Sizes(sizes) => Some(sizes),
             _ => None,
         }
     }
@@ -151,7 +161,7 @@ impl Feeds {
         let wants = |subject| match subject {
             Subject::Bucket(_) => profile.inbox.is_some(),
             Subject::Bounds(_) => !profile.is_client(),
-            Subject::Disk(_) | Subject::Types | Subject::Revocations => false,
+            Subject::Disk(_) | Subject::Types | Subject::Sizes | Subject::Revocations => false,
         };
         let is_ahead = |feed: &Feed| match feed.get(Subject::Revocations) {
             Some(&Fact::Revocations(theirs)) => theirs > bank.revoked().len(),

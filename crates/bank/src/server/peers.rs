@@ -183,6 +183,11 @@ impl Leader {
             {
                 self.proposals.push(&Command::Types { bank: id, types: types.clone() });
             }
+            if let Some((sizes, route)) = self.feeds.sizes(id).zip(bank.directory.get(id))
+                && *sizes != route.sizes
+            {
+                self.proposals.push(&Command::Sizes { bank: id, sizes: sizes.clone() });
+            }
             let open = peer.is_open(now) && !doubts;
             let reachable = peer.trades(now) && !doubts;
             if bank.directory.get(id).is_some_and(|it| (it.reachable, it.open) != (reachable, open))

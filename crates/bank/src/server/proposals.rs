@@ -183,7 +183,16 @@ fn a_lone_caller_never_waits_and_a_crowd_shares_entries() {
     let mut bank = Bank::new(BankId::FIRST);
     for nonce in 0..200 {
         let (host, disk, inbox, types) = Default::default();
-        let profile = Profile { nonce, host, pid: 0, slots: 1, disk, inbox, types };
+        let profile = Profile {
+            nonce,
+            host,
+            pid: 0,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        };
         bank.apply(&codec::encode(&Command::Join(profile)));
     }
     let worker = WorkerId { bank: BankId::FIRST, serial: 0 };

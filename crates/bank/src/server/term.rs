@@ -143,7 +143,7 @@ impl Leader {
             self.relocate_workers(state, now);
             self.mix(state, now);
             self.offer_strays(state, now);
-            self.move_suspects(state);
+            self.move_large_tasks(state);
             self.reports.expire(now);
             self.answer_held_back(state, now);
             self.placer.handle_timeout(&state.bank.catalog, now);

@@ -207,11 +207,11 @@ impl Leader {
         }
     }
 
-    /// Has suspects go where they can run alone at once.
-    pub fn move_suspects(&self, state: &mut ServerState) {
-        for worker in state.bank.identities.crowded_suspects() {
+    /// Has large tasks go where they can start at once.
+    pub fn move_large_tasks(&self, state: &mut ServerState) {
+        for worker in state.bank.identities.crowded() {
             if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
-                state.links.send(link, &FromBank::ShedSuspects);
+                state.links.send(link, &FromBank::ShedLarge);
             }
         }
     }

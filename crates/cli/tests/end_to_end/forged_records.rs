@@ -62,7 +62,16 @@ async fn join(up: &Up) -> Connection {
     let security = Security::load(Some(&up.dir.join("credentials")), &[Role::Client]).unwrap();
     let mut link = allback_net::connect(&up.join, Service::Bank, &security).await.unwrap();
     let (nonce, (host, disk, inbox, types)) = (fastrand::u64(..), Default::default());
-    let caller = Caller::Joining(Profile { nonce, host, pid: 0, slots: 0, disk, inbox, types });
+    let caller = Caller::Joining(Profile {
+        nonce,
+        host,
+        pid: 0,
+        slots: 0,
+        disk,
+        inbox,
+        types,
+        memory: Default::default(),
+    });
     let hello = ToBank::Hello(Hello { cluster: None, bank: BankId::FIRST, position: 0, caller });
     let is_welcome = |it: FromBank| matches!(it, FromBank::Welcome { .. }).then_some(());
     ask(&mut link, &hello, is_welcome).await.expect("a client may join");

@@ -53,6 +53,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             payload,
             keeps_lemmas: false,
             call: None,
+            extra_slots: 0,
         }
     };
     let long = "x".repeat(257);
@@ -227,7 +228,16 @@ impl Link {
 
     fn join(up: &Up, role: Role, host: String) -> Option<Link> {
         let (nonce, (disk, inbox, types)) = (fastrand::u64(..), Default::default());
-        let profile = Profile { nonce, host, pid: 0, slots: 0, disk, inbox, types };
+        let profile = Profile {
+            nonce,
+            host,
+            pid: 0,
+            slots: 0,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        };
         Link::call(up, role, Caller::Joining(profile))
     }
 

@@ -43,6 +43,7 @@ mod scheduling;
 mod scopes;
 mod shapes;
 mod shared;
+mod slots;
 mod slow_links;
 mod slurm;
 mod spill;

@@ -50,6 +50,7 @@ fn worker_program() {
             .task::<Breadth>()
             .task::<Link>()
             .task::<Timed>()
+            .task::<crate::slots::Wide>()
             .task::<Chore>()
             .task::<Talk>()
             .task::<crate::saving::Putter>()

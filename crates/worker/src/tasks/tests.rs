@@ -11,14 +11,22 @@ fn job(serial: u64) -> JobId {
 }
 
 fn label(job: JobId, priority: i32) -> Label {
-    Label { job, scope: None, kind: Kind(0), depth: 0, priority, family: Default::default() }
+    Label {
+        job,
+        scope: None,
+        kind: Kind(0),
+        depth: 0,
+        priority,
+        family: Default::default(),
+        extra_slots: 0,
+    }
 }
 
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
-    let (keyed, is_reader, moved, is_suspect, hindered, claim, tables) = Default::default();
+    let (keyed, is_reader, moved, needs, hindered, claim, tables) = Default::default();
     let payload = &[];
     let delivery =
-        Delivery { label, keyed, is_reader, moved, is_suspect, hindered, claim, tables, payload };
+        Delivery { label, keyed, is_reader, moved, needs, hindered, claim, tables, payload };
     tasks.deliver(TaskId::delivered(serial), delivery);
 }
 

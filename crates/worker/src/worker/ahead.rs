@@ -26,7 +26,7 @@ impl Worker {
     /// Starts the next task without a slot.
     pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
         let is_working = self.lifecycle.is_working() && self.session.has_lease(now);
-        if !is_working || self.tasks.quarantine().is_on() || self.tasks.startable(1) == 0 {
+        if !is_working || !self.tasks.room().is_empty() || self.tasks.startable(1) == 0 {
             return None;
         }
         let run = self.start_next(now)?;

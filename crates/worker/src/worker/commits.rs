@@ -93,7 +93,7 @@ impl Worker {
         self.tasks.spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         self.told = Told { demand, load: self.load(), reserved_ids, cleared };
-        commit.extra_load = self.extra_load();
+        commit.extra_load = self.extra_load() + self.tasks.room().waiting_for_slots() as i32;
         let cut = self.tasks.cut(commit);
         self.requests.await_flushes(cut.flushes);
         (self.was_fed, self.can_drop) = (false, false);

@@ -73,7 +73,7 @@ impl Worker {
                 self.bank_stats.record_idle(idle_percent);
                 self.handle_shed(keep, now);
             }
-            Some(FromBank::ShedSuspects) if self.tasks.running() > 0 => self.tasks.shed_suspects(),
+            Some(FromBank::ShedLarge) if !self.can_start_large(now) => self.tasks.shed_large(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
@@ -118,6 +118,7 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
+        self.tasks.tend_room(|at| !self.waits.is_out(at), now);
         self.resume_senders();
         let until = if self.lifecycle.is_working() { now } else { Time::MAX };
         self.backoff.hand_back(&mut self.tasks, until, now);
@@ -126,7 +127,7 @@ impl Worker {
         self.lifecycle.handle_timeout(now);
         if self.lifecycle.is_draining() {
             self.tasks.shed_all(|table| self.spread.successor(table));
-            self.tasks.shed_suspects();
+            self.tasks.shed_large();
         }
         self.tend_loans(now);
         if let Some(accounts) = self.watch.poll(self.tasks.speculations().labels(), now) {
@@ -154,7 +155,7 @@ impl Worker {
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds().poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
-        let first = first.min(self.slots.poll_timeout());
+        let first = first.min(self.slots.poll_timeout()).min(self.tasks.room().poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }
@@ -282,13 +283,22 @@ fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
 
     for is_signalled in [true, false] {
         let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
-        let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+        let profile = Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        };
         let (replicas, cluster) = (vec!["leader:7400".into()], None);
         let config =
             super::WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
         let (mut worker, now) = (Worker::new(config), Time::ZERO);
         let (job, (scope, depth, priority, family)) = (AccountId::new(bank, 0), Default::default());
-        let label = Label { job, scope, kind: Kind(0), depth, priority, family };
+        let label = Label { job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
         let (tables, payload) = Default::default();
         let call = crate::Call { label, place: Place::Anywhere, tables, payload };
         let mut claim = Speculation::new(Cover::Claim(1), label, Default::default(), 0);

@@ -175,7 +175,7 @@ impl Worker {
         let WorkerConfig { bank, replicas, cluster, profile, cores, unsaved_bytes } = config;
         let slots = profile.slots;
         Worker {
-            tasks: Tasks::new(profile.nonce, profile.types.clone()),
+            tasks: Tasks::new(profile.nonce, profile.types.clone()).with_size(profile.size()),
             away_key: profile.nonce,
             backoff: Backoff::new(!profile.nonce),
             fleet: Fleet::new(bank, profile.nonce),
@@ -303,9 +303,12 @@ impl Worker {
     }
 
     fn free_slots(&self) -> usize {
-        let taken =
-            (self.tasks.running() - self.tasks.abandoned()).saturating_sub(self.slots.ahead());
-        self.width().saturating_sub(taken) as usize
+        self.width().saturating_sub(self.begun()) as usize
+    }
+
+    /// How many runs have begun that may still count.
+    fn begun(&self) -> u32 {
+        (self.tasks.running() - self.tasks.abandoned()).saturating_sub(self.slots.ahead())
     }
 
     fn on_threads(&self) -> u32 {
@@ -314,8 +317,13 @@ impl Worker {
 
     /// How many tasks should have begun, counting those that wait for bytes.
     fn width(&self) -> u32 {
-        let width = self.slots.width(&self.timing, self.tasks.abandoned());
-        if self.lifecycle.is_working() && !self.tasks.quarantine().is_on() { width } else { 0 }
+        let room = self.tasks.room();
+        let width = self.slots.width(&self.timing, self.tasks.abandoned() + room.extra_slots());
+        match self.lifecycle.is_working() {
+            true if room.admits_small() => width,
+            true => width.min(self.begun()),
+            false => 0,
+        }
     }
 
     /// How many tasks wait with no slot free for them.

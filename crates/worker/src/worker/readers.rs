@@ -50,7 +50,7 @@ impl Worker {
     /// Abandons `run` if that can be done now, and says where its task is held then.
     fn take_from_run(&mut self, run: &Run) -> Option<usize> {
         let can = !self.is_abandoned(run)
-            && !self.is_suspect(run)
+            && !self.tasks.room().needs(run.0).is_large()
             && self.lifecycle.is_working()
             && self.tasks.can_part(run.0);
         can.then(|| self.tasks.part_from_run(run.0))

@@ -3,7 +3,7 @@
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
-use allback_sched::{Outlets, Situation};
+use allback_sched::{Occupancy, Outlets, Situation};
 
 use super::{Event, Outcome, Worker};
 use crate::tasks::Step;
@@ -16,11 +16,20 @@ impl Worker {
     pub fn startable(&self, now: Time) -> usize {
         if !self.session.has_lease(now) {
             0
-        } else if self.tasks.quarantine().is_on() {
-            usize::from(self.lifecycle.is_working() && self.tasks.running() == 0)
+        } else if self.can_start_large(now) {
+            1
         } else {
             self.tasks.startable(self.free_slots().min(self.free_threads()))
         }
+    }
+
+    pub(super) fn can_start_large(&self, now: Time) -> bool {
+        let others = || Occupancy {
+            runs: self.tasks.running(),
+            in_slots: self.tasks.running().saturating_sub(self.slots.waiting()),
+            has_small: self.tasks.startable(1) > 0,
+        };
+        self.tasks.room().can_start(others, now) && self.lifecycle.is_working()
     }
 
     /// How many more threads could usefully be busy.
@@ -57,6 +66,9 @@ impl Worker {
 
     pub(super) fn start_next(&mut self, now: Time) -> Option<Run> {
         self.timing.record_start(now);
+        if self.can_start_large(now) {
+            return self.tasks.start_large(now);
+        }
         let Situation { width, running, free_slots, workers, .. } = self.situation();
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.start(
@@ -82,7 +94,7 @@ impl Worker {
 
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
-        self.tasks.quarantine().is_running(run.0)
+        self.tasks.room().needs(run.0).is_suspect
     }
 
     /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
@@ -94,7 +106,7 @@ impl Worker {
     /// Whether a thread may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
         self.timing.is_brisk()
-            && !self.tasks.quarantine().is_on()
+            && self.tasks.room().is_empty()
             && self.free_slots() <= self.tasks.queue().len()
     }
 

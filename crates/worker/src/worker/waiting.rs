@@ -2,7 +2,7 @@
 //!
 //! Each keeps a thread, so only so many can. The others are **seated**: they wait in their slots. What they wait for
 //! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back. While a
-//! suspect needs the worker to itself, every run that waits counts as seated.
+//! task needs the worker to itself, every run that waits counts as seated.
 //!
 //! What seems to be down may only be very slow. So in each job, one run at a time whose task was handed back before is **favoured**: it
 //! leaves its slot in all its waits, however many are out. That way some task of a job gets to its end, whatever other jobs wait for.
@@ -21,6 +21,8 @@ use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
 /// For how long a seated run may get nowhere, unless others of its job rest already. An election takes less.
 const SEATED_PATIENCE: Duration = Duration::from_secs(3);
+/// A run that may not go on without a slot is handed back after this long, unless it has worked for longer.
+const SLOT_PATIENCE: Duration = Duration::from_secs(30);
 /// Each favoured run keeps a thread or a prover, so only so many jobs have one.
 const MAX_FAVOURED: usize = 4;
 /// For how long a favoured run may get nowhere in one wait, if another job needs its place.
@@ -69,6 +71,11 @@ struct Wait {
 impl Waits {
     pub fn is_empty(&self) -> bool {
         self.by_run.is_empty()
+    }
+
+    /// Whether a run waits without its slot.
+    pub fn is_out(&self, at: usize) -> bool {
+        self.by_run.get(&at).is_some_and(|wait| !wait.is_seated)
     }
 
     pub fn add_sender(&mut self, run: &Run, ticket: Ticket) {
@@ -152,7 +159,7 @@ impl Worker {
         }
         // Without a lease no other task could start. And a run may only wait for this worker's own bank.
         let (has_lease, mut overdue) = (self.has_lease(now), Vec::new());
-        let quarantine = self.tasks.quarantine();
+        let room = self.tasks.room();
         for (&at, Wait { what, is_seated, since, stuck_since }) in &mut self.waits.by_run {
             let is_stuck = || match *what {
                 WaitsFor::Home => true,
@@ -162,7 +169,7 @@ impl Worker {
                         || self.waits.senders.iter().any(|it| it.at == at && it.is_taken)
                 }
             };
-            let counts_as_seated = *is_seated || quarantine.is_on();
+            let counts_as_seated = *is_seated || room.is_wanted_whole();
             let is_favoured = self.waits.favoured.iter().any(|(it, _)| *it == at);
             if !(has_lease && (counts_as_seated || is_favoured) && is_stuck()) {
                 (*since, *stuck_since) = (now, now);
@@ -174,8 +181,8 @@ impl Worker {
             let (job, waited) = (self.tasks[at].call.label.job, now.saturating_sub(*since));
             let is_jammed = waited >= IN_SLOT_PATIENCE && self.backoff.prolong_rest(job, now);
             // Thousands of the job's tasks may be next. A home's answer may only be slow, though.
-            let is_overdue = match quarantine.is_running(at) {
-                // No favour can help a suspect, so it is given longer each time.
+            let is_overdue = match room.alone() == Some(at) {
+                // No favour can help one that runs alone, so it is given longer each time.
                 true => waited >= SEATED_PATIENCE * (1 + u32::from(self.tasks[at].hindered)),
                 false => {
                     waited >= SEATED_PATIENCE || is_jammed && matches!(what, WaitsFor::Table(_))
@@ -219,8 +226,18 @@ impl Worker {
     /// [`Worker::has_slot_to_return_to`], and now and then anyway.
     pub fn return_to_slot(&mut self, leave: Leave, run: &Run, now: Time) -> Result<(), Leave> {
         self.waits.by_run.remove(&run.0);
+        // It may hold a lock on a file that those in the slots wait for. Its next run finds the bytes at hand.
+        let waited = leave.waited_for_slot(now);
+        if waited >= SLOT_PATIENCE.max(self.time_worked(run, now) / 2)
+            && !self.is_abandoned(run)
+            && self.tasks.can_part(run.0)
+        {
+            let task = self.tasks.part_from_run(run.0);
+            self.backoff.rest(&mut self.tasks, task, "it got no slot after a wait".into(), now);
+            self.settle_loans(now);
+        }
         let (counts, is_abandoned) =
-            ((self.tasks.running(), self.timing.slots()), self.is_abandoned(run));
+            ((self.slots_taken(), self.timing.slots()), self.is_abandoned(run));
         let (left_at, has_bytes_since) = self.slots.come_back(leave, counts, is_abandoned, now)?;
         self.tasks.time_wait(run, has_bytes_since.saturating_sub(left_at));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
@@ -243,6 +260,11 @@ impl Worker {
 
     /// Whether a run that has its bytes can go on now.
     pub fn has_slot_to_return_to(&self) -> bool {
-        self.slots.has_room_to_return(self.tasks.running(), self.timing.slots())
+        self.slots.has_room_to_return(self.slots_taken(), self.timing.slots())
+    }
+
+    /// How many slots the runs would take if none were out. One that is out has freed only the first of its slots.
+    fn slots_taken(&self) -> u32 {
+        self.tasks.running() + self.tasks.room().extra_slots()
     }
 }

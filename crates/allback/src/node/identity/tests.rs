@@ -36,7 +36,16 @@ async fn an_identity_that_has_ended_sends_no_datagram() {
     let store = Store::start(Options::default(), security, Role::Client, Box::new(|_, _| ()));
     let (host, types) = Default::default();
     let own = Some(inbox.clone());
-    let profile = Profile { nonce: 0, host, pid: 0, slots: 0, disk: None, inbox: own, types };
+    let profile = Profile {
+        nonce: 0,
+        host,
+        pid: 0,
+        slots: 0,
+        disk: None,
+        inbox: own,
+        types,
+        memory: Default::default(),
+    };
     let (bank, replicas) = (ME.bank, vec!["bank".into()]);
     let config =
         WorkerConfig { bank, replicas, cluster: None, profile, cores: 0, unsaved_bytes: 0 };

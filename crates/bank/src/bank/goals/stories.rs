@@ -34,7 +34,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         keeps_lemmas: false,
         call: None,
     };
-    bank.submit(CLIENT, name.into(), first).unwrap();
+    bank.submit(CLIENT, name.into(), first, 0).unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
 }

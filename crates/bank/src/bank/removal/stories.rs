@@ -47,7 +47,16 @@ impl Story {
             });
         }
         let (host, disk, inbox, types) = Default::default();
-        banks[2].join(Profile { nonce: 1, host, pid: 1, slots: 0, disk, inbox, types });
+        banks[2].join(Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 0,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        });
         let client = banks[2].identities.with_nonce(1).unwrap();
         let job = banks[0].ledger.open();
         let mut story = Story { banks, job, lost: None, longest: Default::default() };

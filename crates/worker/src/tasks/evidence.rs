@@ -1,14 +1,12 @@
-//! Runs alone the tasks that may have crashed a worker, and gathers the evidence of a crash.
+//! Gathers the evidence of a crash.
 //!
 //! The thread that crashes need not be at fault: the task beside it may have damaged its memory, or
 //! used it all up. So a crash only makes suspects, and only one that ran alone can be found guilty.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::crash::Crash;
 use allback_protocol::link::Time;
-use slab::Slab;
 
 use super::{Held, State, Tasks};
 use crate::Run;
@@ -33,15 +31,7 @@ pub enum Origin<'a> {
 }
 
 /// Tasks are named by their place in `Tasks::held`.
-#[derive(Default)]
-pub(crate) struct Quarantine {
-    /// They are in no queue, so that they are never shed, passed on or run like other tasks.
-    waiting: VecDeque<usize>,
-    running: Option<usize>,
-    evidence: Option<Evidence>,
-}
-
-struct Evidence {
+pub(super) struct Evidence {
     cause: String,
     suspects: Suspects,
     is_proven: bool,
@@ -56,43 +46,11 @@ enum Suspects {
     AllThatRun,
 }
 
-impl Quarantine {
-    /// Whether other tasks must not start.
-    #[inline]
-    pub fn is_on(&self) -> bool {
-        self.running.is_some() || !self.waiting.is_empty()
-    }
-
-    pub fn is_running(&self, at: usize) -> bool {
-        self.running == Some(at)
-    }
-
-    pub fn admit(&mut self, at: usize) {
-        self.waiting.push_back(at);
-    }
-
-    /// Takes the next suspect. No other task may be running.
-    pub fn start(&mut self) -> Option<usize> {
-        self.running = self.waiting.pop_front();
-        self.running
-    }
-
-    /// Some task's run is over.
-    #[inline]
-    pub fn stop(&mut self, at: usize) {
-        self.running.take_if(|running| *running == at);
-    }
-
-    /// Takes out those that wait and are `chosen`.
-    pub fn release(&mut self, chosen: impl Fn(usize) -> bool) -> VecDeque<usize> {
-        let released;
-        (released, self.waiting) = self.waiting.iter().partition(|&&at| chosen(at));
-        released
-    }
-
-    pub fn record_crash(&mut self, cause: &str, origin: Origin, since: Time) {
-        let (suspects, is_proven) = match (origin, self.running) {
-            (Origin::Run(run), _) => (Suspects::One(run.0), self.is_running(run.0)),
+impl Tasks {
+    fn record_crash(&mut self, cause: &str, origin: Origin, since: Time) {
+        let alone = self.room.alone().filter(|&at| self.room.needs(at).is_suspect);
+        let (suspects, is_proven) = match (origin, alone) {
+            (Origin::Run(run), _) => (Suspects::One(run.0), alone == Some(run.0)),
             (Origin::NewThread, Some(alone)) => (Suspects::One(alone), true),
             (Origin::NewThread | Origin::OtherThread, _) => (Suspects::AllThatRun, false),
             (Origin::Stranger, _) => (Suspects::Nobody, false),
@@ -107,10 +65,11 @@ impl Quarantine {
     }
 
     /// The running tasks that may have caused the crash, if there was one.
-    pub fn suspects<'a>(&'a self, held: &'a Slab<Held>) -> impl Iterator<Item = usize> + 'a {
+    fn suspects(&self) -> impl Iterator<Item = usize> {
         self.evidence.iter().flat_map(|evidence| {
             let is_running = |task: &Held| matches!(task.state, State::Running { .. });
-            let running = held.iter().filter(move |(_, task)| is_running(task)).map(|(at, _)| at);
+            let running =
+                self.held.iter().filter(move |(_, task)| is_running(task)).map(|(at, _)| at);
             running.filter(|&at| match evidence.suspects {
                 Suspects::Nobody => false,
                 Suspects::One(suspect) => at == suspect,
@@ -118,28 +77,26 @@ impl Quarantine {
             })
         })
     }
-}
 
-impl Tasks {
     /// Notes who may be to blame for a crash, and claims those that are here on loan.
     pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
-        self.quarantine.record_crash(cause, origin, now);
-        let suspects: Vec<_> = self.quarantine.suspects(&self.held).collect();
+        self.record_crash(cause, origin, now);
+        let suspects: Vec<_> = self.suspects().collect();
         suspects.into_iter().for_each(|at| self.claim(at, now));
     }
 
     /// Stops waiting for the suspects in holds, once that has taken too long.
     pub fn hurry_testimony(&mut self, now: Time) {
-        let evidence = self.quarantine.evidence.iter_mut();
+        let evidence = self.evidence.iter_mut();
         evidence.for_each(|it| it.is_urgent = now >= it.since + HOLD_PATIENCE);
     }
 
     /// Whether a commit could name each suspect, or has waited long enough for those in holds.
     pub fn can_testify(&self) -> bool {
-        let is_urgent = self.quarantine.evidence.as_ref().is_some_and(|it| it.is_urgent);
+        let is_urgent = self.evidence.as_ref().is_some_and(|it| it.is_urgent);
         let can_be_named =
             |at: usize| self.held[at].speculation.is_none() || is_urgent && self.is_own(at);
-        self.quarantine.suspects(&self.held).all(can_be_named)
+        self.suspects().all(can_be_named)
     }
 
     /// The evidence for the last commit, once that has logged every live task.
@@ -148,11 +105,11 @@ impl Tasks {
     /// held ancestor is named instead. As a suspect, that starts no child before the save.
     pub fn testify(&mut self) -> Option<Crash> {
         let held = &self.held;
-        let suspects = self.quarantine.suspects(held).map(|at| self.outside_holds(at));
+        let suspects = self.suspects().map(|at| self.outside_holds(at));
         let mut suspects: Vec<_> = suspects.filter_map(|at| held[at].id).collect();
         suspects.sort_unstable();
         suspects.dedup();
-        let Evidence { cause, is_proven, .. } = self.quarantine.evidence.take()?;
+        let Evidence { cause, is_proven, .. } = self.evidence.take()?;
         let running = held.iter().filter(|(_, task)| matches!(task.state, State::Running { .. }));
         let bystanders =
             running.filter_map(|(_, task)| task.id.filter(|id| !suspects.contains(id)));

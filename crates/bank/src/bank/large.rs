@@ -1,0 +1,90 @@
+//! Hands out [large](allback_protocol::size) tasks, and learns how large they are.
+//!
+//! A worker gets only as many as can run together, so none waits behind another while there is room elsewhere.
+//! The worker itself has its small tasks make room.
+
+use std::cmp::Reverse;
+
+use allback_protocol::WorkerId;
+
+use super::Bank;
+use super::identities::{Identities, Identity};
+use super::task::Task;
+
+/// How soon a worker could start a large task. The later are sooner.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    AfterLarge,
+    AfterSmall,
+    AtOnce,
+}
+
+impl Bank {
+    pub(super) fn feed_large(&mut self) {
+        let mut queues = Vec::from_iter(self.queues.large_mut());
+        // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
+        let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
+        queues.rotate_left(first);
+        for tasks in queues {
+            while let Some(task) = tasks.pop_ready(&self.throttle) {
+                let Some(worker) = self.identities.soonest_for(&task) else {
+                    tasks.put_back(task);
+                    break;
+                };
+                self.identities.committing(worker).tasks.deliver(task, false);
+            }
+        }
+    }
+}
+
+impl Identities {
+    /// The workers on which a large task may be waiting for others to end, while another could start it now.
+    pub fn crowded(&self) -> Vec<WorkerId> {
+        let roomy = Vec::from_iter(self.live.values().filter(|it| it.free_slots() > 0));
+        let has_room =
+            |task: &Task| roomy.iter().any(|it| it.prospect(task) == Some(Prospect::AtOnce));
+        // A large task that lets small ones go first is not counted in its worker's load.
+        let crowded = self.live.iter().filter(|(_, it)| it.free_slots() <= 0);
+        crowded.filter(|(_, it)| it.tasks.large().any(has_room)).map(|(&id, _)| id).collect()
+    }
+
+    fn soonest_for(&self, task: &Task) -> Option<WorkerId> {
+        let ranked = self.live.iter().filter_map(|(&worker, identity)| {
+            let is_shunned = task.born.away && task.born.worker() == worker;
+            // Among equals, whoever was given least so far, so that they spread out.
+            let room = (identity.free_slots(), Reverse(identity.tasks.delivered()));
+            Some((!is_shunned, identity.prospect(task)?, room, worker))
+        });
+        ranked.max().map(|(.., worker)| worker)
+    }
+}
+
+impl Identity {
+    /// How many slots would be left if all its tasks ran at once.
+    fn free_slots(&self) -> i64 {
+        let size = self.profile.size();
+        let extra: u64 =
+            self.tasks.large().map(|it| u64::from(it.needs().part_of(size).0 - 1)).sum();
+        i64::from(self.profile.slots) - i64::from(self.load().tasks) - extra as i64
+    }
+
+    fn prospect(&self, task: &Task) -> Option<Prospect> {
+        if self.demand.want == 0 || !self.can_run(task) {
+            return None;
+        }
+        let size = self.profile.size();
+        let fits =
+            |(slots, mib): (u32, u64)| slots <= size.slots() && mib <= size.memory_mib.into();
+        let add =
+            |sum: (u32, u64), more: (u32, u64)| (sum.0.saturating_add(more.0), sum.1 + more.1);
+        let parts = || self.tasks.large().map(|it| it.needs().part_of(size));
+        let (taken, part) = (parts().fold((0, 0), add), task.needs().part_of(size));
+        if fits(add(taken, part)) {
+            let is_free = self.free_slots() >= part.0.into();
+            return Some(if is_free { Prospect::AtOnce } else { Prospect::AfterSmall });
+        }
+        // Each smaller one would be followed by the next, and this one would never fit. So one may get in line.
+        let is_overtaken = parts().any(|(slots, mib)| slots < part.0 || 2 * mib < part.1);
+        (fits(taken) && is_overtaken).then_some(Prospect::AfterLarge)
+    }
+}
