@@ -247,9 +247,20 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
     let Ok(Datagram::Return(back)) = codec::decode(datagram) else { return Vec::new() };
     let (keyed, is_reader, moved, needs) = Default::default();
     let deliveries =
-        back.claimed.into_iter().map(|(claim, Spawn { label, tables, payload, .. })| {
+        back.claimed.into_iter().map(|(claim, Spawn { label, mark, tables, payload, .. })| {
             let claim = Some(claim.serial);
-            Delivery { label, keyed, is_reader, moved, needs, hindered: 0, claim, tables, payload }
+            Delivery {
+                label,
+                mark,
+                keyed,
+                is_reader,
+                moved,
+                needs,
+                hindered: 0,
+                claim,
+                tables,
+                payload,
+            }
         });
     deliveries.collect()
 }

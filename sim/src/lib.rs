@@ -46,7 +46,7 @@ pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
-pub use storm::{besiege, dwindle, gamble, garble, outage, simulate};
+pub use storm::{besiege, dwindle, gamble, garble, outage, simulate, unaudited};
 pub use world::World;
 
 /// So many milliseconds.

@@ -153,7 +153,7 @@ impl Step {
 
     /// A continuation, whose scope is made of the next so many children.
     pub fn scope(then: TaskNo, members: u32) -> Step {
-        Step::spawn_at(Place::After(Members(members)), then)
+        Step::spawn_at(Place::After(Members::new(members)), then)
     }
 
     /// A goal, whose key is its number. Any task may spawn it, and any number of times.
@@ -212,7 +212,7 @@ impl Program {
             let scope = open.last().map(|&(then, _)| then);
             self.births.insert(child, (parent, scope));
             scope.iter().for_each(|&then| self.members.entry(then).or_default().push(child));
-            if let Place::After(Members(members)) = place {
+            if let Place::After(Members { count: members, .. }) = place {
                 self.members.entry(child).or_default();
                 open.push((child, at + members));
             }

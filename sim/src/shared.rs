@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
 use allback_protocol::tables::DiskId;
 use fastrand::Rng;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub save_rate: Option<u32>,
     pub unsaved_bytes: usize,
     rng: RefCell<Rng>,
+    marks: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
 
@@ -52,6 +54,7 @@ impl Shared {
             forces_sending_ahead: shape.forces_sending_ahead,
             save_rate: shape.save_rate,
             unsaved_bytes: shape.unsaved_bytes,
+            marks: Rng::with_seed(!rng.get_seed()).into(),
             rng: rng.into(),
             checker: checker.into(),
         }
@@ -67,6 +70,10 @@ impl Shared {
 
     pub fn rng(&self) -> RefMut<'_, Rng> {
         self.rng.borrow_mut()
+    }
+
+    pub fn draw_mark(&self) -> Mark {
+        Mark(self.marks.borrow_mut().u32(..))
     }
 
     pub fn checker(&self) -> RefMut<'_, Checker> {

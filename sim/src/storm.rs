@@ -19,6 +19,18 @@ pub fn simulate(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but the checker looks into no bank, and judges only the verdicts that clients read.
+///
+/// # Panics
+/// If the runtime's own marks find a fault, or a job is `done` and wrong all the same.
+pub fn unaudited(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |_| {});
+    storm.world.shared.checker().trust_only(Trust::Done);
+    storm.plan_removals(seed, 4);
+    storm.rage();
+    storm.world.settle()
+}
+
 /// Like [`simulate`], but the workers' scheduler chooses at random.
 ///
 /// # Panics

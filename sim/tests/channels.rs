@@ -109,7 +109,7 @@ fn the_children_of_a_cancelled_job_or_scope_do_not_cross_a_slow_link() {
         let mut world = World::new(Shape { workers: vec![Some(0), Some(1)], ..narrow_shape() });
         world.run(ms(2000));
         let (priority, tables, padding) = (0, 0, 100_000);
-        let (then, place) = (world.task([]), Place::After(Members(800)));
+        let (then, place) = (world.task([]), Place::After(Members::new(800)));
         let mut steps = vec![Step::Spawn { child: then, place, priority, tables, padding: 0 }];
         for key in 0..800 {
             let child = world.task([

@@ -307,7 +307,7 @@ fn a_third_bank_whose_disk_hangs_or_is_slow_holds_up_neither_a_job_nor_a_retirem
 /// Opens scopes that count for 100 kB each, and that short tasks keep open for at least 6 s.
 fn long_scopes(world: &mut World, count: usize) -> Vec<Step> {
     let scope = |_| {
-        let (child, place) = (world.task([]), Place::After(Members(1)));
+        let (child, place) = (world.task([]), Place::After(Members::new(1)));
         let last = world.task([]);
         let link = |next: TaskNo, _| world.task([Step::Work(ms(200)), Step::spawn(next)]);
         let after = Step::Spawn { child, place, priority: 0, tables: 0, padding: 100_000 };

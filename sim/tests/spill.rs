@@ -76,7 +76,7 @@ fn the_members_of_a_cancelled_scope_are_found_behind_better_tasks() {
     let (then, members) = (world.task([Step::Flush]), children(&mut world, 100));
     let canceller = world.task([Step::Work(ms(1000)), Step::Cancel]);
     let urgent = |child, place| Step::Spawn { child, place, priority: 1, tables: 0, padding: 0 };
-    let scope = Place::After(Members(WIDE as u32 + 1));
+    let scope = Place::After(Members::new(WIDE as u32 + 1));
     let first = [Step::Put, urgent(then, scope), urgent(canceller, Place::Anywhere)];
     let better: Vec<_> =
         (0..WIDE).map(|_| Step::spawn(world.task([Step::Work(ms(100))]))).collect();

@@ -16,6 +16,7 @@ impl BankId {
 
 /// Names an account and its home. Never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(Rust, packed(4))] // Labels and shares have it among fields of four bytes, and would be padded.
 pub struct AccountId(NonZeroU64);
 
 impl AccountId {

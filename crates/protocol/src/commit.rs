@@ -6,13 +6,14 @@ use crate::crash::Crash;
 use crate::credential::Role;
 use crate::limits::{Limit, MAX_REQUESTS};
 use crate::loan::{Claim, Cleared};
+use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
-use crate::task::{Kind, Output, Place, Spawn, TableIds};
+use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
 use crate::{AccountId, BankId, JobId, TableId, TaskId, codec};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
@@ -42,7 +43,7 @@ pub struct Commit<'a> {
     /// Running tasks that have ended a scope of which they had sent a part ahead. They have staged all of it.
     pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
-    pub flushed: Vec<(TaskId, u64)>,
+    pub flushed: Vec<(TaskId, u64, RunMarks)>,
     /// Logged tasks whose run ended in this error.
     pub erred: Vec<(TaskId, String)>,
     /// Logged tasks for others to run.
@@ -136,7 +137,7 @@ pub struct Part<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ScopeEnd {
     /// The last so many staged children are its members, and the one before them is its continuation.
-    pub members: u32,
+    pub members: Members,
     /// If not, its opener has failed to fill it, and none of them is spawned.
     pub is_filled: bool,
 }

@@ -1,12 +1,13 @@
 //! Tasks and what they produce, as a worker and its bank tell each other of them.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use crate::bound::Bound;
 pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
+use crate::mark::Mark;
 use crate::scope::Role;
 use crate::size::Needs;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
@@ -121,15 +122,50 @@ pub enum Place {
 /// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.
 pub const LARGE_TABLE_BYTES: u64 = 3_000_000;
 
-/// How many of the children after a continuation are in its scope, or in one nested in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members(pub u32);
+/// The children after a continuation that are in its scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Members {
+    /// How many they are, with those in nested scopes.
+    pub count: u32,
+    /// The sum with which the scope begins. The worker fills it in.
+    pub marks: Mark,
+}
+
+impl Members {
+    /// So many, whose marks have yet to be added up.
+    pub const fn new(count: u32) -> Members {
+        Members { count, marks: Mark::ZERO }
+    }
+}
+
+impl<'de> Deserialize<'de> for Members {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Members, D::Error> {
+        /// A bank that was stopped before tasks had marks has stored only the count.
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Stored {
+            Count(u32),
+            Both { count: u32, marks: Mark },
+        }
+
+        let (count, marks) = match from.is_human_readable() {
+            false => Deserialize::deserialize(from)?,
+            true => match Stored::deserialize(from)? {
+                Stored::Count(count) => (count, Mark::ZERO),
+                Stored::Both { count, marks } => (count, marks),
+            },
+        };
+        Ok(Members { count, marks })
+    }
+}
 
 /// A task on its way to the bank.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Spawn<'a> {
     /// What it is.
     pub label: Label,
+    /// Drawn as it was spawned.
+    pub mark: Mark,
     /// Where it should run.
     pub place: Place,
     /// The tables of which it needs a share.
@@ -144,6 +180,8 @@ pub struct Spawn<'a> {
 pub struct Delivery<'a> {
     /// What it is.
     pub label: Label,
+    /// Drawn as it was spawned.
+    pub mark: Mark,
     /// Whether it came here for its key.
     pub keyed: bool,
     /// Whether it is here as a [reader](Place::Reader).
@@ -210,6 +248,8 @@ impl Tally {
 pub struct Report {
     /// The job or scope.
     pub account: AccountId,
+    /// The marks of the tasks that began in it, less those of the tasks that finished.
+    pub marks: Mark,
     /// The runtime's counts.
     pub tally: Tally,
     /// The user's counts.
@@ -223,8 +263,8 @@ pub struct Report {
 impl Report {
     /// A report with nothing in it yet.
     pub fn empty(account: AccountId) -> Report {
-        let (tally, counters, outputs) = Default::default();
-        Report { account, tally, counters, outputs, cancels: None }
+        let (marks, tally, counters, outputs) = Default::default();
+        Report { account, marks, tally, counters, outputs, cancels: None }
     }
 }
 

@@ -133,11 +133,16 @@ impl Borrower {
             return None;
         }
         self.recent.insert(id, LoanFate::Running);
-        let Spawn { label, place, tables, payload } = task;
+        let Spawn { label, mark, place, tables, payload } = task;
         let reached = tasks.tables.unpack(unsaved_tables, &tables, &[], now);
         let borrowed = tasks.tables.borrow_unpacked(&tables);
-        let call =
-            Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
+        let call = Call {
+            label,
+            mark,
+            place,
+            tables: borrowed.clone(),
+            payload: Payload::from_slice(payload),
+        };
         // If this worker is lost, its bank holds tables back only until the end of its own epoch.
         let mut speculation = Speculation::new(
             Cover::Loan { id, owner, breadth },
@@ -153,7 +158,7 @@ impl Borrower {
 
     /// Lets go of the speculations that have ended, and returns those that were on loan.
     pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
-        for Ended { speculation, claimed, unsaved_tables } in tasks.take_ended() {
+        for Ended { mut speculation, claimed, unsaved_tables } in tasks.take_ended() {
             let (Cover::Loan { id, owner, .. }, Some(claimed)) = (speculation.cover, claimed)
             else {
                 continue;
@@ -163,7 +168,7 @@ impl Borrower {
                 loan: id,
                 epoch: speculation.epoch,
                 unsaved_tables,
-                reports: speculation.changes.reports.into_values().collect(),
+                reports: speculation.changes.take_reports(),
                 sent: speculation.changes.sent.iter().map(Sent::spawn).collect(),
                 claimed: claimed
                     .iter()

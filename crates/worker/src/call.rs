@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::bound::Bound;
+use allback_protocol::mark::{Mark, RunMarks};
 use allback_protocol::task::{Counters, Label, Output, Place, Spawn, TableIds, Tally};
 use smallvec::SmallVec;
 
@@ -21,6 +22,8 @@ pub type Payload = SmallVec<[u8; 32]>;
 pub struct Call {
     /// What it is.
     pub label: Label,
+    /// Drawn as it was spawned.
+    pub mark: Mark,
     /// Where it should run.
     pub place: Place,
     /// The tables that it refers to.
@@ -51,6 +54,8 @@ pub struct Effects {
     pub counters: Counters,
     /// How many tasks it finished, and how deep. A thread may run several as one.
     pub tally: Tally,
+    /// What it changes the sums by. The worker adds the marks of `children` when it is given them.
+    pub marks: RunMarks,
     /// How long a thread was busy with it, if that is known: waiting for the state must not count.
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
@@ -69,6 +74,7 @@ impl Call {
     pub(crate) fn spawn(&self) -> Spawn<'_> {
         Spawn {
             label: self.label,
+            mark: self.mark,
             place: self.place,
             tables: ids(&self.tables),
             payload: &self.payload,
@@ -108,11 +114,17 @@ impl Effects {
         self.children.is_empty() && !has_emitted && !has_counted && !self.cancels
     }
 
-    /// Counts one more task, of this depth, as finished.
+    /// Counts one more task, of this depth, as finished. `mark` must have come with the payload that ran.
     #[inline]
-    pub fn count_task(&mut self, depth: u32) {
+    pub fn count_task(&mut self, depth: u32, mark: Mark) {
+        self.marks.own -= mark;
         self.tally.finished += 1;
         self.tally.max_depth = self.tally.max_depth.max(depth);
+    }
+
+    /// Takes out the last child, for the same thread to run. It must be in its parent's scope.
+    pub fn take_child(&mut self) -> Option<Call> {
+        self.children.pop().inspect(|child| self.marks.own += child.mark)
     }
 
     /// Moves all of `later` into these.
@@ -124,6 +136,7 @@ impl Effects {
         }
         self.counters.merge(&later.counters);
         self.tally.merge(later.tally);
+        self.marks += later.marks;
         self.took = later.took;
         self.cancels |= later.cancels;
         debug_assert!(!later.has_sent_ahead, "such a run is no part of a burst");
@@ -141,6 +154,7 @@ impl Effects {
     #[inline]
     fn clear_counts(&mut self) {
         self.counters.clear();
+        self.marks = RunMarks::default();
         (self.tally, self.took, self.cancels, self.has_sent_ahead) = Default::default();
     }
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
+use allback_protocol::mark::{Mark, RunMarks};
 use allback_protocol::task::{Counters, Output, Place, Spawn, TableIds, Tally};
-use allback_protocol::{AccountId, JobId, TableId, TaskId};
+use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId};
 
 use crate::Handle;
 use crate::call::{self, Call, Handles, Payload};
@@ -14,6 +15,8 @@ use crate::call::{self, Call, Handles, Payload};
 const FULL_BYTES: usize = 4 << 20;
 /// The same while it has so many new tasks. Its bank serves nobody while it takes them in.
 const FULL_SPAWNS: usize = 24 << 10;
+/// The most that an empty report takes.
+const REPORT_BYTES: usize = 64;
 
 /// What the next commit will say, or what a speculation will add to it.
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub(crate) struct Changes {
     pub sent: Vec<Sent>,
     pub claimed: Vec<(Claim, Sent)>,
     pub reports: BTreeMap<AccountId, Report>,
+    /// What the sums of scopes change by. Among the reports they would look like news that somebody waits for.
+    pub scope_marks: BTreeMap<ScopeId, Mark>,
     /// Where each offer is among the results of its job's report.
     pub offers: BTreeMap<(JobId, String), usize>,
     pub erred: Vec<(usize, String)>,
@@ -110,19 +115,43 @@ impl Changes {
 
     pub fn report(&mut self, account: AccountId) -> &mut Report {
         self.reports.entry(account).or_insert_with(|| {
-            self.bytes += 64;
+            self.bytes += REPORT_BYTES;
             Report::empty(account)
         })
     }
 
     #[inline]
-    pub fn count(&mut self, job: JobId, tally: Tally, counters: &Counters) {
+    pub fn count(&mut self, job: JobId, marks: Mark, tally: Tally, counters: &Counters) {
         let report = self.report(job);
+        report.marks += marks;
         report.tally.merge(tally);
         let counted = report.counters.bytes();
         report.counters.merge(counters);
         let growth = report.counters.bytes() - counted;
         self.bytes += growth;
+    }
+
+    /// Takes what a run in this `scope` adds to that, and gives what it adds to its job.
+    #[inline]
+    pub fn add_marks(&mut self, scope: Option<ScopeId>, marks: RunMarks) -> Mark {
+        let Some(scope) = scope else { return marks.own + marks.job };
+        self.add_to_scope(scope, marks.own);
+        marks.job
+    }
+
+    fn add_to_scope(&mut self, scope: ScopeId, marks: Mark) {
+        *self.scope_marks.entry(scope).or_insert_with(|| {
+            self.bytes += REPORT_BYTES;
+            Mark::ZERO
+        }) += marks;
+    }
+
+    /// Takes out all that is to be reported.
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        for (scope, marks) in std::mem::take(&mut self.scope_marks) {
+            self.reports.entry(scope).or_insert_with(|| Report::empty(scope)).marks += marks;
+        }
+        std::mem::take(&mut self.reports).into_values().collect()
     }
 
     /// Adds an offer, unless a better one is here. That is lost only if this one would be too.
@@ -147,9 +176,16 @@ impl Changes {
 
     pub fn add_report(
         &mut self,
-        Report { account, tally, counters, mut outputs, cancels }: Report,
+        Report { account, marks, tally, counters, mut outputs, cancels }: Report,
     ) {
-        self.count(account, tally, &counters);
+        if tally == Tally::default()
+            && counters.names() == 0
+            && outputs.is_empty()
+            && cancels.is_none()
+        {
+            return self.add_to_scope(account, marks);
+        }
+        self.count(account, marks, tally, &counters);
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         self.bytes += sizes.sum::<usize>();
@@ -161,12 +197,13 @@ impl Changes {
     }
 
     /// Takes over what a speculation has done. Its live tasks are the caller's to move.
-    pub fn absorb(&mut self, speculation: Changes) {
-        let Changes { sent, claimed, reports, erred, held_back, results_bytes, .. } = speculation;
+    pub fn absorb(&mut self, mut speculation: Changes) {
+        let reports = speculation.take_reports();
+        let Changes { sent, claimed, erred, held_back, results_bytes, .. } = speculation;
         self.results_bytes += results_bytes;
         sent.into_iter().for_each(|task| self.send(task));
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
-        reports.into_values().for_each(|report| self.add_report(report));
+        reports.into_iter().for_each(|report| self.add_report(report));
         erred.into_iter().for_each(|(at, error)| self.add_error(at, error));
         self.hold_back(held_back);
     }
@@ -221,9 +258,9 @@ impl From<Call> for Sent {
 }
 
 impl From<Spawn<'_>> for Sent {
-    fn from(Spawn { label, place, tables, payload }: Spawn) -> Sent {
+    fn from(Spawn { label, mark, place, tables, payload }: Spawn) -> Sent {
         let payload = Payload::from_slice(payload);
-        Sent { call: Call { label, place, tables: Handles::new(), payload }, tables }
+        Sent { call: Call { label, mark, place, tables: Handles::new(), payload }, tables }
     }
 }
 

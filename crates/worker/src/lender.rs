@@ -395,7 +395,7 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
         extra_slots: 0,
     };
     let (tables, payload) = Default::default();
-    let task = Call { label, place: Place::Anywhere, tables, payload };
+    let task = Call { label, mark: Default::default(), place: Place::Anywhere, tables, payload };
     let loan = LoanId { lender: WorkerId { bank: BankId::FIRST, serial: 0 }, serial: 0 };
     let back = Return::refusing(loan, 3, Spawn { tables: vec![table].into(), ..task.spawn() });
     assert!(stays_within(&back, &task, 3) && !stays_within(&back, &task, 4));
@@ -432,7 +432,7 @@ mod tests {
             extra_slots: 0,
         };
         let (tables, payload) = Default::default();
-        Call { label, place: Place::Anywhere, tables, payload }
+        Call { label, mark: Default::default(), place: Place::Anywhere, tables, payload }
     }
 
     impl Owner {

@@ -61,6 +61,7 @@ impl Story {
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             label,
+            mark: Default::default(),
             keyed,
             is_reader,
             moved,

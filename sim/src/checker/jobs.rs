@@ -189,6 +189,7 @@ impl Checker {
     /// A client has read a job's verdict and all of its results.
     pub fn read_job(&mut self, root: TaskNo, status: &JobStatus, outputs: &[Output]) {
         let id = status.id;
+        status.verdict.iter().for_each(|verdict| self.check_marks(id, verdict));
         let is_same = status.verdict.is_some() && status.verdict == self.job(id).verdict;
         self.demand(is_same, format_args!("P6: job {id} changed to {:?}", status.verdict));
         let is_done = status.verdict == Some(Verdict::Done);
@@ -228,6 +229,7 @@ impl Checker {
 impl Checker {
     pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
         let root = name.parse().expect("a job is named after its first task");
+        self.check_marks(id, &verdict);
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
         let has_requeued = self.state.bank(id.home()).requeued(id) > 0;
@@ -272,6 +274,14 @@ impl Checker {
                 assert!(is_fair, "P6: job {id} failed without cause: {reason}");
                 self.report.failed += 1;
             }
+        }
+    }
+
+    /// Marks that do not cancel turn a wrong `done` into a failure. Even beyond the failure model, where a
+    /// job may fail, that must not hide the bug.
+    fn check_marks(&self, id: JobId, verdict: &Verdict) {
+        if let Some(reason) = verdict.reason().filter(|_| !self.are_frames_forged()) {
+            assert!(!reason.contains("the runtime is at fault"), "marks: job {id}: {reason}");
         }
     }
 

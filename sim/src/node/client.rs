@@ -154,7 +154,7 @@ impl Identity {
             likeness: Some(Default::default()),
             payload: codec::encode(&mission.root).into(),
             keeps_lemmas: self.search_of(mission.root).is_some(),
-            call: None,
+            call: Some(self.shared.draw_mark().0.into()),
             extra_slots: 0,
         };
         match self.request(request, tables).await {

@@ -6,6 +6,7 @@
 //! a task that turns out to take an hour holds nothing back.
 
 use allback_protocol::link::Time;
+use allback_protocol::mark::Mark;
 use allback_protocol::task::Label;
 use allback_worker::{Call, Effects, Handle, Run, Worker};
 
@@ -45,7 +46,7 @@ impl Burst {
         self.stack.clear();
     }
 
-    /// Takes what a finished task with this `label` has made, and gives the next task. If the burst
+    /// Takes what a finished task with this `label` and `mark` has made, and gives the next task. If the burst
     /// cannot go on, it takes nothing.
     ///
     /// That task's payload stays where it is, unchanged, until this or [`Burst::begin`] is called again.
@@ -53,6 +54,7 @@ impl Burst {
     pub fn advance(
         &mut self,
         label: &Label,
+        mark: Mark,
         effects: &mut Effects,
         children: &mut Stack,
     ) -> Option<(Packed, &[u8], &[Handle])> {
@@ -74,10 +76,11 @@ impl Burst {
             self.stack.pop();
         } else {
             self.has_room(children).then(|| self.stack.pop())?;
+            self.done.marks.own += children.marks();
             self.stack.append(children);
         }
         self.done.counters.absorb(&mut effects.counters);
-        self.done.count_task(label.depth);
+        self.done.count_task(label.depth, mark);
         self.stack.top()
     }
 
@@ -131,6 +134,8 @@ impl Burst {
     fn unpack(&mut self) -> Option<Call> {
         let ancestor = self.ancestor.take_if(|_| !self.stack.is_empty())?;
         self.stack.unpack(ancestor, &mut self.done.children);
-        self.done.children.pop()
+        // The worker adds the marks of the children that it is given, and these were added as they came.
+        self.done.marks.own -= self.done.children.iter().map(|child| child.mark).sum();
+        self.done.take_child()
     }
 }

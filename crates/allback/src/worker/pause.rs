@@ -10,6 +10,7 @@ use std::pin::Pin;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use allback_protocol::mark::Mark;
 use allback_protocol::task::Label;
 use allback_store::Reader;
 use allback_worker::{Effects, Run};
@@ -108,6 +109,7 @@ impl Lent {
 pub(super) struct Paused {
     pub run: Run,
     pub label: Label,
+    pub mark: Mark,
     /// What it has made so far, if anything.
     pub effects: Option<Box<Effects>>,
     /// How long it has been on a thread so far.

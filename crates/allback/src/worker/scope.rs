@@ -13,7 +13,7 @@ use super::context::{Context, Gathered};
 use crate::{Error, Task, payload};
 
 /// The place of a continuation whose members are still being spawned.
-const FILLING: Place = Place::After(Members(u32::MAX));
+const FILLING: Place = Place::After(Members::new(u32::MAX));
 
 impl Context {
     /// Runs `then` once the tasks that `members` spawns, and all their descendants, are done.
@@ -104,9 +104,9 @@ impl Context {
 
     /// Makes all children after the one `at` its members.
     fn finish_scope(&mut self, at: usize) -> Result<(), Error> {
-        let members = (self.count_children() - at - 1) as u32;
+        let members = Members::new((self.count_children() - at - 1) as u32);
         if let Some(unsent) = at.checked_sub(self.spending.sent_children as usize) {
-            self.effects.children[unsent].place = Place::After(Members(members));
+            self.effects.children[unsent].place = Place::After(members);
             return Ok(());
         }
         let rest = std::mem::take(self.children());
@@ -121,7 +121,8 @@ impl Context {
         self.spending.keep_children(at, bytes);
         self.tags.forget();
         let Some(members) = sent.checked_sub(at + 1) else { return Ok(()) };
-        self.end_scope_at_bank(Vec::new(), ScopeEnd { members: members as u32, is_filled: false })
+        let members = Members::new(members as u32);
+        self.end_scope_at_bank(Vec::new(), ScopeEnd { members, is_filled: false })
     }
 
     /// This fails only for a run that can no longer count.

@@ -1,5 +1,6 @@
 //! Children, packed so that a tiny task has few bytes to write and move.
 
+use allback_protocol::mark::Mark;
 use allback_protocol::task::{Kind, Label, Place};
 use allback_worker::{Call, Handle, Handles, Payload};
 
@@ -14,6 +15,8 @@ pub(super) struct Stack {
     children: Vec<Packed>,
     payloads: Vec<u8>,
     tables: Vec<Handle>,
+    /// Draws their marks.
+    rng: fastrand::Rng,
 }
 
 /// What tells a child from the others.
@@ -21,6 +24,7 @@ pub(super) struct Stack {
 pub(super) struct Packed {
     pub kind: Kind,
     pub depth: u32,
+    pub mark: Mark,
     /// How many of the payloads' bytes, and of the tables, are its own. They are in the children's order.
     bytes: u32,
     tables: u32,
@@ -41,6 +45,12 @@ impl Stack {
     #[inline]
     pub fn bytes(&self) -> usize {
         32 * self.children.len() + self.payloads.len() + 10 * self.tables.len()
+    }
+
+    /// The sum of the children's marks.
+    #[inline]
+    pub fn marks(&self) -> Mark {
+        self.children.iter().map(|child| child.mark).sum()
     }
 
     /// The child that was pushed last, with its payload and its tables.
@@ -70,7 +80,7 @@ impl Stack {
         }
         std::mem::forget(draft);
         let bytes = (self.payloads.len() - start) as u32;
-        self.children.push(Packed { kind, depth, bytes, tables });
+        self.children.push(Packed { kind, depth, mark: Mark(self.rng.u32(..)), bytes, tables });
         Ok(())
     }
 
@@ -99,13 +109,16 @@ impl Stack {
     /// The payloads are only read, and stay until [`Stack::clear`]: one may be in use.
     pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
         let (mut handles, mut payloads) = (self.tables.drain(..), &self.payloads[..]);
-        calls.extend(self.children.drain(..).map(|Packed { kind, depth, bytes, tables }| Call {
-            label: Label { kind, depth, extra_slots: 0, ..ancestor },
-            place: Place::Anywhere,
-            tables: handles.by_ref().take(tables as usize).collect(),
-            payload: Payload::from_slice(
-                payloads.split_off(..bytes as usize).expect("it was pushed"),
-            ),
+        calls.extend(self.children.drain(..).map(|Packed { kind, depth, mark, bytes, tables }| {
+            Call {
+                label: Label { kind, depth, extra_slots: 0, ..ancestor },
+                mark,
+                place: Place::Anywhere,
+                tables: handles.by_ref().take(tables as usize).collect(),
+                payload: Payload::from_slice(
+                    payloads.split_off(..bytes as usize).expect("it was pushed"),
+                ),
+            }
         }));
     }
 

@@ -82,10 +82,10 @@ impl ChildBatch {
     }
 
     /// Makes the child `at` the continuation of so many that follow it.
-    pub(super) fn set_members(&mut self, at: usize, members: u32) {
+    pub(super) fn set_members(&mut self, at: usize, members: Members) {
         let mut places = Vec::with_capacity(self.len());
         self.places.visit(|&place| places.push(place));
-        places[at] = Place::After(Members(members));
+        places[at] = Place::After(members);
         (self.places, self.alike) = (places.into_iter().collect(), None);
     }
 

@@ -20,7 +20,7 @@ use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::{Ending, TaskReport};
 use super::vetting::{Breach, read_commit, spawns, vet};
-use super::{Bank, Effect};
+use super::{Bank, Effect, marks};
 
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
@@ -145,7 +145,10 @@ impl Bank {
         for (parent, end) in commit.scope_ends {
             identity.staged.entry(parent).and_modify(|staged| staged.end_scope(end, deferred));
         }
-        for (parent, name) in commit.flushed {
+        for (parent, name, sums) in commit.flushed {
+            if let Some(task) = identity.tasks.get_mut(&parent) {
+                reports.extend(marks::of_flush(task, name, sums, ledger));
+            }
             unplaced.extend(flush(identity, parent, name, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             reports.extend(task.map(|task| TaskReport::over_limit(task, Limit::Flushes, ledger)));

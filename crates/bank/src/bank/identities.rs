@@ -95,11 +95,11 @@ impl Staged {
         let mut children = 0;
         let Some(batch) = self.children.iter().rposition(|batch| {
             children += batch.len();
-            children > end.members as usize
+            children > end.members.count as usize
         }) else {
             return;
         };
-        let at = children - end.members as usize - 1;
+        let at = children - end.members.count as usize - 1;
         if end.is_filled {
             return self.children[batch].set_members(at, end.members);
         }

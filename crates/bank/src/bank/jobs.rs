@@ -10,12 +10,14 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
+use allback_protocol::mark::Mark;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::{Counters, Kind, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::marks;
 use super::offers::Offers;
 use super::outputs::Outputs;
 use super::task_report::{Failure, TaskReport};
@@ -46,6 +48,9 @@ pub(crate) struct Job {
     phase: Phase,
     /// When it was submitted, and when it got its verdict. Nothing depends on them.
     unix_ms: (u64, Option<u64>),
+    /// The [sum](marks) of its tasks that are in no scope.
+    #[serde(default)]
+    marks: Mark,
     tally: Tally,
     counters: Counters,
     outputs: Outputs,
@@ -79,6 +84,11 @@ enum Phase {
 }
 
 impl FirstTask {
+    /// The client has drawn it, as it submitted the task.
+    pub fn mark(&self) -> Mark {
+        Mark(self.call.unwrap_or(0) as u32)
+    }
+
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
         let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call: _ } = other;
         (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
@@ -152,6 +162,7 @@ impl Job {
         rules: &Rules,
     ) -> Option<Limit> {
         let more = report.results_bytes();
+        self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
         if report.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
@@ -260,6 +271,7 @@ impl Jobs {
         let phase = Phase::Running;
         let job = Job {
             name,
+            marks: first_task.mark(),
             first_task,
             phase,
             unix_ms: (unix_ms, None),
@@ -297,6 +309,11 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
     }
 
+    /// Adds to the sum of a job that is open.
+    pub(super) fn add_marks(&mut self, id: JobId, marks: Mark) {
+        self.by_id.entry(id).and_modify(|job| job.marks += marks);
+    }
+
     /// Counts memory that is kept elsewhere for a job, until it is deleted.
     pub(super) fn charge(&mut self, id: JobId, bytes: usize) {
         if let Some(job) = self.by_id.get_mut(&id) {
@@ -315,7 +332,8 @@ impl Jobs {
         // Clean-up tasks make a job that nobody submitted or waits for.
         let job = self.by_id.get_mut(&id)?;
         let verdict = match &job.phase {
-            Phase::Running => Verdict::Done,
+            Phase::Running => marks::fault("the job", job.marks)
+                .map_or(Verdict::Done, |reason| Verdict::Failed { reason }),
             Phase::Ending(verdict) => verdict.clone(),
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };

@@ -138,9 +138,10 @@ fn a_scope_that_claims_too_many_members_takes_none_of_another_job() {
         let family = Default::default();
         let label =
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-        Spawn { label, place, tables: Default::default(), payload: &[] }
+        Spawn { label, mark: Default::default(), place, tables: Default::default(), payload: &[] }
     };
-    let sent = vec![child(opener, Place::After(Members(u32::MAX))), child(other, Place::Anywhere)];
+    let sent =
+        vec![child(opener, Place::After(Members::new(u32::MAX))), child(other, Place::Anywhere)];
     story.commit(Commit { sent, ..Commit::default() });
     let tasks = &story.bank.identities.live[&story.worker].tasks;
     let scopes = (2..4).map(|n| tasks.get(&TaskId::delivered(n)).map(|task| task.scope()));
@@ -207,8 +208,13 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
         let (job, family) = (story.submit(0), Default::default());
         let label =
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-        let child =
-            |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload: &[] };
+        let child = |_| Spawn {
+            label,
+            mark: Default::default(),
+            place: Place::Anywhere,
+            tables: Default::default(),
+            payload: &[],
+        };
         story.commit(Commit { sent: (0..6).map(child).collect(), ..Commit::default() });
         let finished = Vec::from_iter((0..7).map(TaskId::delivered));
         for (n, &parent) in finished.iter().enumerate() {
@@ -417,10 +423,13 @@ fn one_table_too_many_is_refused_until_another_is_dropped() {
 fn a_task_that_flushes_too_many_names_fails_its_job() {
     let mut story = Story::new(Rules::default());
     let (job, task) = (story.submit(0), TaskId::delivered(0));
-    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name)).collect();
+    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name, Default::default())).collect();
     story.commit(Commit { flushed, ..Commit::default() });
     assert!(story.bank.cancelled.accounts().is_empty());
-    story.commit(Commit { flushed: vec![(task, u64::MAX)], ..Commit::default() });
+    story.commit(Commit {
+        flushed: vec![(task, u64::MAX, Default::default())],
+        ..Commit::default()
+    });
     assert!(names(story.finish(0, job, 0), Limit::Flushes));
 }
 
@@ -450,7 +459,13 @@ fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
         family: Default::default(),
         extra_slots: 0,
     };
-    let child = || Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
+    let child = || Spawn {
+        label,
+        mark: Default::default(),
+        place: Place::Anywhere,
+        tables: tables[..].into(),
+        payload: &[],
+    };
     story.commit(Commit { logged: vec![child()], dropped: tables.clone(), ..Commit::default() });
 
     // Searching the task for each of them takes over ten seconds.
@@ -529,8 +544,14 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     let family = Default::default();
     let label =
         Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-    for place in [Place::After(Members(40))].into_iter().chain([Place::Anywhere; 40]) {
-        let children = vec![Spawn { label, place, tables: Default::default(), payload: &payload }];
+    for place in [Place::After(Members::new(40))].into_iter().chain([Place::Anywhere; 40]) {
+        let children = vec![Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &payload,
+        }];
         let part = Part {
             parent,
             account: job,
@@ -552,9 +573,17 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
         let label =
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-        let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let child = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &[],
+        };
         let members = (0..20).map(|_| (0..5000).map(|_| child(Place::Anywhere)).collect());
-        for children in [vec![child(Place::After(Members(100_000)))]].into_iter().chain(members) {
+        for children in
+            [vec![child(Place::After(Members::new(100_000)))]].into_iter().chain(members)
+        {
             let part = Part {
                 parent,
                 account: job,
@@ -589,8 +618,15 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
         let family = Default::default();
         let label =
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-        let child = |place| Spawn { label, place, tables: tables[..].into(), payload: &[] };
-        let sent = [Place::After(Members(1)), Place::Anywhere, Place::Key(0)].map(child).into();
+        let child = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: tables[..].into(),
+            payload: &[],
+        };
+        let sent =
+            [Place::After(Members::new(1)), Place::Anywhere, Place::Key(0)].map(child).into();
         let (finished, dropped) = (vec![TaskId::delivered(0)], tables.clone());
         story.commit(Commit { finished, sent, dropped, ..Commit::default() });
         let ids = story.bank.identities.live[&story.worker].tasks.ids();
@@ -616,8 +652,13 @@ fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
     let family = Default::default();
     let label =
         Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-    let child =
-        |_| Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
+    let child = |_| Spawn {
+        label,
+        mark: Default::default(),
+        place: Place::Anywhere,
+        tables: tables[..].into(),
+        payload: &[],
+    };
     let (finished, sent) = (vec![TaskId::delivered(0)], (0..600).map(child).collect());
     story.commit(Commit { finished, sent, dropped: tables.clone(), ..Commit::default() });
     story.ask([Request::Cancel(job)]);
@@ -663,8 +704,13 @@ impl Story {
         let parent = self.held()[0];
         let task = self.bank.identities.live[&self.worker].tasks.get(&parent).unwrap();
         let (label, payload) = (Label { depth: 1, ..task.label() }, &[0; 20_000]);
-        let child =
-            |_| Spawn { label, place: Place::Anywhere, tables: Default::default(), payload };
+        let child = |_| Spawn {
+            label,
+            mark: Default::default(),
+            place: Place::Anywhere,
+            tables: Default::default(),
+            payload,
+        };
         let children = (0..100).map(child).collect();
         let part = Part {
             parent,
@@ -751,9 +797,15 @@ fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_t
         let (job, family) = (story.submit(0), Default::default());
         let label =
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
-        let inner = [Place::After(Members(1)), Place::Anywhere].repeat(SCOPES);
-        let places = [Place::After(Members(inner.len() as u32))].into_iter().chain(inner);
-        let child = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let inner = [Place::After(Members::new(1)), Place::Anywhere].repeat(SCOPES);
+        let places = [Place::After(Members::new(inner.len() as u32))].into_iter().chain(inner);
+        let child = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &[],
+        };
         let (finished, sent) = (vec![TaskId::delivered(0)], places.map(child).collect());
         let outer = story.bank.ledger.next_account();
         story.commit(Commit { finished, sent, ..Commit::default() });
@@ -784,13 +836,13 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
             Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
         // The inner scopes do not end where the parts do.
         let place = |n| match n {
-            0 => Place::After(Members(101 * 1000)),
-            _ if n % 101 == 1 => Place::After(Members(100)),
+            0 => Place::After(Members::new(101 * 1000)),
+            _ if n % 101 == 1 => Place::After(Members::new(100)),
             _ => Place::Anywhere,
         };
         let child = |n: usize| {
             let tables = [tables[n % 20]].into_iter().collect();
-            Spawn { label, place: place(n), tables, payload: &[] }
+            Spawn { label, mark: Default::default(), place: place(n), tables, payload: &[] }
         };
         for part in Vec::from_iter(0..=101 * 1000).chunks(5000) {
             let children = part.iter().copied().map(child).collect();
@@ -856,7 +908,7 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
     leave(&mut story, Vec::new());
     join(&mut story, "1");
     assert_eq!(delivered(&story), Some(json), "until it flushes, any version will do");
-    leave(&mut story, vec![(TaskId::delivered(0), 0)]);
+    leave(&mut story, vec![(TaskId::delivered(0), 0, Default::default())]);
     join(&mut story, "2");
     assert_eq!(delivered(&story), None);
     join(&mut story, "1");

@@ -152,6 +152,7 @@ impl Bank {
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
                 .with_extra_slots(extra_slots);
+        let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
         self.jobs.open(id, name, first_task, self.events.unix_ms);
         self.totals.tasks_logged += 1;

@@ -32,6 +32,7 @@ impl Sums {
         match self.by_bank.entry(account.home()).or_default().counts.entry(account) {
             Entry::Vacant(entry) => _ = entry.insert(report),
             Entry::Occupied(mut sum) => {
+                sum.get_mut().marks += report.marks;
                 sum.get_mut().tally.merge(report.tally);
                 sum.get_mut().counters.merge(&report.counters);
                 sum.get_mut().has_overflowed |= report.has_overflowed;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
+use allback_protocol::mark::Mark;
 use allback_protocol::size::{Class, Needs};
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
@@ -33,6 +34,8 @@ pub(crate) struct Task {
     pub depth: u32,
     pub priority: i32,
     pub family: Family,
+    #[serde(default)]
+    pub mark: Mark,
     pub born: Origin,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,
@@ -105,6 +108,7 @@ impl Task {
             depth,
             priority,
             family,
+            mark: spawn.mark,
             born: Origin::new(born, matches!(spawn.place, Place::Away(_))),
             keyed: false,
             is_reader: false,
@@ -138,6 +142,7 @@ impl Task {
             depth: 0,
             priority: 0,
             family: Family::FIRST,
+            mark: Mark::ZERO,
             born: Origin::new(born, false),
             keyed: false,
             is_reader: false,
@@ -245,6 +250,7 @@ impl Task {
         let kind = self.history.as_ref().and_then(|it| it.json_kind).unwrap_or(self.kind);
         Delivery {
             label: Label { kind, ..self.label() },
+            mark: self.mark,
             keyed: self.keyed,
             is_reader: self.is_reader && self.keyed,
             moved: self.born.worker() != to,
@@ -281,5 +287,5 @@ impl Task {
 
 #[test]
 fn a_queued_task_is_small() {
-    assert!(size_of::<Task>() <= 112, "{} bytes", size_of::<Task>());
+    assert!(size_of::<Task>() <= 120, "{} bytes", size_of::<Task>());
 }

@@ -4,6 +4,7 @@ use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::JobId;
 use allback_protocol::commit::Report;
 use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES, result_bytes};
+use allback_protocol::mark::Mark;
 use allback_protocol::task::{Counters, Output, Tally};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ pub(crate) struct TaskReport {
     pub share: Share,
     /// The job in whose turn it travels. A scope's report without results may not know.
     pub job: Option<JobId>,
+    /// What it adds to the [sum](super::marks) of its job or scope.
+    #[serde(default)]
+    pub marks: Mark,
     pub tally: Tally,
     pub counters: Counters,
     pub outputs: Vec<Output>,
@@ -64,6 +68,7 @@ impl TaskReport {
         TaskReport {
             job: Some(share.account()),
             share,
+            marks: Mark::ZERO,
             tally,
             counters,
             outputs,
@@ -90,12 +95,13 @@ impl TaskReport {
 
     /// Gives a report its shares, from `pool`.
     pub fn accept(report: Report, job: JobId, pool: &mut Pool, ledger: &mut Ledger) -> TaskReport {
-        let Report { account, tally, counters, outputs, cancels } = report;
+        let Report { account, marks, tally, counters, outputs, cancels } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
         let (share, ending) = (pool.withdraw(ledger, account), cancels.map(|_| Ending::Cancelled));
         TaskReport {
             job: Some(job),
+            marks,
             tally,
             counters,
             outputs,

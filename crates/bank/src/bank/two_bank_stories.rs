@@ -97,8 +97,14 @@ fn search(first: &mut Bank, second: &mut Bank, name: &str, goals: u32) -> (JobId
     let finished = tasks.ids();
     let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
     let waits = (0..goals).map(|n| Place::Wait(GoalKey::of(&n.to_le_bytes()), Role::Plain, 1));
-    let places = [Place::After(Members(goals))].into_iter().chain(waits);
-    let sent = places.map(|place| Spawn { label, place, tables: Default::default(), payload: &[] });
+    let places = [Place::After(Members::new(goals))].into_iter().chain(waits);
+    let sent = places.map(|place| Spawn {
+        label,
+        mark: Default::default(),
+        place,
+        tables: Default::default(),
+        payload: &[],
+    });
     commit(second, Commit { finished, sent: sent.collect(), ..Commit::default() });
     (job, batch(second, first))
 }
@@ -375,7 +381,7 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
         let mut continuation = Task::first(job, KIND, Vec::new(), &[], id);
         member.leave_scope().into_iter().for_each(|scope| _ = continuation.enter_scope(scope));
         let mut opening = Opening::default();
-        here.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+        here.place_children([(Place::After(Members::new(1)), continuation)], &mut opening);
         opening.enclose(&mut member, &mut here.ledger);
         hop(here, there);
         banks.reverse();
@@ -545,7 +551,7 @@ fn start_member(first: &mut Bank, second: &mut Bank) -> Label {
     let mut member = second.identities.committing(id).tasks.remove(TaskId::delivered(0)).unwrap();
     let continuation = Task::first(first.ledger.split(&mut member.job), KIND, Vec::new(), &[], id);
     let mut opening = Opening::default();
-    first.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+    first.place_children([(Place::After(Members::new(1)), continuation)], &mut opening);
     opening.enclose(&mut member, &mut first.ledger);
     let label = member.label();
     second.place_here(Place::Anywhere, member);
@@ -636,7 +642,7 @@ fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lif
         let mut continuation = Task::first(share, KIND, Vec::new(), &[], id);
         member.leave_scope().into_iter().for_each(|scope| _ = continuation.enter_scope(scope));
         let mut opening = Opening::default();
-        bank.place_children([(Place::After(Members(1)), continuation)], &mut opening);
+        bank.place_children([(Place::After(Members::new(1)), continuation)], &mut opening);
         opening.enclose(&mut member, &mut bank.ledger);
     }
     while !first.throttle.holds(job) {
@@ -662,10 +668,16 @@ fn the_waits_of_a_cancelled_job_do_not_cross_the_link() {
     let tasks = &second.identities.live[&identity(&second)].tasks;
     let finished = tasks.ids();
     let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
-    let spawn = |place, payload| Spawn { label, place, tables: Default::default(), payload };
+    let spawn = |place, payload| Spawn {
+        label,
+        mark: Default::default(),
+        place,
+        tables: Default::default(),
+        payload,
+    };
     let (key, large) = (|n: u32| GoalKey::of(&n.to_le_bytes()), vec![0; 100_000]);
     let waits = (0..300).map(|n| spawn(Place::Wait(key(n), Role::Plain, 1), &large[..]));
-    let sent = [spawn(Place::After(Members(300)), &[])].into_iter().chain(waits).collect();
+    let sent = [spawn(Place::After(Members::new(300)), &[])].into_iter().chain(waits).collect();
     commit(&mut second, Commit { finished, sent, ..Commit::default() });
     while second.is_behind() {
         second.apply(&[]);
@@ -690,10 +702,16 @@ fn nor_do_those_of_a_cancelled_scope() {
     let tasks = &second.identities.live[&identity(&second)].tasks;
     let finished = tasks.ids();
     let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
-    let spawn = |place, payload| Spawn { label, place, tables: Default::default(), payload };
+    let spawn = |place, payload| Spawn {
+        label,
+        mark: Default::default(),
+        place,
+        tables: Default::default(),
+        payload,
+    };
     let (key, large) = (|n: u32| GoalKey::of(&n.to_le_bytes()), vec![0; 100_000]);
     let waits = (0..300).map(|n| spawn(Place::Wait(key(n), Role::Plain, 1), &large[..]));
-    let others = [Place::After(Members(301)), Place::Anywhere].map(|place| spawn(place, &[]));
+    let others = [Place::After(Members::new(301)), Place::Anywhere].map(|place| spawn(place, &[]));
     let sent = others.into_iter().chain(waits).collect();
     commit(&mut second, Commit { finished, sent, ..Commit::default() });
     while second.is_behind() {
@@ -744,8 +762,14 @@ fn results_that_are_too_large_fail_the_job_unless_they_have_overtaken_a_cancella
         let finished = tasks.ids();
         let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
         let waits = (0..5).map(|n| Place::Wait(GoalKey::of(&[n]), Role::Plain, 1));
-        let places = [Place::After(Members(6)), Place::Anywhere].into_iter().chain(waits);
-        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
+        let places = [Place::After(Members::new(6)), Place::Anywhere].into_iter().chain(waits);
+        let spawn = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &[],
+        };
         let sent = places.map(spawn).collect();
         commit(&mut second, Commit { finished, sent, ..Commit::default() });
         talk(&mut first, &mut second);
@@ -790,8 +814,14 @@ fn a_cancellation_catches_up_with_a_branch_whose_scopes_each_wait_for_a_goal() {
         let label = tasks.values().map(Task::label).find(|it| !second.cancelled.covers(it));
         let Some(label) = label else { break };
         let wait = Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1);
-        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
-        let sent = [Place::After(Members(2)), wait, Place::Anywhere].map(spawn).into();
+        let spawn = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &[],
+        };
+        let sent = [Place::After(Members::new(2)), wait, Place::Anywhere].map(spawn).into();
         commit(&mut second, Commit { finished, sent, ..Commit::default() });
         if level == 3 {
             let report = TaskReport::empty(second.ledger.issue(outermost).unwrap());
@@ -819,8 +849,14 @@ fn a_cancellation_that_meets_scopes_being_lifted_goes_on_without_the_graph() {
     };
     for _ in 0..5 {
         let (finished, label) = deepest(&second);
-        let spawn = |place| Spawn { label, place, tables: Default::default(), payload: &[] };
-        let sent = [Place::After(Members(1)), Place::Anywhere].map(spawn).into();
+        let spawn = |place| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload: &[],
+        };
+        let sent = [Place::After(Members::new(1)), Place::Anywhere].map(spawn).into();
         commit(&mut second, Commit { finished, sent, ..Commit::default() });
     }
 

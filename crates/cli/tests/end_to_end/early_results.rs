@@ -96,6 +96,7 @@ impl Task for Emitter {
             Emitter::Scoping => {
                 let undone = |cx: &mut Context| {
                     let filled = cx.scope(&Emitter::Sum("undone".into()), |cx| {
+                        cx.spawn_once("undone", &Emitter::Child(String::new()))?;
                         cx.scope(&Emitter::Sum("undone".into()), |cx| members(cx, 1 << 40))?;
                         members(cx, 1 << 40).and(Err(Error::NoScope))
                     });

@@ -25,8 +25,18 @@ fn label(job: JobId, priority: i32) -> Label {
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
     let (keyed, is_reader, moved, needs, hindered, claim, tables) = Default::default();
     let payload = &[];
-    let delivery =
-        Delivery { label, keyed, is_reader, moved, needs, hindered, claim, tables, payload };
+    let delivery = Delivery {
+        label,
+        mark: Default::default(),
+        keyed,
+        is_reader,
+        moved,
+        needs,
+        hindered,
+        claim,
+        tables,
+        payload,
+    };
     tasks.deliver(TaskId::delivered(serial), delivery);
 }
 
@@ -47,7 +57,13 @@ fn a_child_that_ends_before_the_next_commit_is_never_logged() {
     let mut tasks = Tasks::new(0, [(Kind(0), "task")].into_iter().collect());
     deliver(&mut tasks, 0, label(job(0), 0));
     let (tables, payload) = Default::default();
-    let child = Call { label: label(job(0), 0), place: Place::Anywhere, tables, payload };
+    let child = Call {
+        mark: Default::default(),
+        label: label(job(0), 0),
+        place: Place::Anywhere,
+        tables,
+        payload,
+    };
     run(&mut tasks, Effects { children: vec![child.clone(), child], ..Effects::default() });
     run(&mut tasks, Effects::default());
 

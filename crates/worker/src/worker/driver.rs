@@ -300,7 +300,13 @@ fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
         let (job, (scope, depth, priority, family)) = (AccountId::new(bank, 0), Default::default());
         let label = Label { job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
         let (tables, payload) = Default::default();
-        let call = crate::Call { label, place: Place::Anywhere, tables, payload };
+        let call = crate::Call {
+            label,
+            mark: Default::default(),
+            place: Place::Anywhere,
+            tables,
+            payload,
+        };
         let mut claim = Speculation::new(Cover::Claim(1), label, Default::default(), 0);
         claim.halts_at = Time::from_secs(1);
         let at = worker.tasks.borrow(claim, call, false);

@@ -6,6 +6,7 @@ use allback_protocol::link::Time;
 use allback_sched::{Occupancy, Outlets, Situation};
 
 use super::{Event, Outcome, Worker};
+use crate::marks::Marks;
 use crate::tasks::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
@@ -112,6 +113,7 @@ impl Worker {
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
+        self.tasks.marks.finish(run.0, effects);
         let is_suspect = self.is_suspect(&run);
         if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
@@ -144,12 +146,14 @@ impl Worker {
         self.settle_loans(now);
     }
 
-    /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already.
+    /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already. It must
+    /// be from [`Effects::take_child`].
     pub fn hand_over(&mut self, run: Run, effects: &mut Effects, mut next: Call, now: Time) -> Run {
         if self.is_abandoned(&run) {
             effects.clear();
             return run;
         }
+        self.tasks.marks.finish(run.0, effects);
         let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
@@ -193,7 +197,8 @@ impl Worker {
     ///
     /// The run must wait for the answer.
     pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
-        self.stage_during(run, children, Vec::new(), |ticket| Then::Flush(name, ticket), now)
+        let then = |ticket, marks: &mut Marks| Then::Flush(name, marks.flush(run.0), ticket);
+        self.stage_during(run, children, Vec::new(), then, now)
     }
 
     /// Whether the job's home has room for results that are [sent ahead](Worker::send_ahead). If not, a run
@@ -214,7 +219,7 @@ impl Worker {
         now: Time,
     ) -> Ticket {
         let has_results = !emitted.is_empty();
-        let then = |ticket| Then::Resume(ticket, None);
+        let then = |ticket, _: &mut Marks| Then::Resume(ticket, None);
         let ticket = self.stage_during(run, children, emitted, then, now);
         if has_results {
             self.waits.add_sender(run, ticket);
@@ -237,25 +242,29 @@ impl Worker {
         end: ScopeEnd,
         now: Time,
     ) -> Ticket {
-        self.stage_during(run, children, Vec::new(), |ticket| Then::Resume(ticket, Some(end)), now)
+        let then =
+            |ticket, marks: &mut Marks| Then::Resume(ticket, Some(marks.end_scope(run.0, end)));
+        self.stage_during(run, children, Vec::new(), then, now)
     }
 
     fn stage_during(
         &mut self,
         run: &Run,
-        children: Vec<Call>,
+        mut children: Vec<Call>,
         emitted: Vec<Emitted>,
-        then: impl FnOnce(Ticket) -> Then,
+        then: impl FnOnce(Ticket, &mut Marks) -> Then,
         now: Time,
     ) -> Ticket {
         let ticket = self.requests.new_ticket();
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
+            self.tasks.marks.send(run.0, &mut children);
+            let then = then(ticket, &mut self.tasks.marks);
             let (children, emitted) = (children.into(), emitted.into());
             self.tasks.note_prolific(run.0);
             self.tasks.claim(run.0, now);
-            let staging = Staging { parent: run.0, children, emitted, then: then(ticket) };
+            let staging = Staging { parent: run.0, children, emitted, then };
             self.tasks.take_step(run.0, Step::Stage(staging), now);
             self.settle_loans(now);
         }

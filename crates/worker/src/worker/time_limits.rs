@@ -14,8 +14,9 @@ use crate::{Call, Run};
 
 impl Worker {
     /// If `run` has not ended after `time`, it is abandoned, and `instead` is its task's only child.
-    pub fn limit(&mut self, run: &Run, time: Duration, instead: Call, now: Time) {
+    pub fn limit(&mut self, run: &Run, time: Duration, mut instead: Call, now: Time) {
         if !self.is_abandoned(run) {
+            self.tasks.marks.limit(run.0, &mut instead);
             self.tasks.stopwatch.limit(run.0, time, instead, now);
         }
     }

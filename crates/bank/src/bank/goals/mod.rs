@@ -12,16 +12,17 @@ mod waiting;
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
+use allback_protocol::mark::Mark;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId};
 
 pub(super) use self::state::Goals;
-use super::Bank;
 use super::channel::Item;
 use super::task::Task;
 use super::task_report::{Failure, TaskReport};
+use super::{Bank, marks};
 
 impl Bank {
     /// Takes a new goal out of its spawner's scope, and sends it to the owner of its key.
@@ -91,9 +92,15 @@ impl Bank {
                     .for_each(|task| self.drop_task(task));
             } else {
                 let most = most.min(most_lookups as usize).div_ceil(jobs.len());
-                for (task, is_new) in self.goals.look_up(job, most) {
+                let mut duplicates = None;
+                for (mut task, is_new) in self.goals.look_up(job, most) {
+                    if !is_new {
+                        let none = || marks::report(self.ledger.split(&mut task.job), Mark::ZERO);
+                        duplicates.get_or_insert_with(none).marks -= task.mark;
+                    }
                     if is_new { self.accept_goal(task) } else { task.discard(&mut self.ledger) }
                 }
+                duplicates.into_iter().for_each(|report| self.send_home(report));
             }
             if let Some(is_swamped) = self.goals.review(job, self.id, &self.rules) {
                 self.broadcast(&Item::Swamped(job, is_swamped));

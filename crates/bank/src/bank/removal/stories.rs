@@ -70,7 +70,7 @@ impl Story {
             if n % (tables / scopes) == 0 {
                 let continuation = story.task(std::mem::take(&mut inside));
                 story.carry(continuation.shares(), 0, REMOVED);
-                let (mut opening, place) = (Default::default(), Place::After(Members(1)));
+                let (mut opening, place) = (Default::default(), Place::After(Members::new(1)));
                 story.banks[REMOVED].place_children([(place, continuation)], &mut opening);
                 let mut member = story.task(Vec::new());
                 opening.enclose(&mut member, &mut story.banks[REMOVED].ledger);
