@@ -39,6 +39,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
+- [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.

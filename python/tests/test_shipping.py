@@ -107,8 +107,9 @@ def talk(cx, n):
 if __name__ == "__main__":
     with allback.LocalCluster(1, modules=%s) as cluster:
         job = cluster.submit("talk", talk, 0)
-        print(job.wait(check=False).reason)
-        while sum("error: task" in line for line in job.logs()) < 3:
+        status = job.wait(check=False)
+        print(status.reason)
+        while sum("error: task" in line for line in job.logs()) <= status.requeued:
             pass
         print(*job.logs(), sep="\\n")
     print(cluster.logs)
@@ -287,11 +288,13 @@ def test_a_folder_of_data_travels_with_the_code(bare, tmp_path):
 def test_a_local_cluster_shows_output_and_keeps_it(tmp_path, modules):
     ran = run(write(tmp_path, TALKER % modules), timeout=120)
     *shown, logs = ran.stdout.splitlines()
-    assert (shown.count("to stdout 0"), ran.stderr.count("to stderr 0\n")) == (3, 3), ran.stderr
+    tries = int(ran.stdout.split(" attempts)")[0].rsplit("(", 1)[1])
+    assert tries > 3
+    assert shown.count("to stdout 0") == ran.stderr.count("to stderr 0\n") == tries, ran.stderr
     assert "  with the arguments (0)" in shown
     assert any(line.startswith("  on worker w0.") for line in shown)
     for stream in ["stdout", "stderr"]:
-        assert sum(line.startswith("[talk w0.") and stream in line for line in shown) == 3
+        assert sum(line.startswith("[talk w0.") and stream in line for line in shown) == tries
         assert f"to {stream} 0" in Path(logs, "worker-0.log").read_text()
 
 

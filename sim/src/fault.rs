@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::network::address;
 use crate::replica::Folder;
 use crate::world::Role;
-use crate::{Machine, World};
+use crate::{Health, Machine, World};
 
 /// Something that befalls the cluster, or ends.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +68,8 @@ pub enum Fault {
     WriteOff(u16),
     /// The operator writes off the workers' disks that have been wiped so far.
     WriteOffDisks,
+    /// From now on, this is how the machine treats tasks.
+    Health(Machine, Health),
 }
 
 impl World {
@@ -181,6 +183,9 @@ impl World {
                     let blank = Disk::new(machine, self.shared.rng().u64(..));
                     self.wiped.push(std::mem::replace(disk, blank));
                 }
+            }
+            Fault::Health(machine, health) => {
+                _ = self.shared.health.borrow_mut().insert(machine, health)
             }
             Fault::Retire(bank) => self.order(Order::Retire(BankId(bank))),
             Fault::Destroy(bank) => {

@@ -11,6 +11,7 @@ use allback_protocol::fleet::{Inbox, Member};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::loan::{Datagram, Loan, LoanId, Return, stamp};
 use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
+use allback_protocol::standing::Blame;
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::task::{Delivery, Kind, Place, Spawn};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId, codec};
@@ -133,8 +134,8 @@ pub fn pester_worker(script: &[u8]) -> Report {
         }
         while worker.poll_event().is_some() {}
         match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
-            (0, Some(run)) => worker.fail(run, String::new(), now),
-            (1, Some(run)) => worker.give_up(run, String::new(), now),
+            (0, Some(run)) => worker.fail(run, Blame::Task, String::new(), now),
+            (1, Some(run)) => worker.fail(run, Blame::Worker, String::new(), now),
             (_, Some(run)) => {
                 let place = if action < 128 { Place::Anywhere } else { Place::Key(action.into()) };
                 let children = vec![Call { place, ..worker.call(&run).clone() }; 2];

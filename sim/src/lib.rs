@@ -36,6 +36,7 @@ mod shape;
 mod shared;
 mod storm;
 mod trace;
+mod weather;
 mod workload;
 mod world;
 
@@ -47,6 +48,7 @@ pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
 pub use storm::{besiege, dwindle, gamble, garble, outage, simulate, unaudited};
+pub use weather::{Health, weather};
 pub use world::World;
 
 /// So many milliseconds.

@@ -82,6 +82,8 @@ pub struct Shape {
     pub forces_sending_ahead: bool,
     /// Whether the checker's copy of each bank is restored from a snapshot before every entry.
     pub restores_always: bool,
+    /// Whether the replicas' wall clocks are hours apart.
+    pub has_skewed_clocks: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -112,6 +114,7 @@ impl Default for Shape {
             chunk_bytes: 4000,
             replace_after: ms(3000),
             keeps_tokens: false,
+            has_skewed_clocks: false,
             delay: ms(1),
             bandwidth: None,
             bank_bandwidth: None,
@@ -176,6 +179,7 @@ impl Shape {
             forces_sending_ahead: true,
             // It makes a run take twice as long.
             restores_always: (seed >> 24) % 24 == 0,
+            has_skewed_clocks: false,
             trace: false,
         }
     }

@@ -15,7 +15,7 @@ use fastrand::Rng;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::{Machine, Shape};
+use crate::{Health, Machine, Shape};
 
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
@@ -25,6 +25,8 @@ pub(crate) struct Shared {
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
+    pub health: RefCell<BTreeMap<Machine, Health>>,
+    pub runs_on: RefCell<BTreeMap<Machine, u64>>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
     /// The most slots that a task is given unasked.
@@ -46,6 +48,8 @@ impl Shared {
             disks: disks.into(),
             unsaved: RefCell::default(),
             orders: RefCell::default(),
+            health: RefCell::default(),
+            runs_on: RefCell::default(),
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
@@ -62,6 +66,12 @@ impl Shared {
 
     pub fn now(&self) -> Time {
         self.clock.now()
+    }
+
+    /// Counts a run on a machine, and says how that treats it.
+    pub fn begin_run(&self, machine: Machine) -> Health {
+        *self.runs_on.borrow_mut().entry(machine).or_default() += 1;
+        self.health.borrow().get(&machine).copied().unwrap_or_default()
     }
 
     pub fn trace(&self, what: fmt::Arguments) {

@@ -423,7 +423,16 @@ impl World {
             ..Rules::default()
         };
         let Shape { spill_above, frontier_mb, .. } = self.shape;
-        let settings = Settings { copies, rules, spill_above, frontier_mb, ..Settings::default() };
+        let hours = if self.shape.has_skewed_clocks { machine as u64 } else { 0 };
+        let unix_time_at_start = Duration::from_secs(3600 * hours);
+        let settings = Settings {
+            copies,
+            unix_time_at_start,
+            rules,
+            spill_above,
+            frontier_mb,
+            ..Settings::default()
+        };
         (config, ServerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }
 

@@ -1,6 +1,6 @@
 //! A fixed sample of seeds, sized by the cores present.
 
-use allback_sim::{Report, gamble, garbage, garble, run_seeds, simulate};
+use allback_sim::{Report, gamble, garbage, garble, run_seeds, simulate, weather};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -16,6 +16,12 @@ fn every_promise_holds_through_random_faults() {
 fn every_promise_holds_with_a_scheduler_that_chooses_at_random() {
     let report = run(300, gamble);
     assert!(report.loans > report.seeds && report.fences > report.seeds / 2, "{report:#?}");
+}
+
+#[test]
+fn no_machine_that_is_unwell_costs_a_search_and_none_that_is_well_stays_out() {
+    let report = run(50, weather);
+    assert_eq!(report.done, 2 * report.seeds);
 }
 
 #[test]

@@ -50,12 +50,8 @@ impl Case<'_> {
                 for run in self.runs.iter().filter(|run| run.end == Some(End::Erred)) {
                     *errors.entry(run.index).or_default() += 1;
                 }
-                if reason.is_empty() || errors.values().all(|&errors| errors < 3) {
-                    self.broken(
-                        Promise::P6,
-                        at,
-                        format!("failed without three errors: {reason:?}"),
-                    );
+                if reason.is_empty() || errors.values().all(|&errors| errors < 4) {
+                    self.broken(Promise::P6, at, format!("failed without four errors: {reason:?}"));
                 }
             }
         }

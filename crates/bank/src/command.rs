@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub struct Rules {
     /// The credit of a new account or note.
     pub note_units: u32,
-    /// After this many errors, a task fails its job.
+    /// No task is given up after fewer errors or crashes than this.
     pub max_attempts: u32,
     /// The limit on one job's results. Only tests lower it, to reach it cheaply.
     pub job_results_bytes: usize,
@@ -186,6 +186,8 @@ pub(crate) enum Command<'a> {
         bank: BankId,
         sizes: Sizes,
     },
+    /// The next [`Command::Clock`] is the first of a new leader.
+    NewClock,
 }
 
 /// What a bank has no more of.

@@ -44,6 +44,7 @@ function draw() {
   drawJobs();
   drawBanks(workers);
   drawMachines(workers);
+  show("#barred", ...view.barred.map((line) => el("p.reason", line)));
   drawFences();
   drawTables(workers);
   $("main").hidden = false;
@@ -73,6 +74,7 @@ function drawHealth() {
     age > STALE_MS && pill("bad", `No news from the first bank for ${duration(age)}`),
     view.unreachable.length && pill("bad", `No answer from ${named(view.unreachable)}`),
     view.waits.length && pill("bad", "Waiting for an operator"),
+    view.barred.length && pill("warn", "Some workers are kept from tasks"),
     weak.length && pill("warn", `A replica is down or catching up in ${named(weak.map((bank) => bank.id))}`),
   ].filter(Boolean);
   show("#health", ...(troubles.length ? troubles : [pill("good", "Every bank is healthy")]));

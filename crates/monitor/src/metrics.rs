@@ -1,4 +1,4 @@
-//! The latest sample, for Prometheus. Series are per bank and per running job, never per worker.
+//! The latest sample, for Prometheus. Series are per bank and per running job. Only a barred worker has its own.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,6 +11,9 @@ use prometheus_client::registry::Registry;
 
 use crate::Sample;
 use crate::sample::JOBS_SHOWN;
+
+/// Each series costs Prometheus memory, and a whole zone may be sick.
+const BARS_SHOWN: usize = 200;
 
 pub(crate) fn text(latest: Option<Arc<Sample>>) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());
@@ -31,6 +34,7 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Gauge, "replicas_voting", "Replicas that vote and that the leader hears from",
         |b| b.replicas.iter().filter(|replica| replica.voter && replica.healthy).count() as u64),
     (Gauge, "workers", "Live workers", |b| b.workers.len() as u64),
+    (Gauge, "workers_barred", "Those that are kept from some type of task", |b| sum(b, |w| w.barred.len().min(1) as u64)),
     (Gauge, "slots", "Tasks that its workers may run at once", |b| sum(b, |w| w.slots.into())),
     (Gauge, "tasks_held", "Logged tasks that run or wait on its workers", |b| b.tasks_held),
     (Gauge, "tasks_surplus", "Tasks that wait at the bank", |b| b.tasks_surplus),
@@ -83,6 +87,19 @@ impl Collector for Metrics {
         for &(kind, name, help, of) in OF_BANK {
             let values = cluster.banks.iter().map(|bank| (bank.id.to_string(), of(bank)));
             family(encoder, (kind, name, help), "bank", values)?;
+        }
+
+        let help = "A worker that is kept from a type of task";
+        let mut barred = encoder.encode_descriptor("worker_barred", help, None, Gauge)?;
+        for (worker, bar) in cluster.barred().take(BARS_SHOWN) {
+            let labels = [
+                ("worker", worker.id.to_string()),
+                ("host", worker.host.clone()),
+                ("type", bar.task_type.clone()),
+                ("job_id", bar.job.map_or(String::new(), |job| job.to_string())),
+                ("flaw", bar.flaw.word().into()),
+            ];
+            barred.encode_family(&labels)?.encode_gauge(&1.0)?;
         }
 
         let count = |name| jobs.iter().filter(|job| state(job) == name).count() as u64;

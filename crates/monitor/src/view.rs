@@ -43,6 +43,7 @@ pub(crate) fn of(history: &History, now_ms: u64) -> Value {
         "unreachable": latest.cluster.unreachable,
         "banks": Value::from_iter(history.banks.values().map(bank)),
         "machines": machines,
+        "barred": latest.cluster.barred_lines(),
         "jobs": Value::from_iter(latest.shown().map(|status| job(status, history))),
         "jobs_running": latest.running().count(),
         "jobs_in_all": latest.jobs.len(),

@@ -9,6 +9,7 @@ use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
 use crate::tables::{Copies, Likeness};
@@ -44,8 +45,11 @@ pub struct Commit<'a> {
     pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
     pub flushed: Vec<(TaskId, u64, RunMarks)>,
-    /// Logged tasks whose run ended in this error.
-    pub erred: Vec<(TaskId, String)>,
+    /// The runs of logged tasks that have failed.
+    pub erred: Vec<FailedRun>,
+    /// Sums up those that have finished, logged or not.
+    #[serde(deserialize_with = "codec::at_most::<MAX_SUCCESSES, _, _>")]
+    pub successes: Vec<Successes>,
     /// Logged tasks for others to run.
     pub given_up: Vec<TaskId>,
     /// Logged tasks that were cancelled, and are to be given up once a commit has room for their tables.
@@ -85,7 +89,7 @@ pub struct Commit<'a> {
     pub crash: Option<Crash>,
 }
 
-/// A task that was hindered so often waits between its tries, and people are told of it.
+/// People are told of a task that was hindered so often.
 pub const OFTEN_HINDERED: u8 = 3;
 
 /// What stopped a run through no fault of its task. That never counts toward failing its job.
@@ -100,16 +104,21 @@ pub struct Hindrance {
 impl Hindrance {
     /// Shortens the reason: a worker may have one for each slot, and a bank for each task.
     pub fn new(task: TaskId, reason: String) -> Hindrance {
-        let mut lines = reason.lines();
-        let mut line = lines.next().unwrap_or_default().to_string();
-        // Python begins with its stack, which is indented, and gives the error after that.
-        if let Some(task) = line.strip_suffix("Traceback (most recent call last):")
-            && let Some(error) = lines.rfind(|it| it.starts_with(|c: char| !c.is_whitespace()))
-        {
-            line = format!("{task}{error}");
-        }
-        Hindrance { task, reason: line[..line.floor_char_boundary(200)].into() }
+        Hindrance { task, reason: first_line(&reason) }
     }
+}
+
+/// As much of an error as names the task and says what went wrong, in at most 200 bytes.
+pub fn first_line(error: &str) -> String {
+    let mut lines = error.lines();
+    let mut line = lines.next().unwrap_or_default().to_string();
+    // Python begins with its stack, which is indented, and gives the error after that.
+    if let Some(task) = line.strip_suffix("Traceback (most recent call last):")
+        && let Some(error) = lines.rfind(|it| it.starts_with(|c: char| !c.is_whitespace()))
+    {
+        line = format!("{task}{error}");
+    }
+    line[..line.floor_char_boundary(200)].into()
 }
 
 /// Some of what an unfinished task has made. It counts once the task flushes or finishes.

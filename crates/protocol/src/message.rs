@@ -222,6 +222,8 @@ pub enum FromBank<'a> {
     FirstBank(Vec<Address>),
     /// Which jobs' runs are to keep their results until they end. Each link begins with none.
     Crowded(Crowding),
+    /// All the sorts of task that the worker must not start. Each link begins with none.
+    Barred(Vec<crate::standing::Sort>),
 }
 
 /// The jobs of which the first bank has so many results, from runs that have not ended, that it wants no more.

@@ -45,7 +45,8 @@ impl Role {
             commit;
         let made =
             logged.len() + sent.len() + claimed.len() + staged.len() + commit.scope_ends.len();
-        let ended = finished.len() + confirmed.len() + flushed.len() + erred.len();
+        let ended =
+            finished.len() + confirmed.len() + flushed.len() + erred.len() + commit.successes.len();
         let moved = given_up.len() + passed.len() + hindrances.len() + commit.disowned.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());
         self.is_trusted()

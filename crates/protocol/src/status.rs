@@ -12,6 +12,7 @@ pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, 
 pub use crate::kind::Unmatched;
 use crate::link::Address;
 pub use crate::membership::Removal;
+pub use crate::standing::{Bar, Flaw};
 use crate::tables::Usage;
 pub use crate::task::Tally;
 pub use crate::wait::{Need, Wait};
@@ -108,6 +109,31 @@ pub struct ClusterStatus {
     pub unreachable: Vec<BankId>,
     /// All that waits for an operator, at banks with a leader and without.
     pub waits: Vec<Wait>,
+}
+
+impl ClusterStatus {
+    /// Each worker that is kept from a type of task, once for every such type.
+    pub fn barred(&self) -> impl Iterator<Item = (&WorkerStatus, &Bar)> {
+        let workers = self.banks.iter().flat_map(|bank| &bank.workers);
+        workers.flat_map(|worker| worker.barred.iter().map(move |bar| (worker, bar)))
+    }
+
+    /// The first of those in words, and how many more there are.
+    pub fn barred_lines(&self) -> Vec<String> {
+        const SHOWN: usize = 20;
+        let line = |(WorkerStatus { id, host, pid, .. }, bar): (&WorkerStatus, &Bar)| {
+            let Bar { task_type, job, flaw, reason } = bar;
+            let (flaw, job) =
+                (flaw.word(), job.map_or(String::new(), |it| format!(" of job {it}")));
+            format!(
+                "Worker {id} (process {pid} on {host}) is {flaw}, and is kept from \
+                 `{task_type}`{job}: {reason}"
+            )
+        };
+        let more = self.barred().skip(SHOWN).count();
+        let more = (more > 0).then(|| format!("`allback status --json` lists {more} more."));
+        self.barred().take(SHOWN).map(line).chain(more).collect()
+    }
 }
 
 /// A bank as its leader sees it.
@@ -225,6 +251,8 @@ pub struct WorkerStatus {
     pub handles: u64,
     /// The table bytes that it holds.
     pub usage: Usage,
+    /// The types of task that it is kept from.
+    pub barred: Vec<Bar>,
 }
 
 /// What a bank has done since it was created.

@@ -96,6 +96,13 @@ pub enum Need {
         /// What a worker must have.
         size: Size,
     },
+    /// A task keeps erring. It is still being tried, since the cause may pass, or lie with its workers.
+    Success {
+        /// How often it has.
+        errors: u32,
+        /// Names the task, and its last error.
+        reason: String,
+    },
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -128,6 +135,7 @@ impl Wait {
             Need::Worker(_) => "worker",
             Need::LargerWorker { .. } => "larger_worker",
             Need::Unhindered { .. } => "hindered",
+            Need::Success { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
@@ -160,6 +168,10 @@ impl Wait {
             Need::Unhindered { runs, reason } => format!(
                 "a task{} was stopped {runs} times through no fault of its own, and is being tried \
                  again. The last time, {reason}",
+                self.account.map_or(String::new(), |job| format!(" of job {job}"))
+            ),
+            Need::Success { errors, reason } => format!(
+                "a task{} has erred {errors} times, and is being tried again. The last time, {reason}",
                 self.account.map_or(String::new(), |job| format!(" of job {job}"))
             ),
             Need::Copy(table, disks) if disks.is_empty() => {
@@ -278,6 +290,9 @@ impl Wait {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
                     .into()
+            }
+            Need::Success { .. } => {
+                "remove the cause before its tries run out, or run `allback cancel JOB`".into()
             }
             Need::Unhindered { .. } => {
                 "remove the cause, which for a prover that is killed is often \

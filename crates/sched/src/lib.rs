@@ -1,6 +1,6 @@
 //! The scheduler: which task runs next, where a new one goes, and when the bank is told.
 //!
-//! Nothing here can break a promise. It sees labels, counts and times, and never a share, a handle or a
+//! Nothing here can lose a task or count one twice. It sees labels, counts and times, and never a share, a handle or a
 //! payload. It only gives advice, which workers and banks follow if that is safe. The simulator shows
 //! this by running every check with a [`Policy`] that tosses coins.
 //!
@@ -8,6 +8,7 @@
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
 //! - [`Room`] says when a task can start that needs more than one slot.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
 //! - [`tuning`] has all the constants.
 
 pub mod balance;
@@ -17,9 +18,11 @@ pub mod mixing;
 mod order;
 mod policy;
 mod read_stats;
+pub mod retry;
 mod room;
 mod soonest;
 mod spread;
+pub mod standing;
 mod task_stats;
 pub mod tuning;
 

@@ -107,3 +107,41 @@ pub const SHED_PATIENCE: Duration = Duration::from_millis(40);
 
 /// For so long at first, no small task starts while a large one waits for room.
 pub const FIRST_RESERVATION: Duration = Duration::from_secs(1);
+
+/// The first pause between a task's tries, and the longest. Once the trouble has ended, P5 allows 5 s in which no
+/// task runs, and that must leave time to place it again.
+pub const PAUSES_MS: (u64, u64) = (25, 2000);
+/// The bounds on the time that the tries of a task span before it is given up.
+pub const SPANS_MS: (u64, u64) = (1000, 600_000);
+/// What an error weighs on a worker that mostly succeeds with such tasks, or when no other is left to try, and what
+/// it weighs elsewhere.
+pub const ERROR_WEIGHTS: (u32, u32) = (5, 3);
+/// A task remembers so many of the workers on which it has failed.
+pub const SITES_KEPT: usize = 8;
+/// After failing on so many workers of one bank it goes to another, since a bank's workers may have much in common.
+pub const TRIES_PER_BANK: usize = 2;
+/// The best place for a try is sought among so many workers.
+pub const RETRY_LOOKS: usize = 32;
+/// A task that failed on more workers than this, and then succeeded, has met an outage. It speaks against none.
+pub const MOST_REFUTED: usize = 4;
+
+/// A worker's standing rests on about so many of its latest runs.
+pub const RUNS_KEPT: u64 = 32;
+/// It is failing if one in so many failed. One that lacks a solver fails only at the leaves, which are half of a tree.
+pub const FAILING_PART: u64 = 3;
+/// It stands out if it does so many times worse than others.
+pub const STANDS_OUT: u64 = 4;
+/// It is sick once so many of the tasks that it failed have succeeded elsewhere.
+pub const PROOFS: u8 = 3;
+/// Until then it is stopped only after so many failures.
+pub const FAILURES_UNPROVEN: u64 = 8;
+/// The first spell for which it is out, and the longest.
+pub const SPELLS_MS: (u64, u64) = (250, 16_000);
+/// Failures say nothing against a worker that has had none for this long.
+pub const DOUBT_LAPSES_MS: u64 = 60_000;
+/// The least time between two reviews of standings, and the most while any worker is doubted.
+pub const REVIEWS_MS: (u64, u64) = (10, 1000);
+/// A standing is forgotten this long after the last run.
+pub const STANDING_KEPT_MS: u64 = 6 * 3_600_000;
+/// A bank keeps them for so many sorts of task.
+pub const SORTS_KEPT: usize = 128;

@@ -1,21 +1,20 @@
-//! Tasks whose runs are stopped again and again through no fault of their own, as when the kernel kills a
-//! prover for its memory. They are never given up, but wait ever longer between tries, without a slot.
+//! Tasks whose runs got nowhere in their slots.
 //!
-//! A task whose run was [unseated](crate::Worker::unseat_runs) **rests** instead, for as long as others of its job get nowhere
+//! A task whose run was [unseated](crate::Worker::unseat_runs) **rests**, for as long as others of its job get nowhere
 //! in this worker's slots. So all the job's other tasks have a turn first, and one of those may be what it waits for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::commit::{Hindrance, OFTEN_HINDERED};
+use allback_protocol::commit::Hindrance;
 use allback_protocol::link::Time;
+use allback_protocol::standing::Blame;
 use allback_protocol::task::Place;
 use allback_protocol::{JobId, TaskId, WorkerId};
 
 use crate::tasks::Step;
 use crate::tasks::Tasks;
 
-const FIRST_WAIT: Duration = Duration::from_millis(250);
 /// Once the trouble has ended, P5 allows 5 s in which no task runs. This must leave time to place it again.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// Resting tasks go back in batches that double. This is long enough to see whether the last batch gets anywhere.
@@ -29,47 +28,19 @@ struct Resting {
     batch: usize,
 }
 
+#[derive(Default)]
 pub(crate) struct Backoff {
-    /// When each task is to be handed back, and where it is held.
-    waiting: Vec<(Time, usize, Hindrance)>,
     resting: BTreeMap<JobId, Resting>,
     /// Those that were handed back since the last commit.
     handed_back: Vec<Hindrance>,
-    /// Sends each task somewhere else: this worker is idle and hungry, and may well be what was wrong.
-    away_key: u64,
 }
 
 impl Backoff {
-    pub fn new(seed: u64) -> Backoff {
-        let (waiting, resting, handed_back) = Default::default();
-        Backoff { waiting, resting, handed_back, away_key: seed }
-    }
-
-    /// The run of the task in `tasks[at]` was stopped for this `reason`.
-    pub fn add(&mut self, tasks: &mut Tasks, at: usize, reason: String, now: Time) {
-        // A task that no bank knows of has not run before, and its bank starts counting with its next run.
-        let Some(task) = tasks[at].id else { return self.pass_on(tasks, at, now) };
-        let doublings = tasks[at].hindered.checked_sub(OFTEN_HINDERED);
-        let wait = doublings.map(|n| (FIRST_WAIT * (1 << n.min(8))).min(LONGEST_WAIT));
-        self.waiting.push((now + wait.unwrap_or_default(), at, Hindrance::new(task, reason)));
-        self.hand_back(tasks, now, now);
-    }
-
-    /// Hands back the tasks whose waits end by `until`.
-    pub fn hand_back(&mut self, tasks: &mut Tasks, until: Time, now: Time) {
-        let due: Vec<_> = self.waiting.extract_if(.., |(ends_at, ..)| *ends_at <= until).collect();
-        for (_, at, hindrance) in due {
-            // It may have been cancelled meanwhile, and another may have its place.
-            if is_at(tasks, at, hindrance.task) {
-                self.handed_back.push(hindrance);
-                self.pass_on(tasks, at, now);
-            }
-        }
-    }
-
     /// The run of the task in `tasks[at]` was unseated for this `reason`.
     pub fn rest(&mut self, tasks: &mut Tasks, at: usize, reason: String, now: Time) {
-        let Some(task) = tasks[at].id else { return self.pass_on(tasks, at, now) };
+        let Some(task) = tasks[at].id else {
+            return tasks.take_step(at, Step::Fail(Blame::Nobody, reason), now);
+        };
         let job = tasks[at].call.label.job;
         self.resting.entry(job).or_default().tasks.push_back((at, Hindrance::new(task, reason)));
         self.prolong_rest(job, now);
@@ -110,18 +81,7 @@ impl Backoff {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let rests = self.resting.values().map(|resting| resting.until);
-        self.waiting.iter().map(|(ends_at, ..)| *ends_at).chain(rests).min().unwrap_or(Time::MAX)
-    }
-
-    /// How many tasks wait. Those that rest do not count, since they must not keep others from coming.
-    pub fn len(&self) -> usize {
-        self.waiting.len()
-    }
-
-    fn pass_on(&mut self, tasks: &mut Tasks, at: usize, now: Time) {
-        self.away_key = self.away_key.wrapping_add(1);
-        tasks.take_step(at, Step::PassTo(Place::Away(self.away_key)), now);
+        self.resting.values().map(|resting| resting.until).min().unwrap_or(Time::MAX)
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
 use allback_protocol::mark::{Mark, RunMarks};
+use allback_protocol::standing::Blame;
 use allback_protocol::task::{Counters, Output, Place, Spawn, TableIds, Tally};
 use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId};
 
@@ -33,7 +34,7 @@ pub(crate) struct Changes {
     pub scope_marks: BTreeMap<ScopeId, Mark>,
     /// Where each offer is among the results of its job's report.
     pub offers: BTreeMap<(JobId, String), usize>,
-    pub erred: Vec<(usize, String)>,
+    pub erred: Vec<(usize, Blame, String)>,
     pub given_up: Vec<TaskId>,
     /// Cancelled tasks that carry tables. A commit that gives one up must list those of its tables
     /// that are still in use or on loan, so each takes only some of them.
@@ -204,13 +205,13 @@ impl Changes {
         sent.into_iter().for_each(|task| self.send(task));
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         reports.into_iter().for_each(|report| self.add_report(report));
-        erred.into_iter().for_each(|(at, error)| self.add_error(at, error));
+        erred.into_iter().for_each(|(at, blame, error)| self.add_error(at, blame, error));
         self.hold_back(held_back);
     }
 
-    pub fn add_error(&mut self, at: usize, error: String) {
+    pub fn add_error(&mut self, at: usize, blame: Blame, error: String) {
         self.bytes += error_bytes(&error);
-        self.erred.push((at, error));
+        self.erred.push((at, blame, error));
     }
 
     pub fn is_empty(&self) -> bool {

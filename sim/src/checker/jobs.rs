@@ -13,13 +13,16 @@ use crate::TaskNo;
 use crate::program::{ResultName, mark};
 
 /// After this many errors of one task, its job may fail.
-const MAX_ATTEMPTS: u32 = 3;
+const MAX_ATTEMPTS: u32 = 4;
+/// But not sooner than this after the first. Banks count whole milliseconds.
+const LEAST_SPAN: Duration = Duration::from_millis(990);
 
 #[derive(Default)]
 pub(super) struct Job {
     completed: FxHashSet<TaskNo>,
     stumbles: FxHashMap<TaskNo, u32>,
-    errors: FxHashMap<TaskNo, u32>,
+    /// How often each task has erred, and when first.
+    errors: FxHashMap<TaskNo, (u32, Time)>,
     crashes: FxHashMap<TaskNo, u32>,
     busy_until: Time,
     was_cancelled: bool,
@@ -95,14 +98,19 @@ impl Checker {
     }
 
     pub fn erred(&mut self, job: JobId, task: TaskNo) {
-        *self.job(job).errors.entry(task).or_default() += 1;
+        let now = self.clock.now();
+        self.job(job).errors.entry(task).or_insert((0, now)).0 += 1;
         self.busy_for(job, Duration::ZERO);
     }
 
-    pub fn crashed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
-        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
-        self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
+    pub fn machine_crashed(&mut self, worker: Option<WorkerId>) {
         self.report.crashes += 1;
+        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
+    }
+
+    pub fn crashed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.machine_crashed(worker);
+        self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
         *self.job(job).crashes.entry(task).or_default() += 1;
         self.busy_for(job, Duration::ZERO);
     }
@@ -270,7 +278,9 @@ impl Checker {
             }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));
-                let is_fair = job.errors.iter().any(|(t, &n)| n >= MAX_ATTEMPTS && is_named(t));
+                let is_fair = job.errors.iter().any(|(t, &(n, first))| {
+                    n >= MAX_ATTEMPTS && now >= first + LEAST_SPAN && is_named(t)
+                });
                 assert!(is_fair, "P6: job {id} failed without cause: {reason}");
                 self.report.failed += 1;
             }

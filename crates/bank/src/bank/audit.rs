@@ -21,6 +21,7 @@ use super::task_report::TaskReport;
 pub(super) enum Spot<'a> {
     Task(WorkerId),
     Queued,
+    Pausing,
     /// Many shares come as one sum.
     Spilled,
     Staged(WorkerId),
@@ -74,6 +75,11 @@ impl Bank {
     /// How many tasks of a job whose home this is have been put back to run again.
     pub fn requeued(&self, job: JobId) -> u64 {
         self.jobs.get(job).map_or(0, |it| it.status(job, 0).tally.requeued)
+    }
+
+    /// The live workers that can run tasks.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
+        super::queues::workers(&self.identities).map(|(&worker, _)| worker)
     }
 
     /// How many workers and clients are live.
@@ -165,13 +171,20 @@ impl Bank {
             let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
             child_batches.map(move |child_batch| (&child_batch.tasks, Spot::Staged(id)))
         });
-        let queued = self.queues.all().flat_map(|tasks| tasks.in_memory().packs());
+        let queued = self
+            .queues_with_spots()
+            .flat_map(|(tasks, spot)| tasks.in_memory().packs().map(move |pack| (pack, spot)));
         let child_batches = self
             .unplaced
             .child_batches()
             .chain(self.deferred.child_batches())
             .map(|child_batch| &child_batch.tasks);
-        staged.chain(queued.chain(child_batches).map(|pack| (pack, Spot::Queued)))
+        staged.chain(queued).chain(child_batches.map(|pack| (pack, Spot::Queued)))
+    }
+
+    fn queues_with_spots(&self) -> impl Iterator<Item = (&ReadyQueue, Spot<'_>)> {
+        let pausing = self.queues.set_aside.pausing().map(|tasks| (tasks, Spot::Pausing));
+        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing)
     }
 
     /// The same as [`Bank::visit_credit`], without packs and channels.
@@ -194,8 +207,8 @@ impl Bank {
             }
             all(&mut identity.remote_calls.shares(), Spot::Handle(id), unknown);
         }
-        for tasks in self.queues.all().map(ReadyQueue::in_memory) {
-            tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
+        for (tasks, spot) in self.queues_with_spots() {
+            tasks.in_memory().loose().for_each(|task| all(&mut task.shares(), spot, task.since));
         }
         for (id, share) in self.early_results.shares() {
             all(&mut once(share), Spot::Staged(id), unknown);

@@ -15,8 +15,10 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::{Crowding, Lane, PerLane, Prefix};
+use allback_protocol::standing::Sort;
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
+use allback_sched::retry::Site;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -75,6 +77,8 @@ pub(super) enum Item {
     Pause(JobId),
     /// The sender still drops scopes of the job, which is paused there. This begins no pause.
     Dropping(JobId),
+    /// A task that had failed on this worker has succeeded on one of the sender's, and whether that is spotless.
+    SuccessElsewhere(Site, Sort, bool),
 }
 
 impl Item {
@@ -111,7 +115,7 @@ impl Item {
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
-            Item::Pause(_) | Item::Dropping(_) => Vec::new(),
+            Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => Vec::new(),
         }
     }

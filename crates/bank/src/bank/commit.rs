@@ -88,6 +88,7 @@ impl Bank {
             pool.deposit(ledger, share);
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
+        let mut retried = Vec::new();
         for id in &commit.confirmed {
             identity.staged.entry(*id).and_modify(|staged| staged.set_counts(true));
         }
@@ -98,6 +99,9 @@ impl Bank {
             if task.is_scoped && cancelled.contains(&task.job()) {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
                 reports.extend(share.map(TaskReport::abandoning));
+            }
+            if let Some(history) = task.history.take_if(|it| !it.tries.sites().is_empty()) {
+                retried.push((task.sort(), history));
             }
             for share in task.into_shares() {
                 totals.shares_returned += 1;
@@ -161,14 +165,12 @@ impl Bank {
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
         let passed: Vec<_> = passed.collect();
-        let erred =
-            commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
+        let erred = commit.erred.into_iter().filter_map(|run| Some((take_back(run.task)?, run)));
+        let erred: Vec<_> = erred.collect();
+        self.note_successes(worker, commit.successes, retried);
 
         // Whatever leaves this worker goes on its way.
-        for (task, mut error) in erred.collect::<Vec<_>>() {
-            shorten(&mut error);
-            self.retry(task, error);
-        }
+        erred.into_iter().for_each(|(task, run)| self.retry(worker, task, run));
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
         for (place, mut task) in passed {
             if let Place::Away(_) = place {

@@ -1,12 +1,12 @@
 //! Blames tasks for the crashes that their workers report.
 
-use allback_protocol::WorkerId;
+use allback_protocol::commit::first_line;
 use allback_protocol::crash::Crash;
 use allback_protocol::limits;
+use allback_protocol::{TaskId, WorkerId};
+use allback_sched::standing::Repute;
 
 use super::Bank;
-
-use super::task_report::{Failure, TaskReport};
 
 impl Bank {
     /// Ends the identity of a worker whose last commit says that its process is crashing.
@@ -21,12 +21,26 @@ impl Bank {
             history.crashes_beside = history.crashes_beside.saturating_add(1);
         }
         for id in suspects {
+            let site = self.site_of(worker);
             let identity = self.identities.committing(worker);
             let Some(task) = identity.tasks.get_mut(&id) else { continue };
+            let sort = task.sort();
+            let repute = self.standings.repute(site, sort);
             let history = task.history.get_or_insert_default();
+            if history.tries.reflects_on(site) {
+                self.standings.note_failure(site, sort, &first_line(&cause), self.clock.now_ms());
+            }
+            history.tries.note_site(site);
             history.crashes = history.crashes.saturating_add(1);
             let (crashes, kind, depth) = (history.crashes, task.kind.without_results(), task.depth);
             if !is_proven || crashes < self.rules.max_attempts {
+                continue;
+            }
+            let may_be_the_machine = repute >= Repute::Failing || history.tries.sites().len() == 1;
+            let is_reprieved = may_be_the_machine && self.has_better_place(worker, id);
+            let identity = self.identities.committing(worker);
+            if let Some(task) = identity.tasks.get_mut(&id).filter(|_| is_reprieved) {
+                task.history.get_or_insert_default().is_reprieved = true;
                 continue;
             }
             let name = identity.profile.types.iter().find(|(known, _)| *known == kind);
@@ -37,12 +51,19 @@ impl Bank {
                 identity.profile.host,
             );
             let task = identity.take_back(id, &mut self.deferred).expect("it was just seen");
-            let job = self.abandon(task);
-            self.send_home(TaskReport {
-                failure: Some(Failure { errors: 0, error }),
-                ..TaskReport::empty(job)
-            });
+            self.fail_for_good(task, error);
         }
         self.fence(worker, format!("its process crashed: {cause}"));
+    }
+
+    /// Whether a worker that is not failing would take this task of `worker`, and has not had it yet.
+    fn has_better_place(&self, worker: WorkerId, id: TaskId) -> bool {
+        let Some(task) = self.identities.live[&worker].tasks.get(&id) else { return false };
+        let tried = task.history.as_ref().map_or(&[][..], |history| history.tries.sites());
+        let mut sites =
+            self.identities.workers_from(0, None, task).flat_map(|(_, it)| it.standing.site);
+        sites.any(|it| {
+            !tried.contains(&it) && self.standings.repute(it, task.sort()) < Repute::Failing
+        })
     }
 }

@@ -8,7 +8,7 @@ use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
 use super::task::Task;
-use super::task_report::{Failure, TaskReport};
+use super::task_report::TaskReport;
 use super::{Bank, Halt};
 
 impl Bank {
@@ -31,7 +31,11 @@ impl Bank {
             host: profile.host.clone(),
             pid: profile.pid,
         });
+        let runs_tasks = profile.runs_tasks();
         self.identities.add(worker, profile, self.epochs.current());
+        if runs_tasks {
+            self.site_of(worker);
+        }
         self.identities.committing(worker).revoked_before = self.revoked_nodes();
         self.queues.note_change();
     }
@@ -67,20 +71,10 @@ impl Bank {
     }
 
     pub(super) fn leave(&mut self, worker: WorkerId) {
+        let site = self.identities.live.get(&worker).and_then(|identity| identity.standing.site);
+        site.inspect(|&site| self.standings.end_spells(site));
         self.retire(worker);
         self.events.push(EventKind::Left { worker });
-    }
-
-    /// Runs a task again after an error, or fails its job if it keeps erring.
-    pub(super) fn retry(&mut self, mut task: Task, error: String) {
-        let errors = &mut task.history.get_or_insert_default().errors;
-        *errors += 1;
-        if *errors < self.rules.max_attempts {
-            return self.requeue(task);
-        }
-        let failure = Failure { errors: *errors, error };
-        let job = self.abandon(task);
-        self.send_home(TaskReport { failure: Some(failure), ..TaskReport::empty(job) });
     }
 
     fn retire(&mut self, worker: WorkerId) {
@@ -103,10 +97,14 @@ impl Bank {
         identity.remote_calls.into_shares().for_each(|share| self.ledger.give_back(share));
     }
 
-    fn requeue(&mut self, mut task: Task) {
+    pub(super) fn count_requeued(&mut self, task: &mut Task) {
         let mut report = TaskReport::empty(self.ledger.split(&mut task.job));
         report.tally.requeued = 1;
         self.send_home(report);
+    }
+
+    fn requeue(&mut self, mut task: Task) {
+        self.count_requeued(&mut task);
         match task.tables.last().filter(|_| task.is_reader && !task.is_large()) {
             // Readers of one table stay together, or every worker would fetch it.
             Some(table) => self.place(Place::Reader(table.account().serial()), task),

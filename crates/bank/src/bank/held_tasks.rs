@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, Hasher};
 
-use allback_protocol::commit::{Hindrance, OFTEN_HINDERED};
+use allback_protocol::commit::Hindrance;
 use allback_protocol::{AccountId, ScopeId, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub(crate) struct HeldTasks {
     logged: u64,
     /// The serial numbers under which the worker has claimed some.
     claims: BTreeMap<TaskId, u64>,
+    /// Those that [keep failing](Task::trouble).
     hindered: BTreeSet<TaskId>,
     #[serde(default)]
     large: BTreeSet<TaskId>,
@@ -81,7 +82,7 @@ impl HeldTasks {
         &self.sizes
     }
 
-    pub(super) fn often_hindered(&self) -> impl Iterator<Item = &Task> {
+    pub(super) fn troubled(&self) -> impl Iterator<Item = &Task> {
         self.hindered.iter().filter_map(|id| self.get(id))
     }
 
@@ -113,7 +114,7 @@ impl HeldTasks {
     pub(super) fn insert(&mut self, id: TaskId, task: Task) {
         self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
-        self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
+        self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
         self.by_id.insert(id, task);
     }

@@ -11,7 +11,7 @@ use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,8 @@ use super::events::Stamp;
 use super::remote_call::RemoteCalls;
 
 use super::held_tasks::HeldTasks;
-use super::task::{History, Task};
+use super::standing::Standing;
+use super::task::Task;
 use super::task_report::TaskReport;
 
 /// A worker may name so many types that it spawns and cannot run.
@@ -71,6 +72,8 @@ pub(crate) struct Identity {
     pub revoked_before: usize,
     pub remote_calls: RemoteCalls,
     pub(super) staged: BTreeMap<TaskId, Staged>,
+    #[serde(default)]
+    pub standing: Standing,
 }
 
 /// What an unfinished task has made. It is undone if the task has to run again.
@@ -131,19 +134,6 @@ impl Identities {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
-    /// For each job of which a worker holds tasks that were often hindered, the worst case.
-    pub fn hindered(&self) -> BTreeMap<JobId, &(u32, String)> {
-        let mut worst = BTreeMap::new();
-        for identity in self.live.values() {
-            for task in identity.tasks.often_hindered() {
-                let Some(History { hindered, .. }) = task.history.as_deref() else { continue };
-                let known = worst.entry(task.job()).or_insert(hindered);
-                *known = hindered.max(known);
-            }
-        }
-        worst
-    }
-
     /// Who is in each bucket.
     pub fn members(&self) -> impl ExactSizeIterator<Item = Option<Member>> {
         self.buckets.iter().map(|bucket| {
@@ -191,7 +181,14 @@ impl Identities {
             after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
         workers
             .map(|worker| (*worker, &self.live[worker]))
-            .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
+            .filter(|(_, identity)| identity.demand.want > 0 && identity.takes(task))
+    }
+
+    /// Every worker, in an order that depends on `draw`. Neighbours have often joined together, from one rack.
+    pub(super) fn scattered(&self, draw: usize) -> impl Iterator<Item = (WorkerId, &Identity)> {
+        const PRIME: usize = 2_654_435_761;
+        let order = (0..self.buckets.len()).map(move |n| (draw + n * PRIME) % self.buckets.len());
+        order.filter_map(|bucket| self.buckets[bucket]).map(|worker| (worker, &self.live[&worker]))
     }
 
     /// A newcomer takes no loans from before the `epoch` in which it joins.
@@ -224,6 +221,7 @@ impl Identities {
             reserved_ids: 0,
             remote_calls: RemoteCalls::default(),
             staged: BTreeMap::new(),
+            standing: Standing::default(),
         };
         self.live.insert(id, identity);
     }

@@ -60,6 +60,9 @@ pub(crate) struct Job {
     results_bytes: usize,
     /// The tables that `outputs` refer to.
     tables: BTreeMap<TableId, Share>,
+    /// When it was submitted, by the bank's [own clock](super::steady_clock).
+    #[serde(default)]
+    began_ms: Option<u64>,
 }
 
 /// Enough to tell a repeated submission from a different one.
@@ -103,6 +106,11 @@ impl Job {
             Phase::Over(verdict) => Some(verdict),
             Phase::Running | Phase::Ending(_) => None,
         }
+    }
+
+    /// How long it has been running. One from before the bank had a clock counts as old.
+    pub(super) fn age_ms(&self, now_ms: u64) -> u64 {
+        self.began_ms.map_or(u64::MAX, |began_ms| now_ms - began_ms)
     }
 
     pub fn outputs(&self) -> &Outputs {
@@ -282,10 +290,15 @@ impl Jobs {
             shared,
             results_bytes,
             tables,
+            began_ms: None,
         };
         self.bytes += job.bytes();
         self.running += 1;
         self.by_id.insert(id, job);
+    }
+
+    pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
+        self.by_id.entry(id).and_modify(|job| job.began_ms = Some(now_ms));
     }
 
     /// Takes what it keeps out of a report, and leaves the shares that are to go back. If the job must

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
+use allback_sched::standing::Standings;
 
 use super::Bank;
 use super::identities::{Identities, Identity};
@@ -13,7 +14,7 @@ use super::task::Task;
 
 /// How soon a worker could start a large task. The later are sooner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Prospect {
+pub(super) enum Prospect {
     AfterLarge,
     AfterSmall,
     AtOnce,
@@ -27,7 +28,7 @@ impl Bank {
         queues.rotate_left(first);
         for tasks in queues {
             while let Some(task) = tasks.pop_ready(&self.throttle) {
-                let Some(worker) = self.identities.soonest_for(&task) else {
+                let Some(worker) = self.identities.soonest_for(&task, &self.standings) else {
                     tasks.put_back(task);
                     break;
                 };
@@ -39,21 +40,30 @@ impl Bank {
 
 impl Identities {
     /// The workers on which a large task may be waiting for others to end, while another could start it now.
-    pub fn crowded(&self) -> Vec<WorkerId> {
+    pub fn crowded(&self, standings: &Standings) -> Vec<WorkerId> {
         let roomy = Vec::from_iter(self.live.values().filter(|it| it.free_slots() > 0));
-        let has_room =
-            |task: &Task| roomy.iter().any(|it| it.prospect(task) == Some(Prospect::AtOnce));
+        let has_room = |task: &Task, holder: &Identity| {
+            let risk = |it: &Identity| it.risk(task, standings).filter(|_| task.keeps_away());
+            roomy
+                .iter()
+                .any(|it| it.prospect(task) == Some(Prospect::AtOnce) && risk(it) <= risk(holder))
+        };
         // A large task that lets small ones go first is not counted in its worker's load.
         let crowded = self.live.iter().filter(|(_, it)| it.free_slots() <= 0);
-        crowded.filter(|(_, it)| it.tasks.large().any(has_room)).map(|(&id, _)| id).collect()
+        crowded
+            .filter(|(_, it)| it.tasks.large().any(|task| has_room(task, it)))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
-    fn soonest_for(&self, task: &Task) -> Option<WorkerId> {
+    fn soonest_for(&self, task: &Task, standings: &Standings) -> Option<WorkerId> {
         let ranked = self.live.iter().filter_map(|(&worker, identity)| {
             let is_shunned = task.born.away && task.born.worker() == worker;
             // Among equals, whoever was given least so far, so that they spread out.
             let room = (identity.free_slots(), Reverse(identity.tasks.delivered()));
-            Some((!is_shunned, identity.prospect(task)?, room, worker))
+            let risk = Reverse(identity.risk(task, standings));
+            let first = task.keeps_away().then_some(risk);
+            Some((first, !is_shunned, identity.prospect(task)?, risk, room, worker))
         });
         ranked.max().map(|(.., worker)| worker)
     }
@@ -68,8 +78,8 @@ impl Identity {
         i64::from(self.profile.slots) - i64::from(self.load().tasks) - extra as i64
     }
 
-    fn prospect(&self, task: &Task) -> Option<Prospect> {
-        if self.demand.want == 0 || !self.can_run(task) {
+    pub(super) fn prospect(&self, task: &Task) -> Option<Prospect> {
+        if self.demand.want == 0 || !self.takes(task) {
             return None;
         }
         let size = self.profile.size();

@@ -24,6 +24,8 @@ use super::task::Task;
 /// A status lists no more waits than this, and no more other shapes in each.
 const MAX_LISTED: usize = 100;
 const MAX_OTHERS: usize = 4;
+/// Finding the place for another try takes about as long as moving so many tasks.
+const AIM_UNITS: usize = 8;
 
 impl Bank {
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
@@ -43,8 +45,13 @@ impl Bank {
         }
     }
 
-    /// Has a task that was waiting already, here or at another bank, go on waiting here.
+    /// Has a task that was waiting already, here or at another bank, go on waiting here. One that
+    /// has failed takes its [next step](super::retries::Next).
     pub(super) fn keep(&mut self, mut task: Task) {
+        let next = task.history.as_mut().and_then(|history| history.next.take());
+        if let Some(next) = next.filter(|_| !self.cancelled.covers(&task.label())) {
+            return self.go_on(next, task);
+        }
         if self.queues.hands_out(task.class()) || self.cancelled.covers(&task.label()) {
             return self.place_here(Place::Anywhere, task);
         }
@@ -164,7 +171,12 @@ impl Bank {
                 self.queues.pop_displaced(&self.cancelled, &mut budget, &mut self.deferred)
         {
             // A spill counts every share too. It must keep up with this, or memory would fill.
-            budget.spend(task.shares().count(), task.payload.len());
+            let aim = if task.history.as_ref().is_some_and(|it| it.next.is_some()) {
+                AIM_UNITS
+            } else {
+                0
+            };
+            budget.spend(task.shares().count() + aim, task.payload.len());
             self.keep(task);
         }
     }

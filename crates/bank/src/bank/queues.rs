@@ -22,6 +22,7 @@ use super::deferred::{Budget, DeferredWork};
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
 use super::ready_queue::ReadyQueue;
+use super::set_aside::SetAside;
 use super::sizes::MemorySize;
 use super::spill::Spill;
 use super::task::Task;
@@ -59,6 +60,8 @@ pub(crate) struct Queues {
     spill_above: Option<usize>,
     /// Whether a worker or a route has changed in this entry.
     is_stale: bool,
+    #[serde(default)]
+    pub(super) set_aside: SetAside,
 }
 
 impl Queues {
@@ -159,6 +162,11 @@ impl Queues {
 
     /// Every queue, those whose tasks are on their way to another included.
     pub(super) fn all(&self) -> impl Iterator<Item = &ReadyQueue> {
+        self.waiting().chain(self.set_aside.iter())
+    }
+
+    /// All but those that are set aside.
+    pub(super) fn waiting(&self) -> impl Iterator<Item = &ReadyQueue> {
         self.by_class()
             .map(|(_, tasks)| tasks)
             .chain(&self.displaced)
@@ -171,6 +179,7 @@ impl Queues {
             .chain(self.large.values_mut())
             .chain(&mut self.displaced)
             .chain([&mut self.common, &mut self.unsorted])
+            .chain(self.set_aside.iter_mut())
     }
 
     /// The queues that small tasks are handed out from, each with its kind unless it is the common one.
@@ -188,6 +197,21 @@ impl Queues {
             .values_mut()
             .chain(self.large.values_mut())
             .chain([&mut self.common, &mut self.unsorted])
+            .chain(self.set_aside.iter_mut())
+    }
+
+    /// The same without those that are set aside.
+    pub(super) fn ready_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
+        self.by_kind
+            .values_mut()
+            .chain(self.large.values_mut())
+            .chain([&mut self.common, &mut self.unsorted])
+    }
+
+    /// Displaces the tasks whose pause is over.
+    pub(super) fn end_pauses(&mut self, now_ms: u64) {
+        // The last moves first, so in a long outage the oldest would never move if these went there.
+        self.displaced.splice(..0, self.set_aside.take_due(now_ms));
     }
 
     pub(super) fn push(&mut self, task: Task) {
@@ -226,7 +250,7 @@ impl Queues {
         budget: &mut Budget,
     ) -> Vec<Task> {
         let mut taken = Vec::new();
-        for queue in self.iter_mut() {
+        for queue in self.ready_mut() {
             let wanted = most - taken.len();
             for _ in 0..queue.count(job, above, wanted).min(wanted) {
                 if budget.is_spent() && !taken.is_empty() {
@@ -299,7 +323,7 @@ impl Queues {
 
     /// Displaces the tasks that lie on disk among `fewest` or more cancelled ones, which then need not be read.
     pub(super) fn displace_to_sift(&mut self, cancelled: &Cancelled, fewest: usize) {
-        let spills = self.iter_mut().filter_map(|it| it.take_spills_to_sift(cancelled, fewest));
+        let spills = self.ready_mut().filter_map(|it| it.take_spills_to_sift(cancelled, fewest));
         let spills = Vec::from_iter(spills);
         self.displaced.extend(spills);
     }
@@ -359,6 +383,7 @@ impl Queues {
             self.by_class()
                 .map(|(_, tasks)| tasks)
                 .chain([&self.common, &self.unsorted])
+                .chain(self.set_aside.iter())
                 .enumerate()
         };
         if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {

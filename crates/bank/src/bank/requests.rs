@@ -155,6 +155,7 @@ impl Bank {
         let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
         self.jobs.open(id, name, first_task, self.events.unix_ms);
+        self.jobs.start_clock(id, self.clock.now_ms());
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);
         Ok(Reply::Job(id))

@@ -3,17 +3,22 @@
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::commit::{OFTEN_HINDERED, first_line};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::mark::Mark;
 use allback_protocol::size::{Class, Needs};
+use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
+use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
+use allback_sched::retry::Tries;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
+use super::retries::Next;
 use super::sizes::{CLEANUPS, MemorySize};
 
 /// After this many fences, people are told of a task.
@@ -21,6 +26,10 @@ const SUSPECT_FENCES: u32 = 3;
 /// A task that ran beside so many crashes may be causing them, on other tasks' threads. After one, it
 /// would cost too much: a worker's hundreds of tasks would each run alone for any ordinary crash.
 const SUSPECT_CRASHES_BESIDE: u32 = 2;
+/// People are told of a task that has erred so often. One that is given up after a second has fewer errors.
+const OFTEN_ERRED: u32 = 12;
+/// About the memory that the history of a task takes once it has erred, without the error.
+const HISTORY_BYTES: usize = 384;
 
 /// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +99,17 @@ pub(crate) struct History {
     /// What it needs of a worker, but for being a suspect. Few need anything, so its slots are kept here too.
     #[serde(default)]
     pub needs: Needs,
+    #[serde(default)]
+    pub tries: Tries,
+    #[serde(default)]
+    pub next: Option<Next>,
+    /// Whether it would have been given up for its crashes, had they not been where they were.
+    #[serde(default)]
+    pub is_reprieved: bool,
+    /// The start of its last error, or all of it once the task may be given up. It is part of the task's size, so
+    /// it must not change while a queue or a worker has that.
+    #[serde(default)]
+    pub error: String,
 }
 
 /// A task, and where it would like to run.
@@ -165,7 +185,9 @@ impl Task {
     pub fn memory_size(&self) -> MemorySize {
         let shares = FRONTIER_SHARE_BYTES * self.tables.len();
         let job = if self.is_cleanup() { CLEANUPS } else { self.job() };
-        (job, FRONTIER_TASK_BYTES + shares + self.payload.len())
+        let erred = self.history.as_ref().filter(|it| !it.error.is_empty());
+        let history = erred.map_or(0, |it| HISTORY_BYTES + it.error.len());
+        (job, FRONTIER_TASK_BYTES + shares + self.payload.len() + history)
     }
 
     pub fn scope(&self) -> Option<ScopeId> {
@@ -224,6 +246,26 @@ impl Task {
     /// How many of its runs were stopped through no fault of its own.
     pub fn hindered(&self) -> u32 {
         self.history.as_ref().map_or(0, |history| history.hindered.0)
+    }
+
+    /// What people should know of it, if it keeps failing.
+    pub fn trouble(&self) -> Option<Need> {
+        let History { errors, error, hindered: (runs, reason), .. } = self.history.as_deref()?;
+        if *errors >= OFTEN_ERRED {
+            return Some(Need::Success { errors: *errors, reason: first_line(error) });
+        }
+        (*runs >= OFTEN_HINDERED.into())
+            .then(|| Need::Unhindered { runs: *runs, reason: reason.clone() })
+    }
+
+    /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to
+    /// empty, so it waits only once it has had all its crashes in too few places.
+    pub fn keeps_away(&self) -> bool {
+        self.history.as_ref().is_some_and(|it| it.crashes == 0 || it.is_reprieved)
+    }
+
+    pub fn sort(&self) -> Sort {
+        Sort::of(self.job(), self.kind)
     }
 
     /// How many names it has flushed, in all of its runs.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Crowding, FromBank};
 use allback_protocol::pace::Pace;
+use allback_protocol::standing::Sort;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
@@ -47,6 +48,8 @@ pub(super) struct WorkerLink {
     pub throttled: Vec<JobId>,
     /// Those that it was last told to send no results ahead for.
     pub crowding: Crowding,
+    /// The sorts of task that it was last told not to start.
+    pub barred: Vec<Sort>,
     /// The prompts of its remote calls that it has been told of.
     pub prompts: u64,
     /// What it has been told of the feeds. One that takes loans first says how far it has heard.

@@ -26,7 +26,12 @@ impl Leader {
         if self.balance.poll_timeout() > now {
             return;
         }
-        let workers = state.bank.identities.live.iter().map(|(&worker, it)| (worker, it.load()));
+        let workers = state
+            .bank
+            .identities
+            .live
+            .iter()
+            .map(|(&worker, it)| (worker, state.bank.usable_load(it)));
         let mut survey = Survey::new(
             workers,
             state.bank.queues.ready(&state.bank.throttle) as u64,

@@ -47,6 +47,8 @@ pub(super) struct Proposals {
     /// Until then, only an entry that is full or catches up on deferred work is proposed.
     linger_until: Time,
     proposed_at: Time,
+    /// Whether this leader has told the bank its time yet.
+    has_told_time: bool,
     paces: PerLane<Pace>,
     /// How many batches each lane had sealed after the last entry.
     sealed: PerLane<u64>,
@@ -78,6 +80,7 @@ impl Proposals {
             in_flight,
             linger_until,
             proposed_at,
+            has_told_time: false,
             paces: Default::default(),
             sealed,
         }
@@ -116,6 +119,9 @@ impl Proposals {
             self.linger_until = now + most.min(LINGER * next_entry.callers.saturating_sub(1));
         }
         let mut entry = Vec::with_capacity(next_entry.commands.len() + 16);
+        if !std::mem::replace(&mut self.has_told_time, true) {
+            codec::append(&mut entry, &Command::NewClock);
+        }
         codec::append(&mut entry, &Command::Clock { unix_ms });
         entry.append(&mut next_entry.commands);
         for lane in
@@ -139,7 +145,13 @@ impl Proposals {
                 let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
                 let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
                 let tick = (!bank.pauses.is_empty()).then(|| self.proposed_at + PAUSE_TICK);
-                seals.chain(tick).min().map_or(Time::MAX, |due_at| due_at.max(self.linger_until))
+                let wake =
+                    bank.wakes_in_ms().map(|ms| self.proposed_at + Duration::from_millis(ms));
+                seals
+                    .chain(tick)
+                    .chain(wake)
+                    .min()
+                    .map_or(Time::MAX, |due_at| due_at.max(self.linger_until))
             }
             None => Time::MAX,
         }

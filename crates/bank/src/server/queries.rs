@@ -244,6 +244,7 @@ impl Leader {
             tasks: identity.held().into(),
             stuck: self.workers.get(&id).and_then(|it| it.line.as_ref()).map_or(0, |it| it.stuck),
             handles: identity.kept(),
+            barred: bank.bars(id),
             usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
         });
         let workers: Vec<_> = workers.collect();

@@ -6,8 +6,8 @@ use allback_protocol::wait::{Need, Wait};
 use super::ServerState;
 use super::leader::Leader;
 
-/// A bank names the hindered tasks of so many jobs.
-const MAX_HINDERED: usize = 20;
+/// A bank names the failing tasks of so many jobs.
+const MAX_TROUBLED: usize = 20;
 
 /// Lists are cut short, so whoever wants `only` what may hold up one account must say so here.
 pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) -> Vec<Wait> {
@@ -22,10 +22,9 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
         waits.push(Wait::of_bank(state.bank.id, Need::AnyWorker));
     }
     waits.extend(state.bank.unmatched(only));
-    let hindered = state.bank.identities.hindered().into_iter();
-    let hindered = hindered.filter(|(job, _)| only.is_none_or(|it| it == *job));
-    for (job, (runs, reason)) in hindered.take(MAX_HINDERED) {
-        let need = Need::Unhindered { runs: *runs, reason: reason.clone() };
+    let troubles = state.bank.troubles().into_iter();
+    let troubles = troubles.filter(|(job, _)| only.is_none_or(|it| it == *job));
+    for (job, need) in troubles.take(MAX_TROUBLED) {
         waits.push(Wait { bank: state.bank.id, account: Some(job), need });
     }
     waits.extend(leader.placer.shortage().map(|need| Wait::of_bank(state.bank.id, need)));

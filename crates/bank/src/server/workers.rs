@@ -44,6 +44,7 @@ impl Leader {
             watcher: Default::default(),
             throttled: Vec::new(),
             crowding: Default::default(),
+            barred: Vec::new(),
             prompts: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
@@ -209,7 +210,7 @@ impl Leader {
 
     /// Has large tasks go where they can start at once.
     pub fn move_large_tasks(&self, state: &mut ServerState) {
-        for worker in state.bank.identities.crowded() {
+        for worker in state.bank.identities.crowded(&state.bank.standings) {
             if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
                 state.links.send(link, &FromBank::ShedLarge);
             }
@@ -242,6 +243,11 @@ impl Leader {
                         if has_secret && identity.revoked_before < bank.revoked_nodes() {
                             links.send(line.link, &FromBank::Rejoin);
                         }
+                    }
+                    // This comes before the deliveries of a trial, which the worker would hand back otherwise.
+                    if !identity.standing.barred().eq(line.barred.iter().copied()) {
+                        line.barred = identity.standing.barred().collect();
+                        links.send(line.link, &FromBank::Barred(line.barred.clone()));
                     }
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {

@@ -55,6 +55,10 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     for (b, bank) in cluster.banks.iter().enumerate() {
         for (w, worker) in bank.workers.iter().enumerate() {
             json["banks"][b]["workers"][w]["id"] = worker.id.to_string().into();
+            for (n, bar) in worker.barred.iter().enumerate() {
+                let job = bar.job.map(|job| job.to_string());
+                json["banks"][b]["workers"][w]["barred"][n]["job"] = job.into();
+            }
         }
         for (f, fence) in bank.fences.iter().enumerate() {
             json["banks"][b]["fences"][f]["worker"] = fence.worker.to_string().into();
@@ -123,6 +127,7 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let stuck @ 1.. = workers.map(|worker| u64::from(worker.stuck)).sum() {
         text += &format!("\nSlots of tasks that were stopped and do not return: {}.", count(stuck));
     }
+    text.extend(cluster.barred_lines().into_iter().map(|line| format!("\n{}", one_line(line))));
     let replicas = cluster.banks.iter().flat_map(|bank| &bank.replicas);
     for replica in replicas.filter(|replica| replica.is_short_of_room) {
         text += &format!("\nThe disk of the replica at {} is nearly full.", replica.address);

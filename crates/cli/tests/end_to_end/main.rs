@@ -16,6 +16,7 @@ mod docs;
 mod duplicate_disks;
 mod early_results;
 mod explain;
+mod failures;
 mod forged_records;
 mod full_log;
 mod goals;

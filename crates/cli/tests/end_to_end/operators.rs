@@ -62,6 +62,7 @@ fn four_thousand_workers_fit_on_a_screen_and_the_sick_bank_stands_out() {
     let real = Up::new(&turn, "--banks 1 --workers 1").client().status().unwrap().banks.remove(0);
     let worker = |bank, serial| WorkerStatus {
         stuck: 0,
+        barred: Vec::new(),
         id: WorkerId { bank, serial },
         host: format!("host-{bank}-{}", serial / 10),
         ..real.workers[0].clone()

@@ -41,6 +41,7 @@ fn worker_program() {
             .task::<Search>()
             .task::<Greed>()
             .task::<crate::odd_uses::Odd>()
+            .task::<crate::failures::Cube>()
             .task::<Emitter>()
             .task::<Growth>()
             .task::<Bid>()

@@ -73,6 +73,11 @@ fn calm_weather_takes_no_less_than_its_bound() {
 }
 
 #[test]
+fn a_search_outlasts_broken_machines_and_an_outage() {
+    weather("broken,outage");
+}
+
+#[test]
 fn shapes_give_the_answers_of_their_walks() {
     // These seeds have small tables, and between them every kind of scope, of key and of read.
     let turn = Turn::take();

@@ -16,6 +16,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::standing::Blame;
 use allback_protocol::task::{Place, Tally};
 
 use super::speculative::CLAIM_BYTES;
@@ -42,7 +43,7 @@ pub(crate) struct Holds {
 pub(crate) enum Step {
     Offer(Emitted),
     Stage(Staging),
-    Fail(String),
+    Fail(Blame, String),
     PassTo(Place),
 }
 
@@ -282,7 +283,7 @@ impl Tasks {
             && match step {
                 Step::Offer(_) => self.has_room_at(*at),
                 Step::Stage(_) => self.held[*at].speculation.is_none(),
-                Step::Fail(_) | Step::PassTo(_) => true,
+                Step::Fail(..) | Step::PassTo(_) => true,
             }
     }
 
@@ -290,9 +291,9 @@ impl Tasks {
         match step {
             Step::Offer(offer) => self.add_offer(at, offer),
             Step::Stage(staging) => self.staging.push_back(staging),
-            Step::Fail(error) => {
+            Step::Fail(blame, error) => {
                 self.claim(at, now);
-                self.changes_in(self.held[at].speculation).add_error(at, error);
+                self.changes_in(self.held[at].speculation).add_error(at, blame, error);
             }
             Step::PassTo(place) => self.pass_to(at, place),
         }
@@ -316,7 +317,7 @@ impl Step {
         let (offer, staging) = match self {
             Step::Offer(offer) => (Some(offer), None),
             Step::Stage(staging) => (None, Some(staging)),
-            Step::Fail(_) | Step::PassTo(_) => (None, None),
+            Step::Fail(..) | Step::PassTo(_) => (None, None),
         };
         let results = staging.into_iter().flat_map(|it| &it.emitted).chain(offer);
         let children = staging.into_iter().flat_map(|it| &it.children);

@@ -88,7 +88,7 @@ fn a_cancelled_run_keeps_its_slot_and_never_finishes() {
 
 #[test]
 fn a_task_that_rests_does_not_wait_behind_cancelled_ones() {
-    let (mut tasks, mut backoff) = (Tasks::new(0, TaskTypes::default()), Backoff::new(0));
+    let (mut tasks, mut backoff) = (Tasks::new(0, TaskTypes::default()), Backoff::default());
     let (outside, scope) = (label(job(0), 0), job(1));
     let inside = Label { scope: Some(scope), ..outside };
     for (n, label) in (0..).zip([inside, inside, inside, outside]) {

@@ -122,7 +122,7 @@ impl Worker {
 
     /// How far that is from the number of tasks that the bank will have here after this commit.
     fn extra_load(&self) -> i32 {
-        let stuck = (self.tasks.holds().len() + self.backoff.len()).saturating_sub(MAX_HELD);
+        let stuck = self.tasks.holds().len().saturating_sub(MAX_HELD);
         (self.load() + stuck) as i32 - self.tasks.outside_speculations() as i32
     }
 

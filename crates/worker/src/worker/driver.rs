@@ -27,6 +27,7 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
                 self.tasks.set_throttled(Vec::new());
+                self.tasks.set_barred(Vec::new());
                 self.crowding = Default::default();
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
@@ -78,6 +79,7 @@ impl Worker {
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
             Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
+            Some(FromBank::Barred(sorts)) => self.tasks.set_barred(sorts),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.summary_at = now;
@@ -120,8 +122,6 @@ impl Worker {
         self.enforce_limits(now);
         self.tasks.tend_room(|at| !self.waits.is_out(at), now);
         self.resume_senders();
-        let until = if self.lifecycle.is_working() { now } else { Time::MAX };
-        self.backoff.hand_back(&mut self.tasks, until, now);
         let me = self.session.id().filter(|_| self.lifecycle.is_working());
         self.backoff.end_rests(&mut self.tasks, me, now);
         self.lifecycle.handle_timeout(now);
@@ -221,7 +221,7 @@ impl Worker {
                 self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
             self.was_fed |= !task.keyed;
-            if self.cancellations.covers(&task.label) {
+            if self.cancellations.covers(&task.label) || self.tasks.is_barred(&task.label) {
                 self.tasks.refuse(id);
             } else {
                 self.tasks.deliver(id, task);

@@ -177,7 +177,7 @@ impl Worker {
         Worker {
             tasks: Tasks::new(profile.nonce, profile.types.clone()).with_size(profile.size()),
             away_key: profile.nonce,
-            backoff: Backoff::new(!profile.nonce),
+            backoff: Backoff::default(),
             fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),

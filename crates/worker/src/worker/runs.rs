@@ -3,6 +3,7 @@
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
+use allback_protocol::standing::Blame;
 use allback_sched::{Occupancy, Outlets, Situation};
 
 use super::{Event, Outcome, Worker};
@@ -122,6 +123,7 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
+            self.tasks.note_success(at, effects.tally.finished);
             if self.tasks[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
                 let label = self.tasks[at].call.label;
@@ -157,6 +159,7 @@ impl Worker {
         let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
+        self.tasks.note_success(at, effects.tally.finished);
         self.timing.record_start(now);
         found_families(&mut effects.children, Some(&mut next));
         let run = self.tasks.hand_over(at, effects, next, now);
@@ -165,20 +168,12 @@ impl Worker {
         run
     }
 
-    /// The task erred. It will run again, but this counts toward failing its job.
-    pub fn fail(&mut self, run: Run, mut error: String, now: Time) {
-        if let Some((at, _)) = self.tasks.stop(run, None) {
+    /// The run has failed. Its bank decides when and where the task runs again, if at all.
+    pub fn fail(&mut self, run: Run, blame: Blame, mut error: String, now: Time) {
+        if let Some((at, since)) = self.tasks.stop(run, None) {
+            self.tasks.note_failure(at, now.saturating_sub(since));
             limits::shorten(&mut error);
-            self.tasks.take_step(at, Step::Fail(error), now);
-        }
-        self.settle_loans(now);
-    }
-
-    /// The task could not run through no fault of its own, for this `reason`. It will run again, on
-    /// another worker if there is one, and after a wait if this keeps happening.
-    pub fn give_up(&mut self, run: Run, reason: String, now: Time) {
-        if let Some((at, _)) = self.tasks.stop(run, None) {
-            self.backoff.add(&mut self.tasks, at, reason, now);
+            self.tasks.take_step(at, Step::Fail(blame, error), now);
         }
         self.settle_loans(now);
     }

@@ -1,0 +1,176 @@
+//! What becomes of a task whose run has failed. The [policy](allback_sched::retry) is the scheduler's.
+//!
+//! It pauses at its bank, and is then sent where it has not failed yet. Only its job's home knows the job's age,
+//! and so for how long to go on. A task that seems to have had enough goes there to be judged.
+
+use allback_protocol::commit::first_line;
+use allback_protocol::fleet::mix;
+use allback_protocol::limits::shorten;
+use allback_protocol::message::Lane;
+use allback_protocol::standing::{Blame, FailedRun};
+use allback_protocol::task::Place;
+use allback_protocol::{BankId, WorkerId};
+use allback_sched::tuning::RETRY_LOOKS;
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::channel::Item;
+use super::queues::banks_that_run;
+use super::task::Task;
+use super::task_report::{Failure, TaskReport};
+
+/// A worker is sent so many tasks to try again beyond twice what it wants. What it holds cannot go to disk.
+const SPARE_ROOM: u32 = 256;
+
+/// What is next for a task that has failed, once it is out of the queue or channel that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Next {
+    /// A try, at whichever bank is best.
+    Try,
+    /// A try at this bank. If it could be sent on, it might go round for ever.
+    TryHere,
+    /// It is given up, unless its job has run for so long that it deserves more tries.
+    Judgement,
+    /// It is given up.
+    End,
+}
+
+impl Bank {
+    /// Takes a task whose `run` has failed on `worker`.
+    pub(super) fn retry(&mut self, worker: WorkerId, mut task: Task, run: FailedRun) {
+        let FailedRun { blame, mut error, ran_ms, .. } = run;
+        shorten(&mut error);
+        if self.cancelled.covers(&task.label()) {
+            return self.drop_task(task);
+        }
+        let (site, sort, now_ms) = (self.site_of(worker), task.sort(), self.clock.now_ms());
+        let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
+        let history = task.history.get_or_insert_default();
+        match blame {
+            Blame::Nobody | Blame::Final => {}
+            _ if history.tries.reflects_on(site) => {
+                self.standings.note_failure(site, sort, &line, now_ms)
+            }
+            _ => self.standings.note_repeated_failure(site, sort),
+        }
+        let mut weighed = false;
+        match blame {
+            Blame::Final => return self.fail_for_good(task, error),
+            Blame::Worker | Blame::Nobody => {
+                history.tries.note_site(site);
+                history.hindered = (history.hindered.0.saturating_add(1), line);
+            }
+            Blame::Task => {
+                history.errors = history.errors.saturating_add(1);
+                history.tries.note_time(self.id, now_ms);
+                weighed = history.tries.note_error(site, repute, ran_ms.into());
+                if weighed && history.tries.are_enough(self.rules.max_attempts) {
+                    history.error = error;
+                    return self.go_on(Next::Judgement, task);
+                }
+                history.error = line;
+                self.count_requeued(&mut task);
+            }
+        }
+        self.pause(task, weighed);
+    }
+
+    /// Gives up a task for a `reason` that more tries would not change.
+    pub(super) fn fail_for_good(&mut self, mut task: Task, reason: String) {
+        task.history.get_or_insert_default().error = reason;
+        self.go_on(Next::End, task);
+    }
+
+    pub(super) fn go_on(&mut self, next: Next, mut task: Task) {
+        let job = task.job();
+        let history = task.history.get_or_insert_default();
+        match next {
+            Next::Try | Next::TryHere => self.aim(task, next == Next::Try),
+            _ if job.home() == BankId::FIRST && self.id != BankId::FIRST => {
+                self.send_for(next, BankId::FIRST, task)
+            }
+            Next::Judgement => {
+                history.tries.note_time(self.id, self.clock.now_ms());
+                let age_ms = self.jobs.get(job).map(|job| job.age_ms(self.clock.now_ms()));
+                history.tries.set_span(age_ms.unwrap_or(0));
+                if history.tries.are_enough(self.rules.max_attempts) {
+                    history.error += &format!(" ({} attempts)", history.errors);
+                    return self.go_on(Next::End, task);
+                }
+                history.error = first_line(&history.error);
+                self.count_requeued(&mut task);
+                self.pause(task, false);
+            }
+            Next::End => {
+                let failure = Failure { errors: 0, error: std::mem::take(&mut history.error) };
+                let job = self.abandon(task);
+                self.send_home(TaskReport { failure: Some(failure), ..TaskReport::empty(job) });
+            }
+        }
+    }
+
+    fn pause(&mut self, mut task: Task, weighed: bool) {
+        let history = task.history.get_or_insert_default();
+        let failures = history.errors.saturating_add(history.hindered.0);
+        let until_ms = history.tries.next_at(failures, weighed, self.clock.now_ms());
+        history.next = Some(Next::Try);
+        self.queues.set_aside.pause(task, until_ms);
+    }
+
+    /// Sends a task to the best place for its next try.
+    fn aim(&mut self, mut task: Task, may_leave: bool) {
+        self.draws += 1;
+        let (sort, draw) = (task.sort(), mix(self.draws) as u32 as usize);
+        let class = task.class();
+        let history = task.history.get_or_insert_default();
+        if history.errors > 0 {
+            history.tries.note_time(self.id, self.clock.now_ms());
+        }
+        let tries = &task.history.as_ref().expect("it was just seen").tries;
+        // One that takes no tasks just now counts too, or a sick worker might be taken for the only one.
+        let able = self.identities.scattered(draw).filter(|(_, it)| it.can_run(&task));
+        let choices = able.take(RETRY_LOOKS).filter_map(|(worker, identity)| {
+            let (site, load) = (identity.standing.site?, identity.load());
+            let risk = tries.risk(site, self.standings.repute(site, sort));
+            Some((
+                risk,
+                load.tasks.checked_div(load.demand.width).unwrap_or(u32::MAX),
+                worker,
+                site,
+            ))
+        });
+        let best = choices.min_by_key(|&(risk, rounds_to_wait, ..)| (risk, rounds_to_wait));
+
+        let mut others = Vec::from_iter(banks_that_run(&self.directory, class));
+        let first = draw % others.len().max(1);
+        others.rotate_left(first);
+        let bank = tries.better_bank(self.id, best.map(|(risk, ..)| risk), &others);
+        best.inspect(|&(risk, _, _, site)| {
+            task.history.get_or_insert_default().tries.aim_at(site, risk)
+        });
+        // A bank that is being removed must be done with all but the first.
+        if let Some(bank) = bank.filter(|_| may_leave && self.removal(self.id).is_none()) {
+            return self.send_for(Next::TryHere, bank, task);
+        }
+
+        let identity = best.and_then(|(.., worker, _)| self.identities.live.get_mut(&worker));
+        let identity = identity.filter(|it| {
+            let (keyed, want) = (it.tasks.keyed(), it.demand.want);
+            let fits = !task.is_large() || it.prospect(&task).is_some();
+            fits && want > 0 && keyed.saturating_sub(SPARE_ROOM) / 2 < want && it.takes(&task)
+        });
+        match identity.filter(|_| !self.throttle.holds(task.job())) {
+            Some(identity) => {
+                (task.since, task.is_reader) = (self.events.now(), false);
+                // As a keyed task, it is the last that its worker sheds.
+                identity.tasks.deliver(task, true);
+            }
+            None => self.keep(task),
+        }
+    }
+
+    fn send_for(&mut self, next: Next, bank: BankId, mut task: Task) {
+        task.history.get_or_insert_default().next = Some(next);
+        self.channels.with(bank).push(Lane::Work, &Item::Task(Place::Anywhere, task));
+    }
+}

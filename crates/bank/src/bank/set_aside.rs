@@ -1,0 +1,43 @@
+//! The tasks at a bank that have failed, and are not to be handed out for now.
+//!
+//! They wait in ready queues like any others, so they go to disk, are cancelled and are audited in the same way.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::ready_queue::ReadyQueue;
+use super::task::Task;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SetAside {
+    /// Those between two tries, by when their pause ends.
+    pausing: BTreeMap<u64, ReadyQueue>,
+}
+
+impl SetAside {
+    pub(super) fn iter(&self) -> impl Iterator<Item = &ReadyQueue> {
+        self.pausing.values()
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
+        self.pausing.values_mut()
+    }
+
+    pub(super) fn pausing(&self) -> impl Iterator<Item = &ReadyQueue> {
+        self.pausing.values()
+    }
+
+    pub(super) fn pause(&mut self, task: Task, until_ms: u64) {
+        self.pausing.entry(until_ms).or_default().push(&task.label(), task);
+    }
+
+    /// When the next pause ends.
+    pub(super) fn due_at(&self) -> Option<u64> {
+        self.pausing.keys().next().copied()
+    }
+
+    pub(super) fn take_due(&mut self, now_ms: u64) -> impl Iterator<Item = ReadyQueue> {
+        self.pausing.extract_if(..=now_ms, |_, _| true).map(|(_, tasks)| tasks)
+    }
+}

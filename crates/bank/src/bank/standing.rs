@@ -1,0 +1,177 @@
+//! Gathers the evidence for each worker's [standing](allback_sched::standing), and rations the doubted ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_protocol::WorkerId;
+use allback_protocol::commit::WorkerDemand;
+use allback_protocol::message::Lane;
+use allback_protocol::standing::{Bar, Sort, Successes};
+use allback_sched::balance::WorkerLoad;
+use allback_sched::retry::{Risk, Site};
+use allback_sched::standing::{Ration, Repute, Standings};
+use allback_sched::tuning::MOST_REFUTED;
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::channel::Item;
+use super::identities::Identity;
+use super::task::{History, Task};
+
+/// So many of a queue's next tasks are passed over in search of one that a doubted worker may have.
+const MAX_PASSED_OVER: usize = 8;
+/// For this long after that, nobody is asked to shed tasks for its idle slots.
+const PASSED_OVER_MS: u64 = 250;
+/// One in so many of the tasks that a worker is given may be of a sort for which it is on trial.
+const TRIAL_EVERY: u64 = 2;
+
+/// What placement must know of one worker's standing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// A client has none.
+    pub(super) site: Option<Site>,
+    rations: Vec<(Sort, Ration)>,
+    /// When there last were tasks for its free slots, and it could have none of them.
+    passed_over_ms: Option<u64>,
+}
+
+impl Standing {
+    pub fn is_doubted(&self) -> bool {
+        !self.rations.is_empty()
+    }
+
+    /// The sorts of task that it must not start.
+    pub fn barred(&self) -> impl Iterator<Item = Sort> {
+        self.rations.iter().filter(|(_, ration)| *ration == Ration::Out).map(|(sort, _)| *sort)
+    }
+}
+
+impl Identity {
+    /// That of trying `task` here, if it has failed before.
+    pub(super) fn risk(&self, task: &Task, standings: &Standings) -> Option<Risk> {
+        let (tries, site) = (&task.history.as_ref()?.tries, self.standing.site?);
+        (!tries.sites().is_empty()).then(|| tries.risk(site, standings.repute(site, task.sort())))
+    }
+
+    /// Whether it can run `task`, and its standing allows it one more of that sort.
+    pub(super) fn takes(&self, task: &Task) -> bool {
+        // A worker that is kept full of other sorts has no free slot, and must be able to clear itself too.
+        let has_turn =
+            || self.load().has_free_slot() || self.tasks.delivered().is_multiple_of(TRIAL_EVERY);
+        let allows = |&(sort, ration): &(Sort, Ration)| {
+            sort != task.sort() || ration == Ration::Trial && has_turn()
+        };
+        self.can_run(task) && self.standing.rations.iter().all(allows)
+    }
+}
+
+impl Bank {
+    /// In how many milliseconds the bank needs an entry, to end a pause or a spell.
+    pub(crate) fn wakes_in_ms(&self) -> Option<u64> {
+        let times = self.queues.set_aside.due_at().into_iter().chain(self.standings.review_at());
+        Some(times.min()?.saturating_sub(self.clock.now_ms()))
+    }
+
+    /// What is proven against a worker.
+    pub fn bars(&self, worker: WorkerId) -> Vec<Bar> {
+        let Some(identity) = self.identities.live.get(&worker) else { return Vec::new() };
+        let flaws = identity.standing.site.into_iter().flat_map(|site| self.standings.flaws(site));
+        let bars = flaws.filter_map(|(Sort { kind, job }, flaw, reason)| {
+            let (_, name) = identity.profile.types.iter().find(|(known, _)| *known == kind)?;
+            Some(Bar { task_type: name.into(), job, flaw, reason })
+        });
+        // A type has a second kind, for first tasks in JSON, and two equal series would spoil the metrics.
+        let by_type = bars.map(|bar| ((bar.task_type.clone(), bar.job), bar));
+        BTreeMap::from_iter(by_type).into_values().collect()
+    }
+
+    /// A worker's load, without the slots that are idle because it may not have the tasks that there are.
+    /// Others would shed tasks for those without end, and other banks would not be given them.
+    pub(crate) fn usable_load(&self, identity: &Identity) -> WorkerLoad {
+        let (load, Standing { passed_over_ms, .. }) = (identity.load(), &identity.standing);
+        if passed_over_ms.is_none_or(|at| self.clock.now_ms() >= at + PASSED_OVER_MS) {
+            return load;
+        }
+        let width = load.demand.width.min(load.tasks);
+        WorkerLoad { demand: WorkerDemand { width, want: width }, ..load }
+    }
+
+    /// Where a live worker is. A newcomer takes over the site, and so the standing, of the one that it replaces.
+    pub(super) fn site_of(&mut self, worker: WorkerId) -> Site {
+        let live = &mut self.identities.live;
+        live[&worker].standing.site.unwrap_or_else(|| {
+            let profile = &live[&worker].profile;
+            let beside = live.values().filter(|it| it.profile.host == profile.host);
+            let taken: BTreeSet<_> = beside.flat_map(|it| it.standing.site).collect();
+            let site = Site::new(self.id, profile, |site| !taken.contains(site));
+            let standing = &mut live.get_mut(&worker).expect("it was just seen").standing;
+            (standing.site, standing.rations) = (Some(site), self.standings.rations(site));
+            site
+        })
+    }
+
+    /// Notes what has finished on a worker. Of those, the `retried` had failed before.
+    pub(super) fn note_successes(
+        &mut self,
+        worker: WorkerId,
+        all: Vec<Successes>,
+        retried: Vec<(Sort, Box<History>)>,
+    ) {
+        for successes in all {
+            let site = self.site_of(worker);
+            self.standings.note_successes(site, successes, self.clock.now_ms());
+        }
+        for (sort, history) in retried {
+            let (here, sites) = (self.site_of(worker), history.tries.sites());
+            // If it has succeeded where it had failed, the place was not the cause.
+            if sites.contains(&here) || sites.len() > MOST_REFUTED {
+                continue;
+            }
+            let is_spotless = self.standings.repute(here, sort) == Repute::Spotless;
+            for &site in sites {
+                if site.bank == self.id {
+                    self.standings.note_success_elsewhere(site, sort, is_spotless);
+                } else if self.directory.get(site.bank).is_some_and(|route| route.reachable) {
+                    let item = Item::SuccessElsewhere(site, sort, is_spotless);
+                    self.channels.with(site.bank).push(Lane::Credit, &item);
+                }
+            }
+        }
+    }
+
+    pub(super) fn review_standings(&mut self) {
+        let takers = |sort: Sort| {
+            let open = self.identities.live.values().filter(|it| it.demand.want > 0);
+            let able = open.filter(|it| it.profile.types.contains(sort.kind));
+            able.filter_map(|it| it.standing.site).collect()
+        };
+        if !self.standings.review(takers, self.clock.now_ms()) {
+            return;
+        }
+        for Identity { standing, .. } in self.identities.live.values_mut() {
+            standing.rations = standing.site.map_or(Vec::new(), |it| self.standings.rations(it));
+            standing.passed_over_ms.take_if(|_| standing.rations.is_empty());
+        }
+    }
+
+    /// Fills the doubted workers up to `limit`, with what the others have left and they may have.
+    pub(super) fn feed_doubted(&mut self, limit: impl Fn(&Identity) -> u32) {
+        if self.standings.review_at().is_none() {
+            return;
+        }
+        for identity in self.identities.live.values_mut().filter(|it| it.standing.is_doubted()) {
+            for (kind, tasks) in self.queues.by_kind_mut() {
+                let mut passed_over = Vec::new();
+                while kind.is_none_or(|kind| identity.profile.types.contains(kind))
+                    && identity.load().tasks < limit(identity)
+                    && passed_over.len() < MAX_PASSED_OVER
+                    && let Some(task) = tasks.pop_ready(&self.throttle)
+                {
+                    let takes = identity.takes(&task);
+                    identity.standing.passed_over_ms = (!takes).then_some(self.clock.now_ms());
+                    if takes { identity.tasks.deliver(task, false) } else { passed_over.push(task) }
+                }
+                passed_over.into_iter().rev().for_each(|task| tasks.push(&task.label(), task));
+            }
+        }
+    }
+}

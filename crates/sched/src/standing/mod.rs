@@ -1,0 +1,279 @@
+//! Each worker's **standing** for each sort of task, judged from how its runs go beside those of the others.
+//!
+//! A worker that is **doubted** is out for a spell, and then on trial: it gets a task for each slot. If it
+//! offends again, the next spell is twice as long. The doubt ends as soon as the evidence no longer holds.
+//!
+//! This is part of a bank's replicated state, so it uses whole numbers, and only the time that it is given.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::standing::{Flaw, Sort, Successes};
+use serde::{Deserialize, Serialize};
+
+use crate::retry::Site;
+use crate::tuning::*;
+
+/// Runs are counted in such parts, so that they can fade.
+const ONE: u64 = 256;
+
+/// The standing of one bank's workers.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Standings {
+    by_sort: BTreeMap<Sort, Field>,
+    reviewed_ms: u64,
+    review_at: Option<u64>,
+}
+
+/// How a worker has done with a sort of task, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Repute {
+    /// Hardly any run has failed lately.
+    Spotless,
+    /// Most have succeeded.
+    Sound,
+    /// It has had none.
+    Unknown,
+    /// Many have failed, which may be the tasks' fault.
+    Failing,
+    /// It is out, or on trial.
+    Doubted,
+}
+
+/// How many tasks of a sort a doubted worker gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ration {
+    /// None.
+    Out,
+    /// One for each free slot.
+    Trial,
+}
+
+/// The workers that have run one sort of task.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Field {
+    records: BTreeMap<Site, Record>,
+    heard_ms: u64,
+    /// Whether a review could change anything.
+    is_unsettled: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Record {
+    /// Its latest runs, and how many of those failed.
+    runs: u64,
+    failures: u64,
+    last_error: String,
+    /// Whether none has succeeded since then.
+    has_just_failed: bool,
+    /// Rises when a task that failed here succeeds on a spotless worker, and falls when on any other.
+    refuted: u8,
+    heard_ms: u64,
+    offended_ms: u64,
+    /// Whether that was since the last review.
+    has_offended: bool,
+    doubt: Option<Doubt>,
+    /// How many spells it has been out for, and when the present one began.
+    spells: u32,
+    out_since: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Doubt {
+    /// It fails where most others do not. A sick worker fails thousands of tasks in the time that one takes to
+    /// succeed elsewhere, so it is stopped before there is proof, but not named.
+    Unproven,
+    Proven(Flaw),
+}
+
+impl Standings {
+    /// How the worker at `site` has done.
+    pub fn repute(&self, site: Site, sort: Sort) -> Repute {
+        let record = self.by_sort.get(&sort).and_then(|field| field.records.get(&site));
+        record.map_or(Repute::Unknown, Record::repute)
+    }
+
+    /// Tasks have finished at `site`.
+    pub fn note_successes(&mut self, site: Site, successes: Successes, now_ms: u64) {
+        let record = self.record(site, Sort::of(successes.job, successes.kind), now_ms);
+        record.count(successes.tasks.into(), 0);
+        if record.doubt.is_some() {
+            self.call_for_review();
+        } else if record.repute() == Repute::Spotless {
+            (record.spells, record.refuted) = (0, 0);
+        }
+    }
+
+    /// A task has failed at `site`, with this `error`.
+    pub fn note_failure(&mut self, site: Site, sort: Sort, error: &str, now_ms: u64) {
+        let record = self.record(site, sort, now_ms);
+        record.count(1, 1);
+        error.clone_into(&mut record.last_error);
+        (record.has_offended, record.offended_ms) = (true, now_ms);
+        self.unsettle(sort);
+    }
+
+    /// A task has failed at `site` that says nothing new about it. That ends a trial all the same, or a sick
+    /// worker would be given without end the tasks that it has failed once.
+    pub fn note_repeated_failure(&mut self, site: Site, sort: Sort) {
+        let record = self.by_sort.get_mut(&sort).and_then(|field| field.records.get_mut(&site));
+        if let Some(record) = record.filter(|record| record.doubt.is_some()) {
+            record.has_offended = true;
+            self.unsettle(sort);
+        }
+    }
+
+    /// A task that failed at `site` has succeeded on another worker. Unless that `is_spotless`, such tasks
+    /// fail everywhere now and then, or did so for a while, and that speaks for this one.
+    pub fn note_success_elsewhere(&mut self, site: Site, sort: Sort, is_spotless: bool) {
+        let record = self.by_sort.get_mut(&sort).and_then(|field| field.records.get_mut(&site));
+        let Some(Record { refuted, .. }) = record else { return };
+        *refuted = refuted.saturating_add_signed(if is_spotless { 1 } else { -1 }).min(2 * PROOFS);
+        self.unsettle(sort);
+    }
+
+    /// The worker at `site` has left. Somebody may be mending it, so the next is tried at once.
+    pub fn end_spells(&mut self, site: Site) {
+        let records = self.by_sort.values_mut().filter_map(|field| field.records.get_mut(&site));
+        records.for_each(|record| record.out_since = None);
+    }
+
+    /// When [`Standings::review`] has something to do.
+    pub fn review_at(&self) -> Option<u64> {
+        self.review_at
+    }
+
+    /// Judges anew, if that is due, and says so. `takers` are the workers that would now take a sort of task.
+    pub fn review(&mut self, takers: impl Fn(Sort) -> Vec<Site>, now_ms: u64) -> bool {
+        if now_ms < self.review_at.unwrap_or(self.reviewed_ms + DOUBT_LAPSES_MS) {
+            return false;
+        }
+        (self.reviewed_ms, self.review_at) = (now_ms, None);
+        self.by_sort.retain(|&sort, field| {
+            field.records.retain(|_, record| now_ms < record.heard_ms + STANDING_KEPT_MS);
+            if field.is_unsettled {
+                let next = field.review(&takers(sort), now_ms);
+                field.is_unsettled = next.is_some();
+                self.review_at = self.review_at.into_iter().chain(next).min();
+            }
+            !field.records.is_empty()
+        });
+        true
+    }
+
+    /// The sorts for which the worker at `site` is doubted.
+    pub fn rations(&self, site: Site) -> Vec<(Sort, Ration)> {
+        let ration = |it: &Record| if it.out_since.is_some() { Ration::Out } else { Ration::Trial };
+        self.doubts(site).map(|(sort, record)| (sort, ration(record))).collect()
+    }
+
+    /// What is proven against the worker at `site`, each with the evidence in words.
+    pub fn flaws(&self, site: Site) -> impl Iterator<Item = (Sort, Flaw, String)> {
+        self.doubts(site).filter_map(|(sort, record)| match record.doubt? {
+            Doubt::Unproven => None,
+            Doubt::Proven(flaw @ Flaw::Sick) => Some((sort, flaw, record.last_error.clone())),
+        })
+    }
+
+    fn doubts(&self, site: Site) -> impl Iterator<Item = (Sort, &Record)> {
+        let fields = self.by_sort.iter().filter(|(_, field)| field.is_unsettled);
+        let records = fields.filter_map(move |(&sort, it)| Some((sort, it.records.get(&site)?)));
+        records.filter(|(_, record)| record.doubt.is_some())
+    }
+
+    fn record(&mut self, site: Site, sort: Sort, now_ms: u64) -> &mut Record {
+        if self.by_sort.len() >= SORTS_KEPT && !self.by_sort.contains_key(&sort) {
+            let oldest = self.by_sort.iter().map(|(&sort, field)| (field.heard_ms, sort)).min();
+            self.by_sort.remove(&oldest.expect("there are many").1);
+        }
+        let field = self.by_sort.entry(sort).or_default();
+        let record = field.records.entry(site).or_default();
+        (field.heard_ms, record.heard_ms) = (now_ms, now_ms);
+        record
+    }
+
+    fn unsettle(&mut self, sort: Sort) {
+        self.by_sort.entry(sort).and_modify(|field| field.is_unsettled = true);
+        self.call_for_review();
+    }
+
+    fn call_for_review(&mut self) {
+        let soonest = self.reviewed_ms + REVIEWS_MS.0;
+        self.review_at = Some(self.review_at.map_or(soonest, |at| at.min(soonest)));
+    }
+}
+
+impl Field {
+    /// Says when to look again, if any worker is doubted.
+    fn review(&mut self, takers: &[Site], now_ms: u64) -> Option<u64> {
+        // The lower of two middle ones, so that one of two workers can stand out, and a lone one cannot.
+        let median = |of: fn(&Record) -> u64| {
+            let values = takers.iter().map(|site| self.records.get(site).map_or(0, of));
+            let mut values = Vec::from_iter(values);
+            let middle = values.len().checked_sub(1)? / 2;
+            Some(*values.select_nth_unstable(middle).1)
+        };
+        let usual_share = median(Record::share).unwrap_or(ONE);
+        self.records.values_mut().for_each(|record| record.judge(usual_share, now_ms));
+
+        // With nobody else to run them, tasks must not wait so long that the cluster seems to hang.
+        let is_trusted = |site| self.records.get(site).is_none_or(|it| it.doubt.is_none());
+        let longest = if takers.iter().any(is_trusted) { SPELLS_MS.1 } else { PAUSES_MS.1 };
+        let doubted = self.records.values_mut().filter(|record| record.doubt.is_some());
+        let next = doubted.map(|record| {
+            let spell = (SPELLS_MS.0 << record.spells.saturating_sub(1).min(16)).min(longest);
+            record.out_since.take_if(|since| now_ms >= *since + spell);
+            record.out_since.map_or(u64::MAX, |since| since + spell)
+        });
+        Some(next.min()?.min(now_ms + REVIEWS_MS.1))
+    }
+}
+
+impl Record {
+    fn count(&mut self, runs: u64, failures: u64) {
+        (self.runs, self.failures) = (self.runs + ONE * runs, self.failures + ONE * failures);
+        if self.runs > ONE * RUNS_KEPT {
+            self.failures = self.failures * ONE * RUNS_KEPT / self.runs;
+            self.runs = ONE * RUNS_KEPT;
+        }
+        self.has_just_failed = failures > 0;
+    }
+
+    /// The part of its runs that failed.
+    fn share(&self) -> u64 {
+        ONE * self.failures / self.runs.max(1)
+    }
+
+    fn repute(&self) -> Repute {
+        match self.share() {
+            _ if self.doubt.is_some() => Repute::Doubted,
+            share if share >= ONE / FAILING_PART => Repute::Failing,
+            share if share >= ONE / FAILING_PART / STANDS_OUT => Repute::Sound,
+            _ => Repute::Spotless,
+        }
+    }
+
+    fn judge(&mut self, usual_share: u64, now_ms: u64) {
+        let (has_offended, was_doubted) =
+            (std::mem::take(&mut self.has_offended), self.doubt.is_some());
+        let is_failing =
+            self.share() >= ONE / FAILING_PART && now_ms < self.offended_ms + DOUBT_LAPSES_MS;
+        // After an outage, the last workers to finish a task stand out, though they fail no more.
+        let is_current = has_offended || was_doubted;
+        let stands_out =
+            self.failures >= ONE * FAILURES_UNPROVEN && self.share() >= STANDS_OUT * usual_share;
+        self.doubt = if is_failing && self.refuted >= PROOFS && (is_current || self.has_just_failed)
+        {
+            Some(Doubt::Proven(Flaw::Sick))
+        } else {
+            (is_failing && stands_out && is_current).then_some(Doubt::Unproven)
+        };
+        if self.doubt.is_none() {
+            self.out_since = None;
+        } else if self.out_since.is_none() && (has_offended || !was_doubted) {
+            (self.spells, self.out_since) = (self.spells.saturating_add(1), Some(now_ms));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

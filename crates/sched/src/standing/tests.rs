@@ -1,0 +1,69 @@
+//! Fleets in which every worker that is not out runs a task each 10 ms.
+
+use allback_protocol::fleet::mix;
+use allback_protocol::kind::Kind;
+use allback_protocol::{BankId, JobId};
+
+use super::*;
+use crate::retry::tests::site;
+
+const JOB: JobId = JobId::new(BankId::FIRST, 0);
+const KIND: Kind = Kind::of("task");
+const WORKERS: usize = 12;
+
+/// For how many of each hundred turns each worker is out, in the second of two minutes. A task fails with the
+/// `percent` for its worker and time, and is then tried once on another.
+fn percent_out(percent: impl Fn(usize, u64) -> u64) -> [u64; WORKERS] {
+    let sites: [Site; WORKERS] = std::array::from_fn(|n| site(0, n as u32, 0));
+    let (mut standings, sort, mut out) = (Standings::default(), Sort::of(JOB, KIND), [0; WORKERS]);
+    let mut draws = (0..).map(mix);
+    for now in (0..120_000).step_by(10) {
+        let is_out = sites.map(|site| standings.rations(site) == [(sort, Ration::Out)]);
+        let open = Vec::from_iter((0..WORKERS).filter(|&n| !is_out[n]));
+        for &first in &open {
+            let second = open[draws.next().unwrap() as usize % open.len()];
+            for n in [first, second] {
+                if draws.next().unwrap() % 100 < percent(n, now) {
+                    standings.note_failure(sites[n], sort, "", now);
+                    continue;
+                }
+                standings.note_successes(
+                    sites[n],
+                    Successes { job: JOB, kind: KIND, tasks: 1 },
+                    now,
+                );
+                if n != first {
+                    let is_spotless = standings.repute(sites[n], sort) == Repute::Spotless;
+                    standings.note_success_elsewhere(sites[first], sort, is_spotless);
+                }
+                break;
+            }
+        }
+        standings.review(|_| sites.into(), now);
+        (0..WORKERS).for_each(|n| out[n] += u64::from(is_out[n] && now >= 60_000));
+    }
+    out.map(|turns| turns.div_ceil(60))
+}
+
+#[test]
+fn workers_that_fail_all_tasks_or_only_the_leaves_are_out_even_if_they_are_most() {
+    for (sick, percent) in [(1, 100), (1, 50), (9, 100)] {
+        let out = percent_out(|n, _| if n < sick { percent } else { 0 });
+        let (sick, healthy) = out.split_at(sick);
+        assert!(sick.iter().all(|&it| it > 90) && healthy.iter().all(|&it| it == 0), "{out:?}");
+    }
+}
+
+#[test]
+fn errors_that_are_as_likely_everywhere_keep_nobody_out() {
+    for percent in [1, 5, 10, 20, 30, 50, 90, 100] {
+        let out = percent_out(|_, _| percent);
+        assert!(out.iter().all(|&it| it <= 5), "{percent}%: {out:?}");
+    }
+}
+
+#[test]
+fn nobody_is_out_after_an_outage_and_a_worker_that_has_healed_is_back_within_a_spell() {
+    assert_eq!(percent_out(|_, now| 100 * u64::from((9000..60_000).contains(&now))), [0; WORKERS]);
+    assert_eq!(percent_out(|n, now| 100 * u64::from(n == 0 && now < 40_000)), [0; WORKERS]);
+}

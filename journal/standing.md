@@ -1,0 +1,42 @@
+# A bad machine or a bad task
+
+## The problem
+
+A task had three tries, at once, from the bank's ready queue. That feeds the emptiest worker first, and a worker that fails in microseconds is always the emptiest.
+So one worker of 20 without the solver failed 6 jobs of 6, and so did a service that was down for 0.3 s. `allback bench weather` failed with `broken` and with `outage`.
+
+Errors, hindered runs and crashes each had their own path, and hindered runs had two back-offs: a sleep of 100 ms in the slot, and a list on the worker.
+
+## What we chose
+
+Every failed run goes to the bank in one form, with a blame. The bank pauses the task, and sends it to the place that has least in common with its failures.
+Both of the worker's back-offs are gone. The bank also keeps a standing for each worker and type, from a count of successes in each commit.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where does a task pause? | In ready queues by round due time, so that spills, cancels, audits and retirement cover it. | On its worker: in an outage the whole frontier fails, and a worker cannot spill. Throttling the job: 10,000 bad tasks would stop the rest. |
+| Who knows the job's age? | Its home. A task goes there when a young job's span is over. | A start time in each task: a cost for billions that never fail. |
+| How is a worker kept out? | A short list on its identity, and it is fed last. | Taking the type out of its profile: that moves the whole common queue at each trial, and shipped jobs all share one type. |
+| What clears it? | Its part of failed runs falls below a third. | One success: a worker without the solver succeeds at every inner node of the same type. |
+| What is proof? | Its tasks succeed on a worker that hardly ever fails. Success on any other counts for it. | Any success elsewhere: after an outage that convicts everybody. Comparing with its bank's workers alone: a bank may be a sick zone. |
+| Before proof? | Eight failures, at four times the median's part, stop it. | Any streak of errors: a million bad tasks would slow every worker to a trial now and then. |
+| Whose record is it? | That of a site: bank, domain, host and lowest free seat. | The identity's: a machine that crashes gets a clean one each time. The host's: one worker of several may be misconfigured. |
+| Which clock? | The sum of the steps between one leader's entries. | The wall clock in the entries: the next leader's may be hours off. |
+
+Rejected options were reasoned about, not measured.
+
+## What failed
+
+The simulator's `--weather` found each of these.
+
+- **"Three errors and the span is over."** The verdict then rests on the one try that comes after the span. Two errors in a hiccup and one by chance ended a job, in 2 seeds of 47.
+  Now only errors after the span weigh.
+- **Wall time as the span.** A task that met a sick worker, and then waited in a queue, had used up its span before any outage. Now a wait at most doubles what is spanned.
+- **The least loaded of the workers already tried.** After a hiccup that is the sick one, five times in a row: 9 seeds of 600. Now it is the one tried longest ago: 0 of 600.
+- **A trial of one task for each slot took 147.** A commit counted the tasks that it handed back as still held, so the bank saw a free slot for each error. That was in the released code too, and had fed the black hole.
+
+## Limits
+
+- A worker fails what is in its own queue until its bank's answer comes. Each of those tasks loses one pause.
+- In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
+- A crash still convicts at the third, without a span, since each costs a process. Its tries do go to other places, and count against the site.

@@ -1,0 +1,144 @@
+//! Bad machines and bad tasks, and how the two are told apart.
+
+use allback_protocol::task::Place;
+use allback_sim::{Fault, Health, Mission, Shape, Step, TaskNo, World, ms};
+
+const ALWAYS: u32 = u32::MAX;
+
+#[test]
+fn a_sick_worker_is_named_and_gets_hardly_any_tasks_by_any_road() {
+    let places: [fn(u64) -> Place; 3] = [|_| Place::Anywhere, Place::Key, Place::Away];
+    for (banks, place) in [1, 2].into_iter().flat_map(|banks| places.map(|it| (banks, it))) {
+        let mut world = fleet(banks, 4);
+        let sick = world.worker(1);
+        world.inject(Fault::Health(sick, Health::Sick));
+        let mut line = |n: u64| {
+            let last = world.task([]);
+            (0..100).fold(last, |next, hop| {
+                world.task([Step::Work(ms(20)), Step::spawn_at(place(100 * n + hop), next)])
+            })
+        };
+        let lines = Vec::from_iter((0..20).map(|n| Step::spawn(line(n))));
+        let root = world.task(lines);
+        finish(&mut world, root);
+        assert!(world.runs_on(sick) < 60, "{} of 2,000 tasks", world.runs_on(sick));
+        assert_eq!(world.named().len(), 1);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_sick_worker_is_stopped_before_any_task_has_had_the_time_to_succeed_elsewhere() {
+    let mut world = fleet(1, 4);
+    let root = flat(&mut world, 300, &[Step::Work(ms(8000))]);
+    world.inject(Fault::Health(world.worker(3), Health::LacksSolver));
+    world.submit(Mission::new(root));
+    world.run(ms(7000));
+    // It may have run their parent, and then fails them all before its bank has heard of one.
+    assert!(world.runs_on(world.worker(3)) < 300 + 40, "{} runs", world.runs_on(world.worker(3)));
+    assert_eq!(world.settle().done, 1);
+}
+
+/// The sick one is idle, so it is given whatever waits on the other.
+#[test]
+fn a_task_is_not_given_up_while_the_only_healthy_worker_is_busy() {
+    let mut world = fleet(1, 2);
+    world.inject(Fault::Health(world.worker(0), Health::LacksSolver));
+    let root = flat(&mut world, 3, &[Step::Work(ms(20_000))]);
+    finish(&mut world, root);
+    world.settle();
+}
+
+#[test]
+fn a_first_task_finds_the_one_healthy_machine_even_at_another_bank() {
+    for (banks, workers, health) in
+        [(1, 4, Health::Sick), (2, 4, Health::Sick), (1, 2, Health::Crashing)]
+    {
+        for healthy in 0..workers {
+            let mut world = fleet(banks, workers);
+            for n in (0..workers).filter(|&n| n != healthy) {
+                world.inject(Fault::Health(world.worker(n), health));
+            }
+            let root = world.task([]);
+            finish(&mut world, root);
+            world.settle();
+        }
+    }
+}
+
+#[test]
+fn a_typo_fails_its_job_in_a_second_on_any_number_of_workers_and_names_none() {
+    for (banks, workers) in [(1, 1), (1, 6), (3, 6)] {
+        let mut world = fleet(banks, workers);
+        let (root, began) = (flat(&mut world, 50, &[Step::Err(ALWAYS)]), world.now());
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().failed == 1);
+        assert!((ms(1000)..ms(1500)).contains(&(world.now() - began)), "{:?}", world.now() - began);
+        assert_eq!(world.named(), []);
+        world.settle();
+    }
+}
+
+#[test]
+fn tries_span_as_long_as_the_job_has_run_whatever_the_clocks_of_its_leaders_say() {
+    for (age, span) in [(20, 20), (900, 600)].map(|(age, span)| (ms(1000 * age), ms(1000 * span))) {
+        let mut world = fleet(2, 2);
+        let bad = world.task([Step::Err(ALWAYS)]);
+        let root = world.task([Step::Work(age), Step::spawn(bad)]);
+        world.submit(Mission::new(root));
+        for (bank, time) in
+            [age, span].into_iter().flat_map(|time| [0, 1, 0, 1].map(|it| (it, time)))
+        {
+            let leader = world.leader(bank).unwrap();
+            let next = world.replicas(bank).find(|&it| it != leader).unwrap();
+            world.run(ms(500));
+            world.inject(Fault::HandOver(leader, next));
+            world.run(time / 4 - ms(510));
+        }
+        assert_eq!(world.report().failed, 0);
+        world.run(span / 20 + ms(2000));
+        assert_eq!(world.report().failed, 1);
+        assert!(world.settle().runs < span.as_secs() / 2 + 20);
+    }
+}
+
+#[test]
+fn an_old_job_outlasts_an_outage_and_is_at_full_speed_soon_after() {
+    let mut world = fleet(2, 4);
+    let wide = flat(&mut world, 800, &[Step::Work(ms(50))]);
+    let root = world.task([Step::Work(ms(40_000)), Step::spawn(wide)]);
+    world.submit(Mission::new(root));
+    world.run(ms(41_000));
+    for (health, time) in [(Health::Sick, 30_000), (Health::Well, 2300 + 4500)] {
+        (0..4).for_each(|n| world.inject(Fault::Health(world.worker(n), health)));
+        world.run(ms(time));
+        assert_eq!(world.named(), []);
+    }
+    assert!(world.is_done(root));
+    world.settle();
+}
+
+/// Workers of two slots that have all joined, at the banks in turn.
+fn fleet(banks: u16, workers: usize) -> World {
+    let mut world = World::new(Shape {
+        banks: vec![3; banks.into()],
+        workers: (0..workers as u16).map(|n| Some(n % banks)).collect(),
+        keepers: workers,
+        copies: 1,
+        has_skewed_clocks: true,
+        ..Shape::default()
+    });
+    world.run(ms(4000));
+    world
+}
+
+fn flat(world: &mut World, tasks: usize, steps: &[Step]) -> TaskNo {
+    let children = Vec::from_iter((0..tasks).map(|_| Step::spawn(world.task(steps.to_vec()))));
+    world.task(children)
+}
+
+#[track_caller]
+fn finish(world: &mut World, root: TaskNo) {
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.is_done(root));
+}
