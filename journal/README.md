@@ -40,6 +40,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
+- [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.
@@ -65,6 +66,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Small copies share files](packs.md): holes or compaction, whichever is less work, and why no library.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
 - [Rent, buy and evict](renting.md): blocks with proofs, copies that would stay, and transfers that end.
+- [Unlocked mappings](unlocked-mappings.md): a table is mapped from a disk only while it is locked, and otherwise waits for memory.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 - [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.
@@ -72,7 +74,10 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 ## People and other languages
 
 - [Python](python.md): how thin a layer can be.
+- [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
+- [A worker's own output](own-output.md): a relay that drops, and logs that are cut.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.
+- [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.

@@ -11,6 +11,7 @@ use allback_protocol::fleet::{Inbox, Member};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::loan::{Datagram, Loan, LoanId, Return, stamp};
 use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
+use allback_protocol::standing::Blame;
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::task::{Delivery, Kind, Place, Spawn};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId, codec};
@@ -72,6 +73,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             payload,
             keeps_lemmas: true,
             call: None,
+            extra_slots: 0,
         }
     };
     let pin = Request::Pin { name: String::new(), table, extent: Default::default() };
@@ -132,8 +134,8 @@ pub fn pester_worker(script: &[u8]) -> Report {
         }
         while worker.poll_event().is_some() {}
         match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
-            (0, Some(run)) => worker.fail(run, String::new(), now),
-            (1, Some(run)) => worker.give_up(run, String::new(), now),
+            (0, Some(run)) => worker.fail(run, Blame::Task, String::new(), now),
+            (1, Some(run)) => worker.fail(run, Blame::Worker, String::new(), now),
             (_, Some(run)) => {
                 let place = if action < 128 { Place::Anywhere } else { Place::Key(action.into()) };
                 let children = vec![Call { place, ..worker.call(&run).clone() }; 2];
@@ -244,16 +246,17 @@ impl Peers {
 /// The deliveries that would confirm the claims in a return.
 fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
     let Ok(Datagram::Return(back)) = codec::decode(datagram) else { return Vec::new() };
-    let (keyed, is_reader, moved, is_suspect) = Default::default();
+    let (keyed, is_reader, moved, needs) = Default::default();
     let deliveries =
-        back.claimed.into_iter().map(|(claim, Spawn { label, tables, payload, .. })| {
+        back.claimed.into_iter().map(|(claim, Spawn { label, mark, tables, payload, .. })| {
             let claim = Some(claim.serial);
             Delivery {
                 label,
+                mark,
                 keyed,
                 is_reader,
                 moved,
-                is_suspect,
+                needs,
                 hindered: 0,
                 claim,
                 tables,
@@ -349,5 +352,6 @@ fn profile(nonce: u64) -> Profile {
         slots: 2,
         disk: None,
         types: [(Kind(0), "")].into_iter().collect(),
+        memory: Default::default(),
     }
 }

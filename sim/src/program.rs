@@ -20,6 +20,8 @@ pub type TaskNo = u32;
 pub enum Step {
     /// Computes for this long.
     Work(Duration),
+    /// Does nothing, but has its parent give it so many slots.
+    Slots(u16),
     /// Makes a table, and adds it to the list.
     Put,
     /// The same for a table of so many bytes, as an unsaved table if it can.
@@ -151,7 +153,7 @@ impl Step {
 
     /// A continuation, whose scope is made of the next so many children.
     pub fn scope(then: TaskNo, members: u32) -> Step {
-        Step::spawn_at(Place::After(Members(members)), then)
+        Step::spawn_at(Place::After(Members::new(members)), then)
     }
 
     /// A goal, whose key is its number. Any task may spawn it, and any number of times.
@@ -210,7 +212,7 @@ impl Program {
             let scope = open.last().map(|&(then, _)| then);
             self.births.insert(child, (parent, scope));
             scope.iter().for_each(|&then| self.members.entry(then).or_default().push(child));
-            if let Place::After(Members(members)) = place {
+            if let Place::After(Members { count: members, .. }) = place {
                 self.members.entry(child).or_default();
                 open.push((child, at + members));
             }
@@ -236,6 +238,12 @@ impl Program {
 
     pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {
         self.tasks.get(task as usize).cloned()
+    }
+
+    /// How many slots a task asks for, if it says.
+    pub fn slots(&self, task: TaskNo) -> Option<u16> {
+        let mut steps = self.tasks.get(task as usize)?.iter();
+        steps.find_map(|step| if let Step::Slots(slots) = step { Some(*slots) } else { None })
     }
 
     /// `root` and all of its descendants, each once.

@@ -28,6 +28,10 @@ pub struct Shape {
     pub first_workers: usize,
     /// How many tasks a worker runs at once.
     pub slots: u32,
+    /// One worker that is twice the size of the others.
+    pub larger_worker: Option<usize>,
+    /// Whether every seventh task takes several slots, as far as the workers have them.
+    pub has_wide_tasks: bool,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -78,6 +82,8 @@ pub struct Shape {
     pub forces_sending_ahead: bool,
     /// Whether the checker's copy of each bank is restored from a snapshot before every entry.
     pub restores_always: bool,
+    /// Whether the replicas' wall clocks are hours apart.
+    pub has_skewed_clocks: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -93,6 +99,8 @@ impl Default for Shape {
             keepers: 2,
             first_workers: usize::MAX,
             slots: 2,
+            larger_worker: None,
+            has_wide_tasks: false,
             is_mixed: false,
             clients: 1,
             copies: 2,
@@ -106,6 +114,7 @@ impl Default for Shape {
             chunk_bytes: 4000,
             replace_after: ms(3000),
             keeps_tokens: false,
+            has_skewed_clocks: false,
             delay: ms(1),
             bandwidth: None,
             bank_bandwidth: None,
@@ -135,6 +144,8 @@ impl Shape {
         Shape {
             workers: wishes,
             seed,
+            larger_worker: None,
+            has_wide_tasks: (seed >> 48) % 3 == 0,
             is_mixed: seed % 5 == 0,
             banks,
             first_banks,
@@ -168,6 +179,7 @@ impl Shape {
             forces_sending_ahead: true,
             // It makes a run take twice as long.
             restores_always: (seed >> 24) % 24 == 0,
+            has_skewed_clocks: false,
             trace: false,
         }
     }

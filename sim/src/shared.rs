@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
 use allback_protocol::tables::DiskId;
 use fastrand::Rng;
@@ -14,7 +15,7 @@ use fastrand::Rng;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::{Machine, Shape};
+use crate::{Health, Machine, Shape};
 
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
@@ -24,13 +25,18 @@ pub(crate) struct Shared {
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
+    pub health: RefCell<BTreeMap<Machine, Health>>,
+    pub runs_on: RefCell<BTreeMap<Machine, u64>>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
+    /// The most slots that a task is given unasked.
+    pub widest: u32,
     pub forces_bursts: bool,
     pub forces_sending_ahead: bool,
     pub save_rate: Option<u32>,
     pub unsaved_bytes: usize,
     rng: RefCell<Rng>,
+    marks: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
 
@@ -42,13 +48,17 @@ impl Shared {
             disks: disks.into(),
             unsaved: RefCell::default(),
             orders: RefCell::default(),
+            health: RefCell::default(),
+            runs_on: RefCell::default(),
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
+            widest: if shape.has_wide_tasks { shape.slots } else { 1 },
             forces_bursts: shape.forces_bursts,
             forces_sending_ahead: shape.forces_sending_ahead,
             save_rate: shape.save_rate,
             unsaved_bytes: shape.unsaved_bytes,
+            marks: Rng::with_seed(!rng.get_seed()).into(),
             rng: rng.into(),
             checker: checker.into(),
         }
@@ -58,12 +68,22 @@ impl Shared {
         self.clock.now()
     }
 
+    /// Counts a run on a machine, and says how that treats it.
+    pub fn begin_run(&self, machine: Machine) -> Health {
+        *self.runs_on.borrow_mut().entry(machine).or_default() += 1;
+        self.health.borrow().get(&machine).copied().unwrap_or_default()
+    }
+
     pub fn trace(&self, what: fmt::Arguments) {
         self.clock.trace(what);
     }
 
     pub fn rng(&self) -> RefMut<'_, Rng> {
         self.rng.borrow_mut()
+    }
+
+    pub fn draw_mark(&self) -> Mark {
+        Mark(self.marks.borrow_mut().u32(..))
     }
 
     pub fn checker(&self) -> RefMut<'_, Checker> {

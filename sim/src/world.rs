@@ -77,7 +77,8 @@ impl World {
             );
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
-            let duty = Duty::Work { wish: wish.map(BankId), slots: shape.slots, is_outdated };
+            let slots = shape.slots << u32::from(shape.larger_worker == Some(worker));
+            let duty = Duty::Work { wish: wish.map(BankId), slots, is_outdated };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {
@@ -430,7 +431,16 @@ impl World {
             ..Rules::default()
         };
         let Shape { spill_above, frontier_mb, .. } = self.shape;
-        let settings = Settings { copies, rules, spill_above, frontier_mb, ..Settings::default() };
+        let hours = if self.shape.has_skewed_clocks { machine as u64 } else { 0 };
+        let unix_time_at_start = Duration::from_secs(3600 * hours);
+        let settings = Settings {
+            copies,
+            unix_time_at_start,
+            rules,
+            spill_above,
+            frontier_mb,
+            ..Settings::default()
+        };
         (config, ServerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }
 

@@ -9,8 +9,8 @@ use allback_protocol::limits::{
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
+use allback_protocol::size::{Class, Sizes};
 use allback_protocol::summary::Pass;
-use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub struct Rules {
     /// The credit of a new account or note.
     pub note_units: u32,
-    /// After this many errors, a task fails its job.
+    /// No task is given up after fewer errors or crashes than this.
     pub max_attempts: u32,
     /// The limit on one job's results. Only tests lower it, to reach it cheaply.
     pub job_results_bytes: usize,
@@ -166,7 +166,7 @@ pub(crate) enum Command<'a> {
     /// Another bank is to have so many `bytes` of the waiting tasks of each of these types and jobs.
     SendStrays {
         to: BankId,
-        wanted: Vec<(Kind, JobId)>,
+        wanted: Vec<(Class, JobId)>,
         bytes: u32,
     },
     Catalog(Change),
@@ -181,6 +181,13 @@ pub(crate) enum Command<'a> {
     HandOver(BankId),
     /// At a retiring bank: another is out of reach, and would hold up the hand-over.
     CallOff,
+    /// How large the workers of `bank` are.
+    Sizes {
+        bank: BankId,
+        sizes: Sizes,
+    },
+    /// The next [`Command::Clock`] is the first of a new leader.
+    NewClock,
 }
 
 /// What a bank has no more of.

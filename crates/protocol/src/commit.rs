@@ -6,13 +6,15 @@ use crate::crash::Crash;
 use crate::credential::Role;
 use crate::limits::{Limit, MAX_REQUESTS};
 use crate::loan::{Claim, Cleared};
+use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
-use crate::task::{Kind, Output, Place, Spawn, TableIds};
+use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
 use crate::{AccountId, BankId, JobId, TableId, TaskId, codec};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
@@ -42,9 +44,12 @@ pub struct Commit<'a> {
     /// Running tasks that have ended a scope of which they had sent a part ahead. They have staged all of it.
     pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
-    pub flushed: Vec<(TaskId, u64)>,
-    /// Logged tasks whose run ended in this error.
-    pub erred: Vec<(TaskId, String)>,
+    pub flushed: Vec<(TaskId, u64, RunMarks)>,
+    /// The runs of logged tasks that have failed.
+    pub erred: Vec<FailedRun>,
+    /// Sums up those that have finished, logged or not.
+    #[serde(deserialize_with = "codec::at_most::<MAX_SUCCESSES, _, _>")]
+    pub successes: Vec<Successes>,
     /// Logged tasks for others to run.
     pub given_up: Vec<TaskId>,
     /// Logged tasks that were cancelled, and are to be given up once a commit has room for their tables.
@@ -84,7 +89,7 @@ pub struct Commit<'a> {
     pub crash: Option<Crash>,
 }
 
-/// A task that was hindered so often waits between its tries, and people are told of it.
+/// People are told of a task that was hindered so often.
 pub const OFTEN_HINDERED: u8 = 3;
 
 /// What stopped a run through no fault of its task. That never counts toward failing its job.
@@ -99,16 +104,21 @@ pub struct Hindrance {
 impl Hindrance {
     /// Shortens the reason: a worker may have one for each slot, and a bank for each task.
     pub fn new(task: TaskId, reason: String) -> Hindrance {
-        let mut lines = reason.lines();
-        let mut line = lines.next().unwrap_or_default().to_string();
-        // Python begins with its stack, which is indented, and gives the error after that.
-        if let Some(task) = line.strip_suffix("Traceback (most recent call last):")
-            && let Some(error) = lines.rfind(|it| it.starts_with(|c: char| !c.is_whitespace()))
-        {
-            line = format!("{task}{error}");
-        }
-        Hindrance { task, reason: line[..line.floor_char_boundary(200)].into() }
+        Hindrance { task, reason: first_line(&reason) }
     }
+}
+
+/// As much of an error as names the task and says what went wrong, in at most 200 bytes.
+pub fn first_line(error: &str) -> String {
+    let mut lines = error.lines();
+    let mut line = lines.next().unwrap_or_default().to_string();
+    // Python begins with its stack, which is indented, and gives the error after that.
+    if let Some(task) = line.strip_suffix("Traceback (most recent call last):")
+        && let Some(error) = lines.rfind(|it| it.starts_with(|c: char| !c.is_whitespace()))
+    {
+        line = format!("{task}{error}");
+    }
+    line[..line.floor_char_boundary(200)].into()
 }
 
 /// Some of what an unfinished task has made. It counts once the task flushes or finishes.
@@ -136,7 +146,7 @@ pub struct Part<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ScopeEnd {
     /// The last so many staged children are its members, and the one before them is its continuation.
-    pub members: u32,
+    pub members: Members,
     /// If not, its opener has failed to fill it, and none of them is spawned.
     pub is_filled: bool,
 }
@@ -209,6 +219,8 @@ pub enum Request {
         /// Drawn at random for each call, and the same in each of its tries. A try starts no job if an
         /// earlier one has, even if that has been deleted since.
         call: Option<u64>,
+        /// How many slots the task takes besides the first.
+        extra_slots: u16,
     },
     /// Ends a job early.
     Cancel(JobId),

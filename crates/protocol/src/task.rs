@@ -1,13 +1,15 @@
 //! Tasks and what they produce, as a worker and its bank tell each other of them.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use crate::bound::Bound;
 pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
+use crate::mark::Mark;
 use crate::scope::Role;
+use crate::size::Needs;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
@@ -28,6 +30,9 @@ pub struct Label {
     pub priority: i32,
     /// Which part of its job it is in.
     pub family: Family,
+    /// How many slots it takes besides the first. Its children do not inherit that.
+    #[serde(default)]
+    pub extra_slots: u16,
 }
 
 /// One of up to 16 parts into which a job's first forks divide it. Tasks inherit it.
@@ -117,15 +122,50 @@ pub enum Place {
 /// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.
 pub const LARGE_TABLE_BYTES: u64 = 3_000_000;
 
-/// How many of the children after a continuation are in its scope, or in one nested in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members(pub u32);
+/// The children after a continuation that are in its scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Members {
+    /// How many they are, with those in nested scopes.
+    pub count: u32,
+    /// The sum with which the scope begins. The worker fills it in.
+    pub marks: Mark,
+}
+
+impl Members {
+    /// So many, whose marks have yet to be added up.
+    pub const fn new(count: u32) -> Members {
+        Members { count, marks: Mark::ZERO }
+    }
+}
+
+impl<'de> Deserialize<'de> for Members {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Members, D::Error> {
+        /// A bank that was stopped before tasks had marks has stored only the count.
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Stored {
+            Count(u32),
+            Both { count: u32, marks: Mark },
+        }
+
+        let (count, marks) = match from.is_human_readable() {
+            false => Deserialize::deserialize(from)?,
+            true => match Stored::deserialize(from)? {
+                Stored::Count(count) => (count, Mark::ZERO),
+                Stored::Both { count, marks } => (count, marks),
+            },
+        };
+        Ok(Members { count, marks })
+    }
+}
 
 /// A task on its way to the bank.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Spawn<'a> {
     /// What it is.
     pub label: Label,
+    /// Drawn as it was spawned.
+    pub mark: Mark,
     /// Where it should run.
     pub place: Place,
     /// The tables of which it needs a share.
@@ -140,14 +180,16 @@ pub struct Spawn<'a> {
 pub struct Delivery<'a> {
     /// What it is.
     pub label: Label,
+    /// Drawn as it was spawned.
+    pub mark: Mark,
     /// Whether it came here for its key.
     pub keyed: bool,
     /// Whether it is here as a [reader](Place::Reader).
     pub is_reader: bool,
     /// Whether its parent ran on another worker.
     pub moved: bool,
-    /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.
-    pub is_suspect: bool,
+    /// What it needs of its worker, if it is [large](crate::size).
+    pub needs: Option<Needs>,
     /// How many of its runs were [hindered](crate::commit::Hindrance), up to 255.
     pub hindered: u8,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
@@ -206,6 +248,8 @@ impl Tally {
 pub struct Report {
     /// The job or scope.
     pub account: AccountId,
+    /// The marks of the tasks that began in it, less those of the tasks that finished.
+    pub marks: Mark,
     /// The runtime's counts.
     pub tally: Tally,
     /// The user's counts.
@@ -219,8 +263,8 @@ pub struct Report {
 impl Report {
     /// A report with nothing in it yet.
     pub fn empty(account: AccountId) -> Report {
-        let (tally, counters, outputs) = Default::default();
-        Report { account, tally, counters, outputs, cancels: None }
+        let (marks, tally, counters, outputs) = Default::default();
+        Report { account, marks, tally, counters, outputs, cancels: None }
     }
 }
 

@@ -1,12 +1,14 @@
 //! The scheduler: which task runs next, where a new one goes, and when the bank is told.
 //!
-//! Nothing here can break a promise. It sees labels, counts and times, and never a share, a handle or a
+//! Nothing here can lose a task or count one twice. It sees labels, counts and times, and never a share, a handle or a
 //! payload. It only gives advice, which workers and banks follow if that is safe. The simulator shows
 //! this by running every check with a [`Policy`] that tosses coins.
 //!
 //! - A worker asks a [`Policy`], which is [`Soonest`], and [`FairShare`] whose job's turn it is.
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
+//! - [`Room`] says when a task can start that needs more than one slot.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
 //! - [`tuning`] has all the constants.
 
 pub mod balance;
@@ -16,8 +18,11 @@ pub mod mixing;
 mod order;
 mod policy;
 mod read_stats;
+pub mod retry;
+mod room;
 mod soonest;
 mod spread;
+pub mod standing;
 mod task_stats;
 pub mod tuning;
 
@@ -27,6 +32,7 @@ pub use policy::{
     Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation,
 };
 pub use read_stats::{Carried, ReadStats};
+pub use room::{Occupancy, Room};
 pub use soonest::Soonest;
 pub use spread::{Spread, WaitingReaders};
 pub use task_stats::TaskStats;

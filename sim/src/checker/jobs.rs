@@ -13,13 +13,16 @@ use crate::TaskNo;
 use crate::program::{ResultName, mark};
 
 /// After this many errors of one task, its job may fail.
-const MAX_ATTEMPTS: u32 = 3;
+const MAX_ATTEMPTS: u32 = 4;
+/// But not sooner than this after the first. Banks count whole milliseconds.
+const LEAST_SPAN: Duration = Duration::from_millis(990);
 
 #[derive(Default)]
 pub(super) struct Job {
     completed: FxHashSet<TaskNo>,
     stumbles: FxHashMap<TaskNo, u32>,
-    errors: FxHashMap<TaskNo, u32>,
+    /// How often each task has erred, and when first.
+    errors: FxHashMap<TaskNo, (u32, Time)>,
     crashes: FxHashMap<TaskNo, u32>,
     busy_until: Time,
     was_cancelled: bool,
@@ -95,14 +98,19 @@ impl Checker {
     }
 
     pub fn erred(&mut self, job: JobId, task: TaskNo) {
-        *self.job(job).errors.entry(task).or_default() += 1;
+        let now = self.clock.now();
+        self.job(job).errors.entry(task).or_insert((0, now)).0 += 1;
         self.busy_for(job, Duration::ZERO);
     }
 
-    pub fn crashed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
-        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
-        self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
+    pub fn machine_crashed(&mut self, worker: Option<WorkerId>) {
         self.report.crashes += 1;
+        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
+    }
+
+    pub fn crashed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.machine_crashed(worker);
+        self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
         *self.job(job).crashes.entry(task).or_default() += 1;
         self.busy_for(job, Duration::ZERO);
     }
@@ -189,6 +197,7 @@ impl Checker {
     /// A client has read a job's verdict and all of its results.
     pub fn read_job(&mut self, root: TaskNo, status: &JobStatus, outputs: &[Output]) {
         let id = status.id;
+        status.verdict.iter().for_each(|verdict| self.check_marks(id, verdict));
         let is_same = status.verdict.is_some() && status.verdict == self.job(id).verdict;
         self.demand(is_same, format_args!("P6: job {id} changed to {:?}", status.verdict));
         let is_done = status.verdict == Some(Verdict::Done);
@@ -228,6 +237,7 @@ impl Checker {
 impl Checker {
     pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
         let root = name.parse().expect("a job is named after its first task");
+        self.check_marks(id, &verdict);
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
         let has_requeued = self.state.bank(id.home()).requeued(id) > 0;
@@ -268,10 +278,20 @@ impl Checker {
             }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));
-                let is_fair = job.errors.iter().any(|(t, &n)| n >= MAX_ATTEMPTS && is_named(t));
+                let is_fair = job.errors.iter().any(|(t, &(n, first))| {
+                    n >= MAX_ATTEMPTS && now >= first + LEAST_SPAN && is_named(t)
+                });
                 assert!(is_fair, "P6: job {id} failed without cause: {reason}");
                 self.report.failed += 1;
             }
+        }
+    }
+
+    /// Marks that do not cancel turn a wrong `done` into a failure. Even beyond the failure model, where a
+    /// job may fail, that must not hide the bug.
+    fn check_marks(&self, id: JobId, verdict: &Verdict) {
+        if let Some(reason) = verdict.reason().filter(|_| !self.are_frames_forged()) {
+            assert!(!reason.contains("the runtime is at fault"), "marks: job {id}: {reason}");
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, Hasher};
 
-use allback_protocol::commit::{Hindrance, OFTEN_HINDERED};
+use allback_protocol::commit::Hindrance;
 use allback_protocol::{AccountId, ScopeId, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,10 @@ pub(crate) struct HeldTasks {
     logged: u64,
     /// The serial numbers under which the worker has claimed some.
     claims: BTreeMap<TaskId, u64>,
+    /// Those that [keep failing](Task::trouble).
     hindered: BTreeSet<TaskId>,
+    #[serde(default)]
+    large: BTreeSet<TaskId>,
     sizes: SizesByJob,
     /// How many are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
@@ -79,8 +82,13 @@ impl HeldTasks {
         &self.sizes
     }
 
-    pub(super) fn often_hindered(&self) -> impl Iterator<Item = &Task> {
+    pub(super) fn troubled(&self) -> impl Iterator<Item = &Task> {
         self.hindered.iter().filter_map(|id| self.get(id))
+    }
+
+    /// Those that need more than any one slot.
+    pub(super) fn large(&self) -> impl Iterator<Item = &Task> {
+        self.large.iter().filter_map(|id| self.get(id))
     }
 
     /// Hands the worker a task. The server sends it, and sends it again until the worker has it.
@@ -106,7 +114,8 @@ impl HeldTasks {
     pub(super) fn insert(&mut self, id: TaskId, task: Task) {
         self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
-        self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
+        self.hindered.extend(task.trouble().map(|_| id));
+        self.large.extend(task.is_large().then_some(id));
         self.by_id.insert(id, task);
     }
 
@@ -114,6 +123,7 @@ impl HeldTasks {
         let task = self.by_id.remove(&id)?;
         self.claims.remove(&id);
         self.hindered.remove(&id);
+        self.large.remove(&id);
         self.sizes.remove(task.memory_size());
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;

@@ -11,7 +11,7 @@ use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,8 @@ use super::events::Stamp;
 use super::remote_call::RemoteCalls;
 
 use super::held_tasks::HeldTasks;
-use super::task::{History, Task};
+use super::standing::Standing;
+use super::task::Task;
 use super::task_report::TaskReport;
 
 /// A worker may name so many types that it spawns and cannot run.
@@ -71,6 +72,8 @@ pub(crate) struct Identity {
     pub revoked_before: usize,
     pub remote_calls: RemoteCalls,
     pub(super) staged: BTreeMap<TaskId, Staged>,
+    #[serde(default)]
+    pub standing: Standing,
 }
 
 /// What an unfinished task has made. It is undone if the task has to run again.
@@ -95,11 +98,11 @@ impl Staged {
         let mut children = 0;
         let Some(batch) = self.children.iter().rposition(|batch| {
             children += batch.len();
-            children > end.members as usize
+            children > end.members.count as usize
         }) else {
             return;
         };
-        let at = children - end.members as usize - 1;
+        let at = children - end.members.count as usize - 1;
         if end.is_filled {
             return self.children[batch].set_members(at, end.members);
         }
@@ -129,19 +132,6 @@ pub(super) enum ShareSource {
 impl Identities {
     pub fn with_nonce(&self, nonce: u64) -> Option<WorkerId> {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
-    }
-
-    /// For each job of which a worker holds tasks that were often hindered, the worst case.
-    pub fn hindered(&self) -> BTreeMap<JobId, &(u32, String)> {
-        let mut worst = BTreeMap::new();
-        for identity in self.live.values() {
-            for task in identity.tasks.often_hindered() {
-                let Some(History { hindered, .. }) = task.history.as_deref() else { continue };
-                let known = worst.entry(task.job()).or_insert(hindered);
-                *known = hindered.max(known);
-            }
-        }
-        worst
     }
 
     /// Who is in each bucket.
@@ -191,26 +181,14 @@ impl Identities {
             after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
         workers
             .map(|worker| (*worker, &self.live[worker]))
-            .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
+            .filter(|(_, identity)| identity.demand.want > 0 && identity.takes(task))
     }
 
-    /// Where a suspect is soonest alone.
-    pub(super) fn emptiest(&self, task: &Task) -> Option<(&WorkerId, &Identity)> {
-        let open = self.live.iter().filter(|(_, it)| it.demand.want > 0 && it.can_run(task));
-        open.min_by_key(|(_, identity)| identity.held())
-    }
-
-    /// The workers on which a suspect waits for other tasks to end, while an idle one could run it now.
-    pub fn crowded_suspects(&self) -> impl Iterator<Item = WorkerId> {
-        let has_idle_worker =
-            |task: &Task| self.emptiest(task).is_some_and(|(_, it)| it.held() == 0);
-        // A worker that has a suspect wants no other tasks.
-        let closed = self.live.iter().filter(|(_, it)| it.demand.want == 0 && it.held() > 1);
-        closed
-            .filter(move |(_, it)| {
-                it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
-            })
-            .map(|(&worker, _)| worker)
+    /// Every worker, in an order that depends on `draw`. Neighbours have often joined together, from one rack.
+    pub(super) fn scattered(&self, draw: usize) -> impl Iterator<Item = (WorkerId, &Identity)> {
+        const PRIME: usize = 2_654_435_761;
+        let order = (0..self.buckets.len()).map(move |n| (draw + n * PRIME) % self.buckets.len());
+        order.filter_map(|bucket| self.buckets[bucket]).map(|worker| (worker, &self.live[&worker]))
     }
 
     /// A newcomer takes no loans from before the `epoch` in which it joins.
@@ -243,6 +221,7 @@ impl Identities {
             reserved_ids: 0,
             remote_calls: RemoteCalls::default(),
             staged: BTreeMap::new(),
+            standing: Standing::default(),
         };
         self.live.insert(id, identity);
     }
@@ -292,7 +271,7 @@ impl Identity {
     }
 
     pub(super) fn can_run(&self, task: &Task) -> bool {
-        self.profile.types.contains(task.kind)
+        self.profile.types.contains(task.kind) && self.profile.size().covers(task.needs().least)
     }
 
     /// Keeps the name of a type that it has spawned and cannot run, for as long as it lives.
@@ -389,7 +368,16 @@ fn a_worker_that_knows_no_type_gets_no_keys_and_so_no_loans() {
     let id = WorkerId { bank: allback_protocol::BankId::FIRST, serial: 0 };
     identities.add(
         id,
-        Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types },
+        Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        },
         Epoch::default(),
     );
     assert_eq!((identities.members().len(), identities.live[&id].demand.want), (0, 0));

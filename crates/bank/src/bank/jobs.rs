@@ -10,12 +10,14 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
+use allback_protocol::mark::Mark;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::{Counters, Kind, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::marks;
 use super::offers::Offers;
 use super::outputs::Outputs;
 use super::task_report::{Failure, TaskReport};
@@ -46,6 +48,9 @@ pub(crate) struct Job {
     phase: Phase,
     /// When it was submitted, and when it got its verdict. Nothing depends on them.
     unix_ms: (u64, Option<u64>),
+    /// The [sum](marks) of its tasks that are in no scope.
+    #[serde(default)]
+    marks: Mark,
     tally: Tally,
     counters: Counters,
     outputs: Outputs,
@@ -55,6 +60,9 @@ pub(crate) struct Job {
     results_bytes: usize,
     /// The tables that `outputs` refer to.
     tables: BTreeMap<TableId, Share>,
+    /// When it was submitted, by the bank's [own clock](super::steady_clock).
+    #[serde(default)]
+    began_ms: Option<u64>,
 }
 
 /// Enough to tell a repeated submission from a different one.
@@ -79,6 +87,11 @@ enum Phase {
 }
 
 impl FirstTask {
+    /// The client has drawn it, as it submitted the task.
+    pub fn mark(&self) -> Mark {
+        Mark(self.call.unwrap_or(0) as u32)
+    }
+
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
         let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call: _ } = other;
         (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
@@ -93,6 +106,11 @@ impl Job {
             Phase::Over(verdict) => Some(verdict),
             Phase::Running | Phase::Ending(_) => None,
         }
+    }
+
+    /// How long it has been running. One from before the bank had a clock counts as old.
+    pub(super) fn age_ms(&self, now_ms: u64) -> u64 {
+        self.began_ms.map_or(u64::MAX, |began_ms| now_ms - began_ms)
     }
 
     pub fn outputs(&self) -> &Outputs {
@@ -152,6 +170,7 @@ impl Job {
         rules: &Rules,
     ) -> Option<Limit> {
         let more = report.results_bytes();
+        self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
         if report.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
@@ -260,6 +279,7 @@ impl Jobs {
         let phase = Phase::Running;
         let job = Job {
             name,
+            marks: first_task.mark(),
             first_task,
             phase,
             unix_ms: (unix_ms, None),
@@ -270,10 +290,15 @@ impl Jobs {
             shared,
             results_bytes,
             tables,
+            began_ms: None,
         };
         self.bytes += job.bytes();
         self.running += 1;
         self.by_id.insert(id, job);
+    }
+
+    pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
+        self.by_id.entry(id).and_modify(|job| job.began_ms = Some(now_ms));
     }
 
     /// Takes what it keeps out of a report, and leaves the shares that are to go back. If the job must
@@ -297,6 +322,11 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
     }
 
+    /// Adds to the sum of a job that is open.
+    pub(super) fn add_marks(&mut self, id: JobId, marks: Mark) {
+        self.by_id.entry(id).and_modify(|job| job.marks += marks);
+    }
+
     /// Counts memory that is kept elsewhere for a job, until it is deleted.
     pub(super) fn charge(&mut self, id: JobId, bytes: usize) {
         if let Some(job) = self.by_id.get_mut(&id) {
@@ -315,7 +345,8 @@ impl Jobs {
         // Clean-up tasks make a job that nobody submitted or waits for.
         let job = self.by_id.get_mut(&id)?;
         let verdict = match &job.phase {
-            Phase::Running => Verdict::Done,
+            Phase::Running => marks::fault("the job", job.marks)
+                .map_or(Verdict::Done, |reason| Verdict::Failed { reason }),
             Phase::Ending(verdict) => verdict.clone(),
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };

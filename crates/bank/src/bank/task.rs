@@ -3,15 +3,22 @@
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::commit::{OFTEN_HINDERED, first_line};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
+use allback_protocol::mark::Mark;
+use allback_protocol::size::{Class, Needs};
+use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
+use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
+use allback_sched::retry::Tries;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
+use super::retries::Next;
 use super::sizes::{CLEANUPS, MemorySize};
 
 /// After this many fences, people are told of a task.
@@ -19,6 +26,10 @@ const SUSPECT_FENCES: u32 = 3;
 /// A task that ran beside so many crashes may be causing them, on other tasks' threads. After one, it
 /// would cost too much: a worker's hundreds of tasks would each run alone for any ordinary crash.
 const SUSPECT_CRASHES_BESIDE: u32 = 2;
+/// People are told of a task that has erred so often. One that is given up after a second has fewer errors.
+const OFTEN_ERRED: u32 = 12;
+/// About the memory that the history of a task takes once it has erred, without the error.
+const HISTORY_BYTES: usize = 384;
 
 /// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +43,8 @@ pub(crate) struct Task {
     pub depth: u32,
     pub priority: i32,
     pub family: Family,
+    #[serde(default)]
+    pub mark: Mark,
     pub born: Origin,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,
@@ -83,6 +96,20 @@ pub(crate) struct History {
     pub is_cleanup: bool,
     /// Whether such a one has been given a job of its own.
     pub is_set_apart: bool,
+    /// What it needs of a worker, but for being a suspect. Few need anything, so its slots are kept here too.
+    #[serde(default)]
+    pub needs: Needs,
+    #[serde(default)]
+    pub tries: Tries,
+    #[serde(default)]
+    pub next: Option<Next>,
+    /// Whether it would have been given up for its crashes, had they not been where they were.
+    #[serde(default)]
+    pub is_reprieved: bool,
+    /// The start of its last error, or all of it once the task may be given up. It is part of the task's size, so
+    /// it must not change while a queue or a worker has that.
+    #[serde(default)]
+    pub error: String,
 }
 
 /// A task, and where it would like to run.
@@ -91,7 +118,7 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority, family } = spawn.label;
+        let Label { job, scope, kind, depth, priority, family, extra_slots } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -101,6 +128,7 @@ impl Task {
             depth,
             priority,
             family,
+            mark: spawn.mark,
             born: Origin::new(born, matches!(spawn.place, Place::Away(_))),
             keyed: false,
             is_reader: false,
@@ -108,6 +136,14 @@ impl Task {
             payload: spawn.payload.into(),
             history: None,
         }
+        .with_extra_slots(extra_slots)
+    }
+
+    pub fn with_extra_slots(mut self, extra_slots: u16) -> Task {
+        if extra_slots > 0 {
+            self.history.get_or_insert_default().needs.least.extra_slots = extra_slots;
+        }
+        self
     }
 
     /// The first task of a job.
@@ -126,6 +162,7 @@ impl Task {
             depth: 0,
             priority: 0,
             family: Family::FIRST,
+            mark: Mark::ZERO,
             born: Origin::new(born, false),
             keyed: false,
             is_reader: false,
@@ -148,7 +185,9 @@ impl Task {
     pub fn memory_size(&self) -> MemorySize {
         let shares = FRONTIER_SHARE_BYTES * self.tables.len();
         let job = if self.is_cleanup() { CLEANUPS } else { self.job() };
-        (job, FRONTIER_TASK_BYTES + shares + self.payload.len())
+        let erred = self.history.as_ref().filter(|it| !it.error.is_empty());
+        let history = erred.map_or(0, |it| HISTORY_BYTES + it.error.len());
+        (job, FRONTIER_TASK_BYTES + shares + self.payload.len() + history)
     }
 
     pub fn scope(&self) -> Option<ScopeId> {
@@ -178,10 +217,25 @@ impl Task {
     }
 
     /// Whether it must run alone.
-    pub fn is_suspect(&self) -> bool {
+    fn is_suspect(&self) -> bool {
         self.history
             .as_ref()
             .is_some_and(|it| it.crashes > 0 || it.crashes_beside >= SUSPECT_CRASHES_BESIDE)
+    }
+
+    /// What it needs of its worker.
+    pub fn needs(&self) -> Needs {
+        let needs = self.history.as_ref().map_or_else(Needs::default, |it| it.needs);
+        Needs { is_suspect: self.is_suspect(), ..needs }
+    }
+
+    /// Whether it needs more than any one slot.
+    pub fn is_large(&self) -> bool {
+        self.history.is_some() && self.needs().is_large()
+    }
+
+    pub fn class(&self) -> Class {
+        Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
     }
 
     pub fn suspect(&self) -> Option<Suspect> {
@@ -192,6 +246,26 @@ impl Task {
     /// How many of its runs were stopped through no fault of its own.
     pub fn hindered(&self) -> u32 {
         self.history.as_ref().map_or(0, |history| history.hindered.0)
+    }
+
+    /// What people should know of it, if it keeps failing.
+    pub fn trouble(&self) -> Option<Need> {
+        let History { errors, error, hindered: (runs, reason), .. } = self.history.as_deref()?;
+        if *errors >= OFTEN_ERRED {
+            return Some(Need::Success { errors: *errors, reason: first_line(error) });
+        }
+        (*runs >= OFTEN_HINDERED.into())
+            .then(|| Need::Unhindered { runs: *runs, reason: reason.clone() })
+    }
+
+    /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to
+    /// empty, so it waits only once it has had all its crashes in too few places.
+    pub fn keeps_away(&self) -> bool {
+        self.history.as_ref().is_some_and(|it| it.crashes == 0 || it.is_reprieved)
+    }
+
+    pub fn sort(&self) -> Sort {
+        Sort::of(self.job(), self.kind)
     }
 
     /// How many names it has flushed, in all of its runs.
@@ -210,17 +284,19 @@ impl Task {
 
     pub fn label(&self) -> Label {
         let Task { kind, depth, priority, family, .. } = *self;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family }
+        let extra_slots = self.needs().least.extra_slots;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family, extra_slots }
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
         let kind = self.history.as_ref().and_then(|it| it.json_kind).unwrap_or(self.kind);
         Delivery {
             label: Label { kind, ..self.label() },
+            mark: self.mark,
             keyed: self.keyed,
             is_reader: self.is_reader && self.keyed,
             moved: self.born.worker() != to,
-            is_suspect: self.is_suspect(),
+            needs: self.is_large().then(|| self.needs()),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
@@ -253,5 +329,5 @@ impl Task {
 
 #[test]
 fn a_queued_task_is_small() {
-    assert!(size_of::<Task>() <= 112, "{} bytes", size_of::<Task>());
+    assert!(size_of::<Task>() <= 120, "{} bytes", size_of::<Task>());
 }

@@ -2,6 +2,8 @@
 
 mod folder;
 mod layout;
+mod logs;
+mod machines;
 mod nodes;
 mod os;
 mod ports;
@@ -28,6 +30,7 @@ use self::folder::DESCRIPTION;
 pub use self::folder::Folder;
 use self::layout::Layout;
 pub use self::layout::{Size, cores};
+use self::logs::LogCutter;
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
@@ -51,6 +54,12 @@ pub struct Options {
     /// The most that they together cache on disk [default: until it is nearly full]
     #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE")]
     pub cache_disk_budget: Option<ByteSize>,
+    // Gains: tasks map more than fits in memory or may be locked, and a library that outgrows the budget is not
+    // fetched again and again. Off, since a disk that gives a wrong byte then gives a wrong answer. Turn it on
+    // where the file system has checksums, as ZFS and Btrfs do. See journal/unlocked-mappings.md.
+    /// Map tables that are cached on disk without locking them in memory, so that nothing checks what the disk gives
+    #[arg(long, env = "ALLBACK_TRUST_CACHE_DISK")]
+    pub trust_cache_disk: bool,
     // Gains: an edited program runs without a restart of the cluster (not measured). Off, since
     // whoever may submit then runs any code as you, and a shipped Python task costs 31 µs against
     // 4. Turn it on while you develop your tasks. See journal/shipping.md.
@@ -66,6 +75,9 @@ pub struct Options {
     /// Whether the workers here only keep tables, and others run the tasks.
     #[arg(skip)]
     pub tables_only: bool,
+    /// How many more workers a benchmark starts by itself, as machines.
+    #[arg(skip)]
+    pub machines: usize,
     /// What to run as a worker, instead of `allback worker`.
     #[arg(skip)]
     pub program: Vec<OsString>,
@@ -98,6 +110,7 @@ pub struct Owner {
     cluster: Cluster,
     // Dropped in this order.
     _supervisor: Supervisor,
+    _logs: LogCutter,
     _folder: Folder,
     _ports: Ports,
 }
@@ -150,7 +163,8 @@ impl Owner {
                     .with_context(|| format!("cannot point to the credentials for {address}"))?;
             }
         }
-        Ok(Owner { cluster, _supervisor: supervisor, _folder: folder, _ports: ports })
+        let _logs = LogCutter::start(cluster.dir.join("logs"));
+        Ok(Owner { cluster, _supervisor: supervisor, _logs, _folder: folder, _ports: ports })
     }
 
     pub fn cluster(&self) -> Cluster {

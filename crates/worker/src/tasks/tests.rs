@@ -11,14 +11,32 @@ fn job(serial: u64) -> JobId {
 }
 
 fn label(job: JobId, priority: i32) -> Label {
-    Label { job, scope: None, kind: Kind(0), depth: 0, priority, family: Default::default() }
+    Label {
+        job,
+        scope: None,
+        kind: Kind(0),
+        depth: 0,
+        priority,
+        family: Default::default(),
+        extra_slots: 0,
+    }
 }
 
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
-    let (keyed, is_reader, moved, is_suspect, hindered, claim, tables) = Default::default();
+    let (keyed, is_reader, moved, needs, hindered, claim, tables) = Default::default();
     let payload = &[];
-    let delivery =
-        Delivery { label, keyed, is_reader, moved, is_suspect, hindered, claim, tables, payload };
+    let delivery = Delivery {
+        label,
+        mark: Default::default(),
+        keyed,
+        is_reader,
+        moved,
+        needs,
+        hindered,
+        claim,
+        tables,
+        payload,
+    };
     tasks.deliver(TaskId::delivered(serial), delivery);
 }
 
@@ -39,7 +57,13 @@ fn a_child_that_ends_before_the_next_commit_is_never_logged() {
     let mut tasks = Tasks::new(0, [(Kind(0), "task")].into_iter().collect());
     deliver(&mut tasks, 0, label(job(0), 0));
     let (tables, payload) = Default::default();
-    let child = Call { label: label(job(0), 0), place: Place::Anywhere, tables, payload };
+    let child = Call {
+        mark: Default::default(),
+        label: label(job(0), 0),
+        place: Place::Anywhere,
+        tables,
+        payload,
+    };
     run(&mut tasks, Effects { children: vec![child.clone(), child], ..Effects::default() });
     run(&mut tasks, Effects::default());
 
@@ -64,7 +88,7 @@ fn a_cancelled_run_keeps_its_slot_and_never_finishes() {
 
 #[test]
 fn a_task_that_rests_does_not_wait_behind_cancelled_ones() {
-    let (mut tasks, mut backoff) = (Tasks::new(0, TaskTypes::default()), Backoff::new(0));
+    let (mut tasks, mut backoff) = (Tasks::new(0, TaskTypes::default()), Backoff::default());
     let (outside, scope) = (label(job(0), 0), job(1));
     let inside = Label { scope: Some(scope), ..outside };
     for (n, label) in (0..).zip([inside, inside, inside, outside]) {

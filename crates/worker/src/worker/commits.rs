@@ -93,7 +93,7 @@ impl Worker {
         self.tasks.spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         self.told = Told { demand, load: self.load(), reserved_ids, cleared };
-        commit.extra_load = self.extra_load();
+        commit.extra_load = self.extra_load() + self.tasks.room().waiting_for_slots() as i32;
         let cut = self.tasks.cut(commit);
         self.requests.await_flushes(cut.flushes);
         (self.was_fed, self.can_drop) = (false, false);
@@ -122,7 +122,7 @@ impl Worker {
 
     /// How far that is from the number of tasks that the bank will have here after this commit.
     fn extra_load(&self) -> i32 {
-        let stuck = (self.tasks.holds().len() + self.backoff.len()).saturating_sub(MAX_HELD);
+        let stuck = self.tasks.holds().len().saturating_sub(MAX_HELD);
         (self.load() + stuck) as i32 - self.tasks.outside_speculations() as i32
     }
 

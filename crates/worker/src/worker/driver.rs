@@ -27,6 +27,7 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
                 self.tasks.set_throttled(Vec::new());
+                self.tasks.set_barred(Vec::new());
                 self.crowding = Default::default();
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
@@ -73,11 +74,12 @@ impl Worker {
                 self.bank_stats.record_idle(idle_percent);
                 self.handle_shed(keep, now);
             }
-            Some(FromBank::ShedSuspects) if self.tasks.running() > 0 => self.tasks.shed_suspects(),
+            Some(FromBank::ShedLarge) if !self.can_start_large(now) => self.tasks.shed_large(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
             Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
+            Some(FromBank::Barred(sorts)) => self.tasks.set_barred(sorts),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.summary_at = now;
@@ -118,15 +120,14 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
+        self.tasks.tend_room(|at| !self.waits.is_out(at), now);
         self.resume_senders();
-        let until = if self.lifecycle.is_working() { now } else { Time::MAX };
-        self.backoff.hand_back(&mut self.tasks, until, now);
         let me = self.session.id().filter(|_| self.lifecycle.is_working());
         self.backoff.end_rests(&mut self.tasks, me, now);
         self.lifecycle.handle_timeout(now);
         if self.lifecycle.is_draining() {
             self.tasks.shed_all(|table| self.spread.successor(table));
-            self.tasks.shed_suspects();
+            self.tasks.shed_large();
         }
         self.tend_loans(now);
         if let Some(accounts) = self.watch.poll(self.tasks.speculations().labels(), now) {
@@ -154,7 +155,7 @@ impl Worker {
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds().poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
-        let first = first.min(self.slots.poll_timeout());
+        let first = first.min(self.slots.poll_timeout()).min(self.tasks.room().poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }
@@ -220,7 +221,7 @@ impl Worker {
                 self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
             self.was_fed |= !task.keyed;
-            if self.cancellations.covers(&task.label) {
+            if self.cancellations.covers(&task.label) || self.tasks.is_barred(&task.label) {
                 self.tasks.refuse(id);
             } else {
                 self.tasks.deliver(id, task);
@@ -282,15 +283,30 @@ fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
 
     for is_signalled in [true, false] {
         let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
-        let profile = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+        let profile = Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 1,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        };
         let (replicas, cluster) = (vec!["leader:7400".into()], None);
         let config =
             super::WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
         let (mut worker, now) = (Worker::new(config), Time::ZERO);
         let (job, (scope, depth, priority, family)) = (AccountId::new(bank, 0), Default::default());
-        let label = Label { job, scope, kind: Kind(0), depth, priority, family };
+        let label = Label { job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
         let (tables, payload) = Default::default();
-        let call = crate::Call { label, place: Place::Anywhere, tables, payload };
+        let call = crate::Call {
+            label,
+            mark: Default::default(),
+            place: Place::Anywhere,
+            tables,
+            payload,
+        };
         let mut claim = Speculation::new(Cover::Claim(1), label, Default::default(), 0);
         claim.halts_at = Time::from_secs(1);
         let at = worker.tasks.borrow(claim, call, false);

@@ -3,9 +3,11 @@
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
-use allback_sched::{Outlets, Situation};
+use allback_protocol::standing::Blame;
+use allback_sched::{Occupancy, Outlets, Situation};
 
 use super::{Event, Outcome, Worker};
+use crate::marks::Marks;
 use crate::tasks::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
@@ -16,11 +18,20 @@ impl Worker {
     pub fn startable(&self, now: Time) -> usize {
         if !self.session.has_lease(now) {
             0
-        } else if self.tasks.quarantine().is_on() {
-            usize::from(self.lifecycle.is_working() && self.tasks.running() == 0)
+        } else if self.can_start_large(now) {
+            1
         } else {
             self.tasks.startable(self.free_slots().min(self.free_threads()))
         }
+    }
+
+    pub(super) fn can_start_large(&self, now: Time) -> bool {
+        let others = || Occupancy {
+            runs: self.tasks.running(),
+            in_slots: self.tasks.running().saturating_sub(self.slots.waiting()),
+            has_small: self.tasks.startable(1) > 0,
+        };
+        self.tasks.room().can_start(others, now) && self.lifecycle.is_working()
     }
 
     /// How many more threads could usefully be busy.
@@ -57,6 +68,9 @@ impl Worker {
 
     pub(super) fn start_next(&mut self, now: Time) -> Option<Run> {
         self.timing.record_start(now);
+        if self.can_start_large(now) {
+            return self.tasks.start_large(now);
+        }
         let Situation { width, running, free_slots, workers, .. } = self.situation();
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.start(
@@ -82,7 +96,7 @@ impl Worker {
 
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
-        self.tasks.quarantine().is_running(run.0)
+        self.tasks.room().needs(run.0).is_suspect
     }
 
     /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
@@ -94,12 +108,13 @@ impl Worker {
     /// Whether a thread may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
         self.timing.is_brisk()
-            && !self.tasks.quarantine().is_on()
+            && self.tasks.room().is_empty()
             && self.free_slots() <= self.tasks.queue().len()
     }
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
+        self.tasks.marks.finish(run.0, effects);
         let is_suspect = self.is_suspect(&run);
         if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
@@ -108,6 +123,7 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
+            self.tasks.note_success(at, effects.tally.finished);
             if self.tasks[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
                 let label = self.tasks[at].call.label;
@@ -132,15 +148,18 @@ impl Worker {
         self.settle_loans(now);
     }
 
-    /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already.
+    /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already. It must
+    /// be from [`Effects::take_child`].
     pub fn hand_over(&mut self, run: Run, effects: &mut Effects, mut next: Call, now: Time) -> Run {
         if self.is_abandoned(&run) {
             effects.clear();
             return run;
         }
+        self.tasks.marks.finish(run.0, effects);
         let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
+        self.tasks.note_success(at, effects.tally.finished);
         self.timing.record_start(now);
         found_families(&mut effects.children, Some(&mut next));
         let run = self.tasks.hand_over(at, effects, next, now);
@@ -149,20 +168,12 @@ impl Worker {
         run
     }
 
-    /// The task erred. It will run again, but this counts toward failing its job.
-    pub fn fail(&mut self, run: Run, mut error: String, now: Time) {
-        if let Some((at, _)) = self.tasks.stop(run, None) {
+    /// The run has failed. Its bank decides when and where the task runs again, if at all.
+    pub fn fail(&mut self, run: Run, blame: Blame, mut error: String, now: Time) {
+        if let Some((at, since)) = self.tasks.stop(run, None) {
+            self.tasks.note_failure(at, now.saturating_sub(since));
             limits::shorten(&mut error);
-            self.tasks.take_step(at, Step::Fail(error), now);
-        }
-        self.settle_loans(now);
-    }
-
-    /// The task could not run through no fault of its own, for this `reason`. It will run again, on
-    /// another worker if there is one, and after a wait if this keeps happening.
-    pub fn give_up(&mut self, run: Run, reason: String, now: Time) {
-        if let Some((at, _)) = self.tasks.stop(run, None) {
-            self.backoff.add(&mut self.tasks, at, reason, now);
+            self.tasks.take_step(at, Step::Fail(blame, error), now);
         }
         self.settle_loans(now);
     }
@@ -181,7 +192,8 @@ impl Worker {
     ///
     /// The run must wait for the answer.
     pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
-        self.stage_during(run, children, Vec::new(), |ticket| Then::Flush(name, ticket), now)
+        let then = |ticket, marks: &mut Marks| Then::Flush(name, marks.flush(run.0), ticket);
+        self.stage_during(run, children, Vec::new(), then, now)
     }
 
     /// Whether the job's home has room for results that are [sent ahead](Worker::send_ahead). If not, a run
@@ -202,7 +214,7 @@ impl Worker {
         now: Time,
     ) -> Ticket {
         let has_results = !emitted.is_empty();
-        let then = |ticket| Then::Resume(ticket, None);
+        let then = |ticket, _: &mut Marks| Then::Resume(ticket, None);
         let ticket = self.stage_during(run, children, emitted, then, now);
         if has_results {
             self.waits.add_sender(run, ticket);
@@ -225,25 +237,29 @@ impl Worker {
         end: ScopeEnd,
         now: Time,
     ) -> Ticket {
-        self.stage_during(run, children, Vec::new(), |ticket| Then::Resume(ticket, Some(end)), now)
+        let then =
+            |ticket, marks: &mut Marks| Then::Resume(ticket, Some(marks.end_scope(run.0, end)));
+        self.stage_during(run, children, Vec::new(), then, now)
     }
 
     fn stage_during(
         &mut self,
         run: &Run,
-        children: Vec<Call>,
+        mut children: Vec<Call>,
         emitted: Vec<Emitted>,
-        then: impl FnOnce(Ticket) -> Then,
+        then: impl FnOnce(Ticket, &mut Marks) -> Then,
         now: Time,
     ) -> Ticket {
         let ticket = self.requests.new_ticket();
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
+            self.tasks.marks.send(run.0, &mut children);
+            let then = then(ticket, &mut self.tasks.marks);
             let (children, emitted) = (children.into(), emitted.into());
             self.tasks.note_prolific(run.0);
             self.tasks.claim(run.0, now);
-            let staging = Staging { parent: run.0, children, emitted, then: then(ticket) };
+            let staging = Staging { parent: run.0, children, emitted, then };
             self.tasks.take_step(run.0, Step::Stage(staging), now);
             self.settle_loans(now);
         }

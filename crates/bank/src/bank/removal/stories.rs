@@ -47,7 +47,16 @@ impl Story {
             });
         }
         let (host, disk, inbox, types) = Default::default();
-        banks[2].join(Profile { nonce: 1, host, pid: 1, slots: 0, disk, inbox, types });
+        banks[2].join(Profile {
+            nonce: 1,
+            host,
+            pid: 1,
+            slots: 0,
+            disk,
+            inbox,
+            types,
+            memory: Default::default(),
+        });
         let client = banks[2].identities.with_nonce(1).unwrap();
         let job = banks[0].ledger.open();
         let mut story = Story { banks, job, lost: None, longest: Default::default() };
@@ -61,7 +70,7 @@ impl Story {
             if n % (tables / scopes) == 0 {
                 let continuation = story.task(std::mem::take(&mut inside));
                 story.carry(continuation.shares(), 0, REMOVED);
-                let (mut opening, place) = (Default::default(), Place::After(Members(1)));
+                let (mut opening, place) = (Default::default(), Place::After(Members::new(1)));
                 story.banks[REMOVED].place_children([(place, continuation)], &mut opening);
                 let mut member = story.task(Vec::new());
                 opening.enclose(&mut member, &mut story.banks[REMOVED].ledger);
