@@ -51,3 +51,6 @@ write can only follow a leader or a roll call, and both prove that a majority ha
 ## What the bridge could not have
 
 Commit fac8da89 has no `stop`. Its folders are opened by a commit that adds nothing else, and keeps its logic, encodings and protocol.
+
+One change therefore came after it. The receiver of a batch used to work out its checksum, and the sender halts if that differs from its own.
+A batch that is on its way at an upgrade is encoded anew, so the sender now says which checksum it was sealed with. The golden cluster has such a batch.

@@ -8,7 +8,7 @@ use allback_protocol::limits::{
     MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES, MAX_TASKS_REFERENCES,
 };
 use allback_protocol::membership::Membership;
-use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
+use allback_protocol::message::{BankInfo, Lane, PerLane, Prefix, Profile};
 use allback_protocol::size::{Class, Sizes};
 use allback_protocol::summary::Pass;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
@@ -135,7 +135,8 @@ pub(crate) enum Command<'a> {
     Batch {
         from: BankId,
         lane: Lane,
-        seq: u64,
+        /// The prefix that it ends.
+        prefix: Prefix,
         #[serde(with = "serde_bytes")]
         items: &'a [u8],
     },

@@ -67,6 +67,8 @@ pub enum ToBank<'a> {
         lane: Lane,
         /// Its number there.
         seq: u64,
+        /// That of the [`Prefix`] which it ends.
+        checksum: u32,
         /// Its bytes, which go into the log as they are.
         #[serde(with = "serde_bytes")]
         items: &'a [u8],
@@ -222,6 +224,8 @@ pub enum FromBank<'a> {
     FirstBank(Vec<Address>),
     /// Which jobs' runs are to keep their results until they end. Each link begins with none.
     Crowded(Crowding),
+    /// The cluster is being stopped, and this link is about to close. That holds until the next welcome.
+    Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
     Barred(Vec<crate::standing::Sort>),
 }

@@ -212,11 +212,13 @@ impl Channels {
     }
 
     /// Counts a batch as received, unless it is a repeat or came too early.
-    pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) -> bool {
+    ///
+    /// The checksum is taken from the sender. After an upgrade, a batch has other bytes than it was sealed with.
+    pub(super) fn receive(&mut self, from: BankId, lane: Lane, prefix: Prefix) -> bool {
         let received = &mut self.by_bank.entry(from).or_default().received[lane as usize];
-        let is_next = seq == received.batches + 1;
+        let is_next = prefix.batches == received.batches + 1;
         if is_next {
-            *received = extend(*received, items);
+            *received = prefix;
         }
         is_next
     }
@@ -558,9 +560,11 @@ impl Outbox {
         self.trimmed.batches + self.batches.len() as u64
     }
 
-    /// Batch `seq`, if it is sealed and not trimmed.
-    pub fn batch(&self, seq: u64) -> Option<&[u8]> {
-        Some(&self.batches.get(seq.checked_sub(self.trimmed.batches + 1)? as usize)?.1)
+    /// Batch `seq` and the prefix that it ends, if it is sealed and not trimmed.
+    pub fn batch(&self, seq: u64) -> Option<(Prefix, &[u8])> {
+        let (prefix, items) =
+            self.batches.get(seq.checked_sub(self.trimmed.batches + 1)? as usize)?;
+        Some((*prefix, items))
     }
 
     /// The size of what the throttle answers for.
@@ -693,7 +697,7 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
     while !channels.are_empty_for(|_| true) {
         channels.seal(Lane::Work);
         let outbox = &channels.by_bank[&to].outboxes[Lane::Work as usize];
-        for item in codec::decode_each(outbox.batch(outbox.sealed()).unwrap()).flatten() {
+        for item in codec::decode_each(outbox.batch(outbox.sealed()).unwrap().1).flatten() {
             order += match item {
                 Item::Shared(message)
                     if matches!(*message, GraphMessage::ForGraph(Step::Wait { .. })) =>

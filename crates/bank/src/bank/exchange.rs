@@ -1,7 +1,7 @@
 //! What a bank puts into its channels to other banks, and what it does with what comes out.
 
 use allback_protocol::membership::Removal;
-use allback_protocol::message::{BankInfo, Lane};
+use allback_protocol::message::{BankInfo, Lane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
 
@@ -72,9 +72,9 @@ impl Bank {
     }
 
     /// Applies another bank's batch, unless it is a repeat or came too early.
-    pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
+    pub(super) fn receive(&mut self, from: BankId, lane: Lane, prefix: Prefix, items: &[u8]) {
         if self.removal(from).is_some_and(Removal::is_out)
-            || !self.channels.receive(from, lane, seq, items)
+            || !self.channels.receive(from, lane, prefix)
         {
             return;
         }

@@ -504,9 +504,9 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
         let outboxes = other.channels.get(BankId::FIRST).unwrap().outboxes();
         for (lane, outbox) in Lane::ALL.into_iter().zip(outboxes) {
             for seq in outbox.trimmed() + 1..=outbox.sealed() {
-                let items = outbox.batch(seq).unwrap();
+                let (prefix, items) = outbox.batch(seq).unwrap();
                 piled += items.len();
-                home.apply(Command::Batch { from: other.id, lane, seq, items });
+                home.apply(Command::Batch { from: other.id, lane, prefix, items });
             }
         }
         other.channels.trim(BankId::FIRST, [u64::MAX; 2], 0);

@@ -67,8 +67,9 @@ fn batch(from: &mut Bank, to: &Bank) -> Bytes {
     let lane = Lane::Work;
     apply(from, Command::Seal(lane));
     let seq = to.received(from.id, lane) + 1;
-    let items = from.channels.get(to.id).unwrap().outboxes()[lane as usize].batch(seq).unwrap();
-    codec::encode(&Command::Batch { from: from.id, lane, seq, items })
+    let (prefix, items) =
+        from.channels.get(to.id).unwrap().outboxes()[lane as usize].batch(seq).unwrap();
+    codec::encode(&Command::Batch { from: from.id, lane, prefix, items })
 }
 
 /// Has `to` take all the credit and news that `sender` has for it.
@@ -77,7 +78,8 @@ fn catch_up(sender: &mut Bank, to: &mut Bank) {
     apply(sender, Command::Seal(lane));
     let outbox = &sender.channels.get(to.id).unwrap().outboxes()[lane as usize];
     for seq in to.received(from, lane) + 1..=outbox.sealed() {
-        apply(to, Command::Batch { from, lane, seq, items: outbox.batch(seq).unwrap() });
+        let (prefix, items) = outbox.batch(seq).unwrap();
+        apply(to, Command::Batch { from, lane, prefix, items });
     }
 }
 
@@ -358,7 +360,8 @@ fn hop(sender: &mut Bank, to: &mut Bank) {
         let Some(channel) = sender.channels.get(to.id) else { return };
         let outbox = &channel.outboxes()[lane as usize];
         for seq in to.received(from, lane) + 1..=outbox.sealed() {
-            apply(to, Command::Batch { from, lane, seq, items: outbox.batch(seq).unwrap() });
+            let (prefix, items) = outbox.batch(seq).unwrap();
+            apply(to, Command::Batch { from, lane, prefix, items });
         }
     }
     let batches = Lane::ALL.map(|lane| to.received(from, lane));

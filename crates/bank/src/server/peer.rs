@@ -168,7 +168,7 @@ impl Peer {
         for ((lane, outbox), replicated) in outgoing.iter_mut().zip(channel.outboxes()).zip(batches)
         {
             (lane.replicated, lane.sent) = (replicated, lane.sent.max(replicated));
-            let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
+            let unacked = (replicated + 1..=lane.sent).filter_map(|seq| Some(outbox.batch(seq)?.1));
             lane.unacked_bytes = unacked.map(<[u8]>::len).sum();
         }
     }
@@ -191,20 +191,20 @@ impl Peer {
             // What was trimmed has arrived, perhaps on an earlier link.
             progress.sent = progress.sent.max(outbox.trimmed());
             while progress.unacked_bytes < WINDOW_BYTES
-                && let Some(items) = outbox.batch(progress.sent + 1)
+                && let Some((Prefix { batches: seq, checksum }, items)) =
+                    outbox.batch(progress.sent + 1)
             {
                 progress.sent += 1;
                 progress.unacked_bytes += items.len();
-                let seq = progress.sent;
                 if lane == Lane::Credit {
-                    self.dialer.send(&ToBank::Batch { lane, seq, items }, now);
+                    self.dialer.send(&ToBank::Batch { lane, seq, checksum, items }, now);
                     continue;
                 }
                 let (pieces, items) = items.split_at(items.len().saturating_sub(PIECE_BYTES));
                 for piece in pieces.chunks(PIECE_BYTES) {
                     self.dialer.send_bulk(&ToBank::Piece(piece), now);
                 }
-                self.dialer.send_bulk(&ToBank::Batch { lane, seq, items }, now);
+                self.dialer.send_bulk(&ToBank::Batch { lane, seq, checksum, items }, now);
             }
         }
     }

@@ -3,7 +3,7 @@
 use allback_protocol::BankId;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, Lane, ToBank};
+use allback_protocol::message::{Caller, FromBank, Hello, Lane, Prefix, ToBank};
 use allback_protocol::wait::Need;
 
 use super::ServerState;
@@ -51,7 +51,7 @@ impl Leader {
                 state.links.refuse(link, "too many pieces of a batch");
             }
             ToBank::Piece(piece) => incoming.pieces.extend_from_slice(piece),
-            ToBank::Batch { lane, seq, items: end } => {
+            ToBank::Batch { lane, seq, checksum, items: end } => {
                 let mut whole = match lane {
                     Lane::Work => std::mem::take(&mut incoming.pieces),
                     Lane::Credit => Vec::new(),
@@ -65,7 +65,8 @@ impl Leader {
                 } else if seq == peer.proposed[lane as usize] + 1 {
                     peer.proposed[lane as usize] = seq;
                     incoming.unacked_bytes += items.len();
-                    self.proposals.push(&Command::Batch { from, lane, seq, items });
+                    let prefix = Prefix { batches: seq, checksum };
+                    self.proposals.push(&Command::Batch { from, lane, prefix, items });
                 }
             }
             ToBank::Load(load) => self.handle_load(state, from, load, now),

@@ -141,8 +141,8 @@ impl Story {
             let (sender, receiver) = (&self.banks[from], &self.banks[to]);
             let Some(channel) = sender.channels.get(receiver.id) else { continue };
             let seq = receiver.received(sender.id, lane) + 1;
-            if let Some(items) = channel.outboxes()[lane as usize].batch(seq) {
-                let entry = codec::encode(&Command::Batch { from: sender.id, lane, seq, items });
+            if let Some((prefix, items)) = channel.outboxes()[lane as usize].batch(seq) {
+                let entry = codec::encode(&Command::Batch { from: sender.id, lane, prefix, items });
                 self.apply(to, &entry);
             }
         }
