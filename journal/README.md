@@ -38,6 +38,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
+- [Serde](serde.md): tasks are checked against their shape as they are written, and results by writing them again.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.

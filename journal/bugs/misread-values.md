@@ -1,5 +1,7 @@
 # Tasks and results arrived as other values
 
+[A later design](../serde.md) has replaced the reading back of every task and the tries of results, and ended what this page calls open.
+
 Each of these ended in `done`.
 
 | what showed | cause | now |

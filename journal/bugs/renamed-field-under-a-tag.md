@@ -1,5 +1,7 @@
 # A renamed field under `tag` or `flatten` was read as `None`
 
+[A later design](../serde.md) has replaced the reading back of every task and the tries of results, and ended what this page calls open.
+
 **Found by** a tester of the clients. It is fixed for the usual types, and **open for the few below.**
 
 **How it showed.** A job emits `proof: Some(..)`, and a reader whose type calls that `witness` got `None` and no error, if that type was under `#[serde(tag)]`, `flatten` or `untagged`.

@@ -1,5 +1,7 @@
 # A task got its list in another order
 
+[A later design](../serde.md) has replaced the reading back of every task and the tries of results, and ended what this page calls open.
+
 **Found by** the author of [the check that reads tasks back](misread-values.md), by reading.
 
 **How it showed.** A hand-written `Deserialize` turned a list round. The task got `[2, 1]` for `[1, 2]`, and the job was `done`. So did one with a reordered text, if it also had a `HashSet` inside another text.

@@ -2,12 +2,11 @@
 //!
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
-use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use allback::{Client, ClientOptions, Context, Role, Task, TaskError, Worker};
+use allback::{Context, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -60,61 +59,6 @@ impl Task for Late {
     }
 }
 
-/// Spawns its set with one number more, up to 30.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "String", into = "String")]
-struct Clause(HashSet<usize, BuildHasherDefault<DefaultHasher>>);
-
-impl From<String> for Clause {
-    fn from(text: String) -> Clause {
-        Clause(text.split(' ').flat_map(str::parse).collect())
-    }
-}
-
-impl From<Clause> for String {
-    fn from(clause: Clause) -> String {
-        clause.0.iter().map(usize::to_string).collect::<Vec<_>>().join(" ")
-    }
-}
-
-impl Task for Clause {
-    const NAME: &str = "clause";
-
-    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
-        self.0.insert(self.0.len());
-        if self.0.len() < 30 {
-            cx.spawn(&self)?;
-        }
-        Ok(())
-    }
-}
-
-/// Spawns the moves 2 and 1, which are read through a set, and so as 1 and 2.
-#[derive(Serialize, Deserialize)]
-#[serde(from = "BTreeSet<u64>")]
-struct Moves(Box<Line>);
-
-#[derive(Serialize)]
-struct Line(Vec<u64>);
-
-impl From<BTreeSet<u64>> for Moves {
-    fn from(moves: BTreeSet<u64>) -> Moves {
-        Moves(Box::new(Line(moves.into_iter().collect())))
-    }
-}
-
-impl Task for Moves {
-    const NAME: &str = "moves";
-
-    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        match self.0.0.first() {
-            Some(&first) => cx.max("first", first),
-            None => cx.spawn(&Moves(Box::new(Line(vec![2, 1]))))?,
-        }
-        Ok(())
-    }
-}
-
 /// A search whose frontier is small scopes.
 #[derive(Serialize, Deserialize)]
 enum Frontier {
@@ -141,82 +85,6 @@ impl Task for Frontier {
                     cx.scope(&Frontier::Leaf, |cx| cx.spawn(&Frontier::Leaf))?;
                 }
             }
-        }
-        Ok(())
-    }
-}
-
-/// Emits a proof, which a continuation reads as a type whose field has been renamed.
-#[derive(Serialize, Deserialize)]
-enum Renamed {
-    Ask,
-    Prove,
-    Read,
-}
-
-impl Task for Renamed {
-    const NAME: &str = "renamed";
-
-    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        #[derive(Serialize)]
-        #[serde(tag = "kind")]
-        enum Old {
-            Searched { proof: Option<u64> },
-        }
-        #[derive(Deserialize)]
-        #[serde(tag = "kind")]
-        enum New {
-            Searched {
-                witness: Option<u64>,
-            },
-            #[serde(other)]
-            Other,
-        }
-        #[derive(Deserialize)]
-        struct Report {
-            #[serde(flatten)]
-            outcome: New,
-        }
-        match self {
-            Renamed::Ask => cx.scope(&Renamed::Read, |cx| cx.spawn(&Renamed::Prove))?,
-            Renamed::Prove => cx.emit(&Old::Searched { proof: Some(1) })?,
-            Renamed::Read => {
-                for Report { outcome } in cx.results()? {
-                    cx.add("unproved", matches!(outcome, New::Searched { witness: None }).into());
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Emits a struct with a tag inside an untagged enum, which a continuation reads as the same type.
-#[derive(Serialize, Deserialize)]
-enum Tagged {
-    Ask,
-    Prove,
-    Read,
-}
-
-impl Task for Tagged {
-    const NAME: &str = "tagged";
-
-    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        #[derive(Serialize, Deserialize)]
-        #[serde(tag = "kind")]
-        struct Proof {
-            steps: u64,
-        }
-        #[derive(Serialize, Deserialize)]
-        #[serde(untagged)]
-        enum Outcome {
-            Proved(Proof),
-            Failed(String),
-        }
-        match self {
-            Tagged::Ask => cx.scope(&Tagged::Read, |cx| cx.spawn(&Tagged::Prove))?,
-            Tagged::Prove => cx.emit(&Outcome::Proved(Proof { steps: 1 }))?,
-            Tagged::Read => cx.add("read", cx.results::<Outcome>()?.len() as u64),
         }
         Ok(())
     }
@@ -274,44 +142,6 @@ impl Task for Glut {
     }
 }
 
-/// A binary tree with a hash table in each node.
-#[derive(Serialize, Deserialize)]
-struct Tree(HashSet<u8>, Option<Box<(Tree, Tree)>>);
-
-impl Tree {
-    fn new(levels: u32) -> Tree {
-        let below = || Box::new((Tree::new(levels - 1), Tree::new(levels - 1)));
-        Tree((0..4).collect(), (levels > 1).then(below))
-    }
-}
-
-impl Task for Tree {
-    const NAME: &str = "tree";
-
-    fn run(self, _: &mut Context) -> Result<(), TaskError> {
-        Ok(())
-    }
-}
-
-/// Only a client in Rust encodes a first task itself.
-fn submit_tree(levels: &str) -> Result<(), Box<dyn std::error::Error>> {
-    let client = Client::connect(ClientOptions::new(std::env::var("ALLBACK_JOIN")?.split(',')))?;
-    client.submit("job", &Tree::new(levels.parse()?))?;
-    Ok(())
-}
-
 fn main() -> ExitCode {
-    if let Ok(levels) = std::env::var("SUBMIT_TREE") {
-        let submitted = submit_tree(&levels).inspect_err(|error| eprintln!("{error}"));
-        return submitted.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
-    }
-    Worker::new()
-        .task::<Late>()
-        .task::<Clause>()
-        .task::<Moves>()
-        .task::<Frontier>()
-        .task::<Renamed>()
-        .task::<Tagged>()
-        .task::<Glut>()
-        .main()
+    Worker::new().task::<Late>().task::<Frontier>().task::<Glut>().main()
 }

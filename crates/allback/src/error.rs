@@ -56,8 +56,7 @@ pub enum Error {
     #[error(
         "a task of type `{0}` would not be read as it was written: a task's encoding has no names, so serde's \
          `skip_serializing_if`, `untagged`, `tag`, and `skip` on a variant or in one direction do not work in it. \
-         A hand-written `Deserialize` must bring back what was written, in the same order: if you write a hash table \
-         into a text, or into a list that may have repeats, sort it"
+         A hand-written `Deserialize` must read the types that were written, in the same order"
     )]
     Misread(&'static str),
     /// A task type's `Deserialize` refuses the made-up values by which its shape is found.

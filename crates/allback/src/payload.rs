@@ -2,13 +2,14 @@
 //!
 //! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
+//!
+//! A task arrives as its own `Deserialize` reads what its `Serialize` wrote. A result's reader loses none of its fields.
 
-mod dropped;
 mod finite;
-mod noted;
-mod probe;
-mod rewritten;
+mod lost;
+mod sorted;
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
@@ -16,14 +17,15 @@ use allback_protocol::codec;
 use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
 use allback_worker::{Emitted, Handles};
 use ciborium::Value;
+use serde::Serialize;
 use serde::de::{self, DeserializeOwned};
-use serde::{Deserialize, Deserializer, Serialize};
 
-use self::finite::Finite;
-use self::noted::{Noted, counting_complaints, most_complaints, noting_complaints};
-use self::rewritten::Change;
-use crate::survey::{Form, Orders, Place, Places, Survey};
-use crate::table::{OpenPassage, with_tables};
+use self::finite::{Doubts, Finite, noting_doubts};
+use self::lost::Loss;
+use self::sorted::sorted;
+use crate::shape::{Layout, layout_of};
+use crate::survey::Survey;
+use crate::table::{OpenPassage, for_comparison, with_tables};
 use crate::worker::large_stack;
 use crate::{Error, Task};
 
@@ -32,27 +34,33 @@ const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
-/// How often a task is read back to see whether the order in one of its lists or texts is left to chance. A hash set
-/// of two keeps its order about every other time.
-const REREADS: usize = 100;
-/// How many bytes of a first task are read at most, to see whether its hash tables may be sorted.
-const MAX_TRIED_BYTES: usize = 64 << 20;
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
-#[inline(always)]
 pub(crate) fn encode_task<T: Task>(
     task: &T,
     payload: &mut Vec<u8>,
     tables: &mut Handles,
 ) -> Result<(), Error> {
-    let (start, passage) = (payload.len(), OpenPassage::new(tables));
-    codec::try_append(payload, task).map_err(encoding)?;
+    append_task(task, layout_of(task)?, payload, tables)
+}
+
+/// The same, for a caller that has kept the `layout` of its type.
+#[inline(always)]
+pub(crate) fn append_task<T: Task>(
+    task: &T,
+    layout: &'static Layout,
+    payload: &mut Vec<u8>,
+    tables: &mut Handles,
+) -> Result<(), Error> {
+    let (start, passage, fits) = (payload.len(), OpenPassage::new(tables), Cell::new(true));
+    match task.as_dynamic() {
+        Some(_) => codec::try_append(payload, task),
+        None => codec::try_append(payload, &layout.check(task, &fits)),
+    }
+    .map_err(encoding)?;
     drop(passage);
     check_size(&payload[start..], tables)?;
-    if task.as_dynamic().is_some() {
-        return Ok(());
-    }
-    read_back(task, &payload[start..], tables)
+    if fits.get() { Ok(()) } else { read_back(task, &payload[start..], tables) }
 }
 
 /// Encodes a job's first task. An equal task has the same bytes in another process, so that its bank knows a repeat.
@@ -62,135 +70,26 @@ pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles),
     Ok(sorted(task, &payload, &mut tables).unwrap_or((payload, tables)))
 }
 
-fn rewrite(task: &impl Task, change: Change) -> Result<(Vec<u8>, Handles), Error> {
-    let (mut payload, mut tables) = (Vec::new(), Handles::new());
-    with_tables(&mut tables, || codec::try_append(&mut payload, &change.of(task)))
-        .map_err(encoding)?;
-    Ok((payload, tables))
-}
-
-/// A task with its hash tables sorted, if each is read as one: neither a repeated member nor that order changes anything.
-///
-/// One that is not may be a column of keys, which must stay in step with a column of values.
-fn sorted<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Option<(Vec<u8>, Handles)> {
-    let given = Survey::of(task).filter(|it| !it.is_cut)?;
-    let seen = Orders::of(&Places::default(), task).into_iter().flat_map(|it| it.seen);
-    let sortable = seen.filter(|(_, it)| it.form == Form::HashTable && it.members > 1);
-    let places: Vec<_> = sortable.map(|(place, _)| place).collect();
-    if places.is_empty() || places.len().saturating_mul(payload.len()) > MAX_TRIED_BYTES {
-        return None;
-    }
-    let content = |it: &T| Survey::of(it).map(|it| it.content);
-    let Ok(read @ Some(_)) = reread(&given, payload, tables, content) else { return None };
-    let is_a_set =
-        |place| read_with_repeats(task, &given, &Places::from_iter([place]), content) == read;
-    if !places.into_iter().all(is_a_set) {
-        return None;
-    }
-    let (payload, mut tables) = rewrite(task, Change::Sort).ok()?;
-    (reread(&given, &payload, &mut tables, content).ok()? == read).then_some((payload, tables))
-}
-
-/// What `survey` finds in the task that is read if the collections at these places have a member twice.
-fn read_with_repeats<T: Task, R: Send>(
-    task: &T,
-    given: &Survey,
-    places: &Places,
-    survey: impl Fn(&T) -> Option<R> + Sync,
-) -> Option<R> {
-    if given.is_cut {
-        return None;
-    }
-    let (payload, mut tables) = rewrite(task, Change::Repeat(places)).ok()?;
-    reread(given, &payload, &mut tables, survey).ok()?
-}
-
-/// Refuses a task if its run would get another value from `payload`.
+/// Refuses a task if its run would get another value from `payload`. The encoding never reorders a list or a text,
+/// so another order in those is the type's own doing.
+#[inline(never)]
 fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
-    let given = Survey::of(task).ok_or_else(misread::<T>)?;
-    let read = reread(&given, payload, tables, |it: &T| Survey::of(it))?;
-    if read.is_none_or(|it| it.content == given.content) {
-        return Ok(());
-    }
-    excuse_order(task, &given, payload, tables)
+    let given = Survey::in_any_order(task).ok_or_else(misread::<T>)?;
+    let read = reread(&given, payload, tables, |it: &T| Survey::in_any_order(it))?;
+    if read.is_none_or(|it| it == given.content) { Ok(()) } else { Err(misread::<T>()) }
 }
 
-/// A list, a map or a text may be made of a hash table, and so come back in another order. That is told from
-/// a mistake only if it is read as a set, or if the order at that place is another at each reading.
-#[cold]
-fn excuse_order<T: Task>(
-    task: &T,
-    given: &Survey,
-    payload: &[u8],
-    tables: &mut Handles,
-) -> Result<(), Error> {
-    let (mut moved, mut excused, mut last) = (Places::default(), Places::default(), None);
-    let fields = if given.is_cut { Places::default() } else { list_fields(task)? };
-    let mut is_unexplained = false;
-    for _ in 0..REREADS {
-        let written = Orders::of(&moved, task).ok_or_else(misread::<T>)?;
-        let read = reread(given, payload, tables, |it: &T| Orders::of(&moved, it))?;
-        let read = read.ok_or_else(misread::<T>)?;
-        let changes: Places = written.changes(&read).collect();
-        if !changes.is_subset(&moved) {
-            // Some of these may only be around another that has moved. The next reading tells.
-            moved.extend(changes);
-            (last, is_unexplained) = (None, false);
-            continue;
-        }
-        // Equal sets may swap their orders, which shows only at the list around them, until they move in another way.
-        is_unexplained |= read.content != written.content || !changes.is_disjoint(&fields);
-        if is_unexplained {
-            continue;
-        }
-        match &last {
-            None => excused.extend(sets_among(&changes, task, given, &written)),
-            Some(last) => excused.extend(read.changes(last)),
-        }
-        if changes.is_subset(&excused) {
-            let content = |it: &T| Survey::loosely(&excused, it);
-            if reread(given, payload, tables, content)? == content(task) {
-                return Ok(());
-            }
-        }
-        last = Some(read);
-    }
-    Err(misread::<T>())
-}
-
-/// The places of the lists that a task has as fields. Its code sees their order, even if a set makes it.
-fn list_fields<T: Task>(task: &T) -> Result<Places, Error> {
-    let (start, found) = (std::ptr::from_ref(task).addr(), Default::default());
-    rewrite(task, Change::FindFields(&(start..start + size_of::<T>()), &found))?;
-    Ok(found.into_inner())
-}
-
-/// Those of `places` that have no more members if one is written twice, or maps that then cannot be read.
-fn sets_among<T: Task>(places: &Places, task: &T, given: &Survey, written: &Orders) -> Vec<Place> {
-    let is_collection = |at: &Place| matches!(written.seen[at].form, Form::List | Form::Map);
-    let places: Places = places.iter().copied().filter(is_collection).collect();
-    if places.is_empty() {
-        return Vec::new();
-    }
-    let read = read_with_repeats(task, given, &places, |it| Orders::of(&Places::default(), it));
-    let is_a_set = |at: &Place| match &read {
-        Some(read) => read.seen.get(at).is_some_and(|it| it.members <= written.seen[at].members),
-        None => written.seen[at].form == Form::Map,
-    };
-    places.into_iter().filter(is_a_set).collect()
-}
-
-/// What `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be
+/// The content that `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be
 /// for lack of something that only workers have. If not, the run fails in the same way.
-fn reread<T: Task, R: Send>(
+fn reread<T: Task>(
     given: &Survey,
     payload: &[u8],
     tables: &mut Handles,
-    survey: impl Fn(&T) -> Option<R> + Sync,
-) -> Result<Option<R>, Error> {
+    survey: fn(&T) -> Option<Survey>,
+) -> Result<Option<u64>, Error> {
     let mut content = || {
         let read = || match with_tables(tables, || postcard::take_from_bytes::<T>(payload)) {
-            Ok((task, [])) => survey(&task).map(Some).ok_or_else(misread::<T>),
+            Ok((task, [])) => survey(&task).map(|it| Some(it.content)).ok_or_else(misread::<T>),
             Err(postcard::Error::SerdeDeCustom) => Ok(None),
             _ => Err(misread::<T>()),
         };
@@ -229,49 +128,84 @@ pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     }
 }
 
-pub(crate) fn decode_result<T: DeserializeOwned>(
+pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    let read = || finite::noting_copies(|| decode_cbor(payload, &mut tables));
-    let ((result, copied), complaints) = counting_complaints(read);
+    let (result, doubts) = noting_doubts(|| decode_cbor(payload, &mut tables));
     let result = result?;
-    if copied.number || copied.field {
-        let plain = decode_cbor(payload, &mut tables)?;
-        let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut tables).is_ok();
-        if copied.number {
-            // A try that backtracks without end has been refused by the type that got the number.
-            let most = most_complaints(payload.len(), complaints);
-            probe::check(&plain, |it| noting_complaints(most, || can_read(it)).0 == Some(true))?;
-        }
-        if let Some(field) = dropped::find(&plain, payload.len(), complaints, &mut can_read) {
-            return Err(encoding(lacks(field)));
-        }
-    }
+    Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
     Ok(result)
 }
 
 /// A first task in JSON.
-pub(crate) fn decode_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let read = || finite::noting_copies(|| serde_json::from_slice(json));
-    let ((task, copied), complaints) = counting_complaints(read);
-    let Strict(task) = task?;
-    if copied.field {
-        // JSON cannot hold what the type is tried with. Serde's copy is the same if it is made from CBOR.
-        let plain = serde_json::from_slice(json)?;
-        let mut can_read = |other: &[u8]| decode_cbor::<T>(other, &mut Handles::new()).is_ok();
-        if let Some(field) = dropped::find(&plain, json.len(), complaints, &mut can_read) {
-            return Err(de::Error::custom(lacks(field)));
-        }
-    }
+pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    let (task, doubts) = noting_doubts(|| serde_json::from_slice(json));
+    let Finite(task) = task?;
+    Named::Json.check(&task, doubts, json, &mut Handles::new()).map_err(de::Error::custom)?;
     Ok(task)
+}
+
+/// An encoding that names its fields. Serde skips those that a type lacks, and so takes an optional field that was
+/// renamed for one that is not there.
+#[derive(Clone, Copy)]
+enum Named {
+    Cbor,
+    Json,
+}
+
+impl Named {
+    /// Errs if the `value` that was read from `payload` with these `doubts` has lost some of it.
+    fn check<T: Serialize + DeserializeOwned>(
+        self,
+        value: &T,
+        doubts: Doubts,
+        payload: &[u8],
+        tables: &mut Handles,
+    ) -> Result<(), Loss> {
+        if doubts.skipped.is_empty() && !doubts.has_copied {
+            return Ok(());
+        }
+        let written = self.write(value);
+        if written.as_deref() == Some(payload) {
+            return Ok(());
+        }
+        let written: Option<Value> = written.and_then(|it| self.read(&it, tables));
+        let is_a_tag = |name: &str| written.as_ref().is_some_and(|it| lost::has_tag(it, name));
+        if let Some(field) = doubts.skipped.into_iter().find(|it| !is_a_tag(it)) {
+            return Err(Loss::Field(field));
+        }
+        let content = |it: &T| Survey::in_any_order(it).map(|it| it.content);
+        let (given, own) = (self.read(payload, tables).ok_or(Loss::Unknown)?, content(value));
+        lost::check(&given, payload.len(), written.as_ref(), &mut |other| {
+            let read = || self.read(&self.write(other)?, tables).map(|it| content(&it));
+            catch_unwind(AssertUnwindSafe(read)).is_ok_and(|it| it == Some(own))
+        })
+    }
+
+    fn write(self, value: &impl Serialize) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for_comparison(|| match self {
+            Named::Cbor => ciborium::into_writer(value, &mut bytes).ok(),
+            Named::Json => serde_json::to_writer(&mut bytes, value).ok(),
+        })?;
+        Some(bytes)
+    }
+
+    fn read<T: DeserializeOwned>(self, bytes: &[u8], tables: &mut Handles) -> Option<T> {
+        let (value, _) = noting_doubts(|| match self {
+            Named::Cbor => decode_cbor(bytes, tables).ok(),
+            Named::Json => serde_json::from_slice(bytes).ok(),
+        });
+        value
+    }
 }
 
 fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Result<T, Error> {
     // A variant without fields counts as a level when it is read.
     let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
     let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
-    let Strict(result) = with_tables(tables, read).map_err(encoding)?;
+    let Finite(result) = with_tables(tables, read).map_err(encoding)?;
     rest.is_empty().then_some(result).ok_or_else(|| encoding("the result has more than the type"))
 }
 
@@ -313,25 +247,6 @@ fn spell_out_keys(entries: &mut [(Value, Value)]) {
     for (key, _) in entries.iter_mut().filter(|(key, _)| clashes || !key.is_text()) {
         *key = Value::Text(json(key));
     }
-}
-
-/// A value in a format that names its fields, of which the type must know every one. Serde would skip
-/// the others, and so take an optional field that was renamed for one that is not there.
-struct Strict<T>(T);
-
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Strict<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (value, unknown) = finite::noting_skips(|| T::deserialize(Finite(deserializer)));
-        let value = value.map_err(|Noted(error)| error)?;
-        match unknown {
-            Some(field) => Err(de::Error::custom(lacks(&field))),
-            None => Ok(Strict(value)),
-        }
-    }
-}
-
-fn lacks(field: &str) -> String {
-    format!("the type has no field `{field}`")
 }
 
 #[inline]

@@ -103,6 +103,14 @@ pub(crate) fn with_tables<R>(tables: &mut Handles, work: impl FnOnce() -> R) -> 
     work()
 }
 
+/// Lets references be encoded during `work`, in a payload that goes nowhere.
+pub(crate) fn for_comparison<R>(work: impl FnOnce() -> R) -> R {
+    let largest = LARGEST.get();
+    let result = with_tables(&mut Handles::new(), work);
+    LARGEST.set(largest);
+    result
+}
+
 /// Has references serialize as their tables' ids during `work`, which must keep none of those.
 #[inline(always)]
 pub(crate) fn by_id<R>(work: impl FnOnce() -> R) -> R {

@@ -12,6 +12,7 @@ use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
 use allback_worker::Handles;
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Client, one_job};
@@ -68,7 +69,7 @@ impl Unread {
     }
 
     /// The result.
-    pub fn read<T: DeserializeOwned>(&self) -> Result<T, Error> {
+    pub fn read<T: Serialize + DeserializeOwned>(&self) -> Result<T, Error> {
         self.0.decode(&self.1)
     }
 }
@@ -147,7 +148,9 @@ impl Job {
     }
 
     /// Its results from the first on, as they arrive. The stream ends when the job has.
-    pub fn results<T: DeserializeOwned>(&self) -> impl Iterator<Item = Result<T, Error>> + use<T> {
+    pub fn results<T: Serialize + DeserializeOwned>(
+        &self,
+    ) -> impl Iterator<Item = Result<T, Error>> + use<T> {
         let job = self.clone();
         self.outputs().map(move |output| job.decode(&output?))
     }
@@ -169,7 +172,7 @@ impl Job {
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
     ///
     /// There are none unless it was [submitted to keep them](Client::submit_keeping_lemmas).
-    pub fn lemmas<T: DeserializeOwned>(
+    pub fn lemmas<T: Serialize + DeserializeOwned>(
         &self,
     ) -> impl Iterator<Item = Result<Lemma<T>, Error>> + use<T> {
         let (job, id) = (self.clone(), self.id);
@@ -180,7 +183,7 @@ impl Job {
     }
 
     /// The one of [those](Job::lemmas) that has this statement, if its goal has finished by now.
-    pub fn lemma<T: DeserializeOwned>(
+    pub fn lemma<T: Serialize + DeserializeOwned>(
         &self,
         statement: impl AsRef<[u8]>,
     ) -> Result<Option<Lemma<T>>, Error> {
@@ -192,7 +195,10 @@ impl Job {
 
     /// The best that its tasks have [offered](crate::Context::offer_min) under `name` so far. It is final
     /// once there is a verdict.
-    pub fn best<T: DeserializeOwned>(&self, name: &str) -> Result<Option<Best<T>>, Error> {
+    pub fn best<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<Best<T>>, Error> {
         let mut refused = None;
         loop {
             let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
@@ -225,7 +231,7 @@ impl Job {
         }
     }
 
-    fn decode<T: DeserializeOwned>(
+    fn decode<T: Serialize + DeserializeOwned>(
         &self,
         Output { tables, payload, .. }: &Output,
     ) -> Result<T, Error> {
@@ -239,7 +245,10 @@ impl Job {
         payload::decode_result(payload, handles)
     }
 
-    fn decode_lemma<T: DeserializeOwned>(&self, lemma: goal::Lemma) -> Result<Lemma<T>, Error> {
+    fn decode_lemma<T: Serialize + DeserializeOwned>(
+        &self,
+        lemma: goal::Lemma,
+    ) -> Result<Lemma<T>, Error> {
         let results = lemma.results.iter().map(|it| self.decode(it)).collect::<Result<_, _>>()?;
         Ok(Lemma { results, is_provisional: lemma.is_provisional, key: lemma.key })
     }

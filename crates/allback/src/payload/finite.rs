@@ -2,47 +2,40 @@
 //! On its way it notes the fields that a type skips, and what serde copies.
 
 use std::any::{TypeId, type_name};
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error, IgnoredAny, MapAccess, SeqAccess,
-    VariantAccess, Visitor,
+    Deserialize, DeserializeSeed, Deserializer, EnumAccess, Error, IgnoredAny, MapAccess,
+    SeqAccess, VariantAccess, Visitor,
 };
 
-use super::noted::Noted;
+use super::lost::Loss;
 
-/// Wraps a deserializer, and then each of serde's helpers on the way down to a number.
+/// Wraps a value, its deserializer, and then each of serde's helpers on the way down to a number.
 pub(super) struct Finite<T>(pub T);
 
-/// What serde has put in a copy of its own, from which any type may read it, or none.
-#[derive(Clone, Copy)]
-pub(super) struct Copied {
-    /// An infinity or NaN.
-    pub number: bool,
-    pub field: bool,
+/// What a type may have lost of a value.
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// The names of the fields that it has skipped.
+    pub skipped: BTreeSet<String>,
+    /// Whether serde has put a field, an infinity or NaN in a copy of its own, from which any type may read it, or none.
+    pub has_copied: bool,
 }
 
-const NOTHING: Copied = Copied { number: false, field: false };
-
 thread_local! {
-    static COPIED: Cell<Copied> = const { Cell::new(NOTHING) };
+    static DOUBTS: RefCell<Doubts> = const { RefCell::new(Doubts { skipped: BTreeSet::new(), has_copied: false }) };
     /// The start of the last text that was read. Before a field's value, that is its name.
     static LAST_TEXT: RefCell<String> = const { RefCell::new(String::new()) };
-    static FIRST_SKIPPED: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
 const NAME_BYTES: usize = 100;
 
-/// Also gives the name of the first field whose value was skipped.
-pub(super) fn noting_skips<T>(read: impl FnOnce() -> T) -> (T, Option<String>) {
-    let outer = FIRST_SKIPPED.take();
-    (read(), FIRST_SKIPPED.replace(outer))
-}
-
-pub(super) fn noting_copies<T>(read: impl FnOnce() -> T) -> (T, Copied) {
-    let outer = COPIED.replace(NOTHING);
-    (read(), COPIED.replace(outer))
+pub(super) fn noting_doubts<T>(read: impl FnOnce() -> T) -> (T, Doubts) {
+    let outer = DOUBTS.take();
+    (read(), DOUBTS.replace(outer))
 }
 
 /// Serde's type for its copy is private, so only its name tells.
@@ -51,8 +44,10 @@ fn is_copy<T>() -> bool {
     name.starts_with("serde") && name.contains("Content")
 }
 
-pub(super) fn refusal(number: f64) -> String {
-    format!("a `serde_json::Value` cannot hold the number {number}")
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Finite<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(Finite(deserializer)).map(Finite)
+    }
 }
 
 type Name = &'static str;
@@ -62,7 +57,7 @@ type Names = &'static [Name];
 macro_rules! with_visitor {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.0.$method($($name,)* Finite(visitor)).map_err(Noted)
+            self.0.$method($($name,)* Finite(visitor))
         }
     )*};
 }
@@ -88,7 +83,7 @@ macro_rules! texts {
 macro_rules! with_parts {
     ($($method:ident($parts:ident))*) => {$(
         fn $method<P: $parts<'de>>(self, parts: P) -> Result<Self::Value, P::Error> {
-            self.0.$method(Finite(parts)).map_err(|Noted(error)| error)
+            self.0.$method(Finite(parts))
         }
     )*};
 }
@@ -104,10 +99,10 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
     fn visit_f64<E: Error>(self, float: f64) -> Result<T::Value, E> {
         if !float.is_finite() {
             if typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
-                return Err(E::custom(refusal(float)));
+                return Err(E::custom(Loss::Number(float)));
             }
             if is_copy::<T::Value>() {
-                COPIED.set(Copied { number: true, ..COPIED.get() });
+                DOUBTS.with_borrow_mut(|it| it.has_copied = true);
             }
         }
         self.0.visit_f64(float)
@@ -129,7 +124,7 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
 }
 
 impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
-    type Error = Noted<T::Error>;
+    type Error = T::Error;
 
     with_visitor! {
         deserialize_any() deserialize_identifier()
@@ -154,7 +149,7 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
 
     /// Nothing inside is read, and so nothing in it is a field that the type lacks.
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        self.0.deserialize_ignored_any(visitor).map_err(Noted)
+        self.0.deserialize_ignored_any(visitor)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -169,13 +164,13 @@ impl<'de, T: DeserializeSeed<'de>> DeserializeSeed<'de> for Finite<T> {
 }
 
 impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
-    type Error = Noted<T::Error>;
+    type Error = T::Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, Self::Error> {
-        self.0.next_element_seed(Finite(seed)).map_err(Noted)
+        self.0.next_element_seed(Finite(seed))
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -184,13 +179,13 @@ impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
-    type Error = Noted<T::Error>;
+    type Error = T::Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, Self::Error> {
-        self.0.next_key_seed(Finite(seed)).map_err(Noted)
+        self.0.next_key_seed(Finite(seed))
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(
@@ -198,12 +193,12 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
         seed: S,
     ) -> Result<S::Value, Self::Error> {
         if typeid::of::<S::Value>() == TypeId::of::<IgnoredAny>() {
-            let name = || LAST_TEXT.with_borrow(String::clone);
-            FIRST_SKIPPED.with_borrow_mut(|first| _ = first.get_or_insert_with(name));
+            let name = LAST_TEXT.with_borrow(String::clone);
+            DOUBTS.with_borrow_mut(|it| it.skipped.insert(name));
         } else if is_copy::<S::Value>() {
-            COPIED.set(Copied { field: true, ..COPIED.get() });
+            DOUBTS.with_borrow_mut(|it| it.has_copied = true);
         }
-        self.0.next_value_seed(Finite(seed)).map_err(Noted)
+        self.0.next_value_seed(Finite(seed))
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -212,29 +207,29 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: EnumAccess<'de>> EnumAccess<'de> for Finite<T> {
-    type Error = Noted<T::Error>;
+    type Error = T::Error;
     type Variant = Finite<T::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), Self::Error> {
-        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant))).map_err(Noted)
+        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant)))
     }
 }
 
 impl<'de, T: VariantAccess<'de>> VariantAccess<'de> for Finite<T> {
-    type Error = Noted<T::Error>;
+    type Error = T::Error;
 
     fn unit_variant(self) -> Result<(), Self::Error> {
-        self.0.unit_variant().map_err(Noted)
+        self.0.unit_variant()
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
     ) -> Result<S::Value, Self::Error> {
-        self.0.newtype_variant_seed(Finite(seed)).map_err(Noted)
+        self.0.newtype_variant_seed(Finite(seed))
     }
 
     with_visitor! { tuple_variant(len: usize) struct_variant(fields: Names) }

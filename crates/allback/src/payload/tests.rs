@@ -1,8 +1,8 @@
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::marker::PhantomData;
 
 use allback_worker::Handle;
-use serde::Serializer;
+use serde::{Deserialize, Deserializer, Serializer};
 use serde_bytes::ByteBuf;
 use serde_json::json;
 
@@ -14,24 +14,43 @@ struct With<T>(T);
 
 impl<T: Serialize + DeserializeOwned + 'static> Task for With<T> {
     const NAME: &'static str = "with";
+    const VERSION: u32 = 1;
 
     fn run(self, _: &mut Context) -> Result<(), TaskError> {
         Ok(())
     }
 }
 
+/// The answer must be the same beside a value for which the whole task is read back.
 fn is_refused<T: Serialize + DeserializeOwned + 'static>(argument: T) -> bool {
-    match encode_task(&With(argument), &mut Vec::new(), &mut Handles::new()) {
-        Err(Error::Misread("with")) => true,
-        other => other.map(|()| false).unwrap(),
+    #[derive(Serialize, Deserialize)]
+    struct Unproven {
+        #[serde(alias = "old")]
+        new: u8,
     }
+    fn refuses(task: &impl Task) -> bool {
+        match encode_task(task, &mut Vec::new(), &mut Handles::new()) {
+            Err(Error::Misread("with")) => true,
+            other => other.map(|()| false).unwrap(),
+        }
+    }
+    let task = With((With(argument), Unproven { new: 0 }));
+    assert!(!is_proven(&task));
+    assert_eq!(refuses(&task), refuses(&task.0.0));
+    refuses(&task)
+}
+
+fn is_proven(task: &impl Task) -> bool {
+    let (layout, fits) = (layout_of(task).unwrap(), Cell::new(true));
+    for_comparison(|| postcard::to_stdvec(&layout.check(task, &fits))).unwrap();
+    fits.get()
 }
 
 fn table() -> TableRef {
     TableRef::new(Handle::void(), Default::default())
 }
 
-fn read<T: DeserializeOwned>(result: &impl Serialize) -> Result<T, Error> {
+fn read<T: Serialize + DeserializeOwned>(result: &impl Serialize) -> Result<T, Error> {
     let Emitted { payload, tables, .. } = encode_result(result)?;
     decode_result(&payload, tables)
 }
@@ -136,20 +155,141 @@ fn a_task_is_refused_if_only_some_of_its_numbers_would_change() {
 }
 
 #[test]
-fn a_task_is_read_back_however_slow_that_is() {
-    #[derive(Serialize)]
-    struct Slow(u64);
-    impl<'de> Deserialize<'de> for Slow {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Slow, D::Error> {
-            thread::sleep(std::time::Duration::from_millis(10));
-            u64::deserialize(deserializer).map(|n| Slow(n % 100))
+fn a_task_of_plain_types_is_not_read_back() {
+    #[derive(Serialize, Deserialize)]
+    enum Goal {
+        Unit,
+        Newtype(Option<Box<Goal>>),
+        Tuple(u8, [i64; 2]),
+        Struct {
+            table: TableRef,
+            #[serde(with = "serde_bytes")]
+            bytes: Vec<u8>,
+        },
+    }
+    let goals = vec![
+        Goal::Newtype(Some(Goal::Unit.into())),
+        Goal::Newtype(None),
+        Goal::Tuple(1, [2, 3]),
+        Goal::Struct { table: table(), bytes: vec![4] },
+    ];
+    let tables = (HashMap::from([("a".to_owned(), 0.5)]), HashSet::from(['b']));
+    let others = (std::time::Duration::ZERO, 0..7_usize, Ok::<(), u8>(()), PhantomData::<u8>);
+    assert!(is_proven(&With((goals, tables, others, term(100)))));
+}
+
+#[test]
+fn a_task_is_refused_though_an_alias_makes_up_for_what_is_skipped() {
+    #[derive(Serialize, Deserialize)]
+    enum Move {
+        #[serde(alias = "Wait")]
+        Stay,
+        #[serde(skip)]
+        _Undecided,
+        Left,
+        Right,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Sizes {
+        #[serde(alias = "old")]
+        new: u8,
+        #[serde(skip_deserializing)]
+        old: u8,
+        last: u8,
+    }
+    assert!(is_refused(Move::Left) && is_refused(Sizes { new: 1, old: 2, last: 3 }));
+}
+
+#[test]
+fn a_task_is_refused_if_its_reader_takes_fields_in_another_order_or_only_some_of_a_list() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "Turned")]
+    struct Point {
+        x: u8,
+        y: u8,
+    }
+    #[derive(Deserialize)]
+    struct Turned {
+        y: u8,
+        x: u8,
+    }
+    impl From<Turned> for Point {
+        fn from(Turned { y, x }: Turned) -> Point {
+            Point { x, y }
         }
     }
-    assert_eq!([1, 2, 103].map(|n| is_refused(Slow(n))), [false, false, true]);
+    #[derive(Serialize)]
+    struct First(Vec<u8>);
+    impl<'de> de::Visitor<'de> for First {
+        type Value = First;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a list")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<First, A::Error> {
+            Ok(First(Vec::from_iter(list.next_element()?)))
+        }
+    }
+    impl<'de> Deserialize<'de> for First {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<First, D::Error> {
+            deserializer.deserialize_seq(First(Vec::new()))
+        }
+    }
+    assert!(is_refused(Point { x: 1, y: 2 }) && is_refused(json!({"a": 1})));
+    assert!(is_refused(First(vec![1, 2])) && !is_refused(First(vec![1])));
+}
+
+#[test]
+fn a_task_arrives_as_its_own_deserialize_changes_it() {
+    struct Shortened;
+    impl Reading<u64> for Shortened {
+        fn read(number: u64) -> u64 {
+            number % 100
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeSet<u32>")]
+    struct Moves(Box<[u32]>);
+    impl From<BTreeSet<u32>> for Moves {
+        fn from(set: BTreeSet<u32>) -> Moves {
+            Moves(set.into_iter().collect())
+        }
+    }
+    fn arrives<T: Task>(task: T) -> T {
+        postcard::from_bytes(&encode_first_task(&task).unwrap().0).unwrap()
+    }
+    assert_eq!(arrives(With(Via(103, PhantomData::<Shortened>))).0.0, 3);
+    assert_eq!(arrives(With(reversed(vec![1, 2]))).0.0, [2, 1]);
+    assert_eq!(arrives(With(reversed("1,2".to_owned()))).0.0, "2,1");
+    assert_eq!(*arrives(With(Moves([2, 1].into()))).0.0, [1, 2]);
+}
+
+#[test]
+fn a_sound_task_is_accepted_with_a_hash_set_of_a_fixed_seed_in_a_text() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "String", into = "String")]
+    struct Clause(rustc_hash::FxHashSet<usize>);
+    impl From<String> for Clause {
+        fn from(text: String) -> Clause {
+            Clause(text.split(' ').flat_map(str::parse).collect())
+        }
+    }
+    impl From<Clause> for String {
+        fn from(clause: Clause) -> String {
+            Vec::from_iter(clause.0.iter().map(usize::to_string)).join(" ")
+        }
+    }
+    let mut clause = Clause(HashSet::with_capacity_and_hasher(1000, Default::default()));
+    for literal in 0..30 {
+        clause.0.insert(literal);
+        assert!(!is_refused(clause.clone()));
+    }
 }
 
 /// An `A` that `B` changes as it is read.
 #[derive(Serialize)]
+#[serde(transparent)]
 struct Via<A, B>(A, #[serde(skip)] PhantomData<B>);
 
 impl<'de, A: Deserialize<'de>, B: Reading<A>> Deserialize<'de> for Via<A, B> {
@@ -160,26 +300,6 @@ impl<'de, A: Deserialize<'de>, B: Reading<A>> Deserialize<'de> for Via<A, B> {
 
 trait Reading<A> {
     fn read(written: A) -> A;
-}
-
-#[test]
-fn a_task_is_refused_if_a_text_would_come_in_another_order() {
-    struct Swapped;
-    impl Reading<String> for Swapped {
-        fn read(text: String) -> String {
-            text.replace('1', "_").replace('2', "1").replace('_', "2")
-        }
-    }
-    impl Reading<ByteBuf> for Swapped {
-        fn read(bytes: ByteBuf) -> ByteBuf {
-            bytes.into_iter().rev().collect::<Vec<_>>().into()
-        }
-    }
-    for text in ["1,2", "[1,2]", r#"{"x":1,"y":2}"#] {
-        assert!(is_refused(Via(text.to_owned(), PhantomData::<Swapped>)), "{text}");
-    }
-    assert!(is_refused(Via(ByteBuf::from(7_u64.to_le_bytes()), PhantomData::<Swapped>)));
-    assert!(!is_refused(Via(ByteBuf::from([1, 2, 1]), PhantomData::<Swapped>)));
 }
 
 #[test]
@@ -234,35 +354,6 @@ impl From<Listed> for Vec<u32> {
     fn from(set: Listed) -> Vec<u32> {
         set.0.into_iter().collect()
     }
-}
-
-#[test]
-fn a_task_is_refused_if_a_list_would_come_in_another_order() {
-    struct Ascending;
-    impl Reading<Vec<u32>> for Ascending {
-        fn read(mut list: Vec<u32>) -> Vec<u32> {
-            list.sort();
-            list
-        }
-    }
-    #[derive(Deserialize)]
-    struct Entries(Via<Vec<(u8, u8)>, Reversed>);
-    impl Serialize for Entries {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_map(self.0.0.iter().copied())
-        }
-    }
-    assert!(is_refused(Entries(reversed(vec![(1, 2), (3, 4)]))));
-    let (set, listed) = (|n| (0..n).collect::<HashSet<u32>>(), || Listed((0..50).collect()));
-    assert!(is_refused(reversed(vec![1, 2])) && !is_refused(reversed(vec![1, 2, 1])));
-    assert!(is_refused(Via(vec![2, 1], PhantomData::<Ascending>)));
-    assert!(is_refused(vec![reversed(vec![1, 2]), reversed(vec![2, 1])]));
-    assert!(is_refused(reversed(vec![set(20), set(30)])));
-    assert!(is_refused(HashMap::from([(1, reversed(vec![1, 2]))])));
-    // An order that is left to chance excuses no other.
-    assert!(is_refused((listed(), reversed(vec![1, 2]))));
-    assert!(is_refused((listed(), reversed("1,2".to_owned()))));
-    assert!(is_refused(reversed(vec![listed(), Listed(set(20))])));
 }
 
 #[test]
@@ -342,73 +433,6 @@ fn a_hash_table_with_a_fixed_seed_is_accepted_though_its_own_code_copies_it() {
         let goals = vec![Goal::Newtype(set()), Goal::Tuple(0, set()), Goal::Struct { with: set() }];
         let by_chance = (Listed((0..n % 3).collect()), HashMap::from([(1, set()), (2, set())]));
         assert!(!is_refused((goals, Some(Copied(map)), by_chance)));
-        assert!(is_refused((set(), reversed(vec![1, 2]))));
-        assert!(is_refused(reversed(vec![set(), Copied(FxHashSet::from_iter([0, 1]))])));
-    }
-}
-
-#[test]
-fn a_task_is_refused_if_a_list_that_it_keeps_would_be_reordered_by_a_set() {
-    #[derive(Serialize, Deserialize)]
-    struct Moves<S: FromIterator<u32> + IntoIterator<Item = u32>>(
-        #[serde(deserialize_with = "through::<_, S>")] Vec<u32>,
-        PhantomData<S>,
-    );
-    fn through<'de, D: Deserializer<'de>, S: FromIterator<u32> + IntoIterator<Item = u32>>(
-        from: D,
-    ) -> Result<Vec<u32>, D::Error> {
-        Ok(S::from_iter(Vec::<u32>::deserialize(from)?).into_iter().collect())
-    }
-    #[derive(Serialize, Deserialize, Clone)]
-    #[serde(from = "Flat", into = "Flat")]
-    struct Set(rustc_hash::FxHashSet<u32>);
-    #[derive(Serialize, Deserialize)]
-    struct Flat(Vec<u32>);
-    impl From<Set> for Flat {
-        fn from(set: Set) -> Flat {
-            Flat(set.0.into_iter().collect())
-        }
-    }
-    impl From<Flat> for Set {
-        fn from(flat: Flat) -> Set {
-            Set(flat.0.into_iter().collect())
-        }
-    }
-    let sorted = |moves| Moves(moves, PhantomData::<std::collections::BTreeSet<u32>>);
-    assert!(is_refused(sorted(vec![2, 1])) && !is_refused(sorted(vec![1, 2])));
-    assert!(is_refused((7, Some(Moves((0..50).collect(), PhantomData::<HashSet<u32>>)))));
-    // Neither a list that is made only to be written nor a field that has sets in it is such a list.
-    for n in 0..50 {
-        let set = || {
-            let mut set = rustc_hash::FxHashSet::with_capacity_and_hasher(1000, Default::default());
-            set.extend((0..20).map(|k| n + k * 7919));
-            Set(set)
-        };
-        let listed = vec![Listed((0..n).collect()), Listed((0..n).collect())];
-        assert!(!is_refused((set(), vec![set(), set()], listed, sorted(vec![1, 2]))));
-    }
-}
-
-#[test]
-fn a_task_is_refused_if_a_list_that_it_points_to_would_be_reordered_by_a_set() {
-    use std::collections::BTreeSet;
-    #[derive(Serialize, Deserialize)]
-    #[serde(from = "BTreeSet<u32>", bound(deserialize = ""))]
-    struct Moves<L: From<Vec<u32>>>(L);
-    impl<L: From<Vec<u32>>> From<BTreeSet<u32>> for Moves<L> {
-        fn from(set: BTreeSet<u32>) -> Self {
-            Moves(Vec::from_iter(set).into())
-        }
-    }
-    fn refusals<L: From<Vec<u32>> + Serialize + 'static>() -> [bool; 2] {
-        [vec![2, 1], vec![1, 2]].map(|it| is_refused(Moves::<L>(it.into())))
-    }
-    assert_eq!(refusals::<Box<[u32]>>(), [true, false]);
-    assert_eq!(refusals::<Box<Vec<u32>>>(), [true, false]);
-    assert_eq!(refusals::<std::borrow::Cow<'static, [u32]>>(), [true, false]);
-    for _ in 0..1000 {
-        let pairs: Box<[_]> = [Listed::from(vec![1, 2]), Listed::from(vec![1, 2])].into();
-        assert!(!is_refused((pairs, Box::new(Listed::from(vec![1, 2, 3])))));
     }
 }
 
@@ -426,36 +450,7 @@ fn a_copied_set_is_accepted_though_its_members_differ_only_in_their_order() {
     for _ in 0..100 {
         let words = HashSet::from(["abc", "acb", "bac", "bca", "cab", "cba"].map(String::from));
         assert!(!is_refused((Copied(words), Copied(HashSet::from([vec![1, 2], vec![2, 1]])))));
-        assert!(is_refused(reversed(vec![Listed::from(vec![1, 2]), Listed::from(vec![3, 4])])));
     }
-}
-
-#[test]
-fn a_task_is_refused_if_a_map_that_keeps_its_order_would_come_in_another() {
-    #[derive(Deserialize)]
-    struct Looped(Via<Vec<(u8, u8)>, Reversed>);
-    impl Serialize for Looped {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            use serde::ser::SerializeMap;
-            let mut map = serializer.serialize_map(Some(self.0.0.len()))?;
-            self.0.0.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
-            map.end()
-        }
-    }
-    struct Indexed(indexmap::IndexMap<u8, u8>);
-    impl Serialize for Indexed {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_map(&self.0)
-        }
-    }
-    impl<'de> Deserialize<'de> for Indexed {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Indexed, D::Error> {
-            BTreeMap::deserialize(deserializer).map(|it| Indexed(it.into_iter().collect()))
-        }
-    }
-    assert!(is_refused(Looped(reversed(vec![(1, 2), (3, 4)]))));
-    assert!(is_refused(Indexed([(3, 4), (1, 2)].into())));
-    assert!(!is_refused(Indexed([(1, 2), (3, 4)].into())));
 }
 
 #[test]
@@ -500,6 +495,17 @@ fn a_first_task_has_the_same_bytes_whatever_the_order_of_its_hash_tables() {
     assert_ne!(payload, encode_first_task(&goal([30, 20])).unwrap().0);
     let read: Goal = with_tables(&mut tables, || postcard::from_bytes(&payload)).unwrap();
     assert_eq!((read.0, read.1.unwrap()[&7].1.len(), tables.len()), (goal([20, 30]).0.0, 7, 20));
+}
+
+#[test]
+fn a_first_task_with_a_hash_table_in_each_of_thousands_of_nodes_has_the_same_bytes_each_time() {
+    #[derive(Serialize, Deserialize)]
+    struct Tree(HashSet<u8>, Option<Box<(Tree, Tree)>>);
+    fn tree(levels: u32) -> Tree {
+        Tree((0..4).collect(), (levels > 1).then(|| (tree(levels - 1), tree(levels - 1)).into()))
+    }
+    let bytes = || encode_first_task(&With(tree(15))).unwrap().0;
+    assert!(bytes() == bytes());
 }
 
 #[test]
@@ -645,15 +651,14 @@ fn a_json_value_takes_no_number_for_null_though_serde_reads_it_from_a_copy() {
         Text(String),
         Found(Fields<T>),
     }
-    #[derive(Debug, Deserialize)]
+    #[derive(Serialize, Debug, Deserialize)]
     #[serde(untagged)]
-    #[expect(dead_code)]
     enum Tree {
         Number(f64),
         Word(String),
         List(Vec<Tree>),
     }
-    fn reads<T: DeserializeOwned>(number: f64) -> [bool; 3] {
+    fn reads<T: Serialize + DeserializeOwned>(number: f64) -> [bool; 3] {
         let fields = || Fields { cost: Some(f64::INFINITY), more: [number] };
         [
             read::<Flat<T>>(&Flat { inner: fields() }).is_ok(),
@@ -676,7 +681,7 @@ fn a_json_value_takes_no_number_for_null_though_serde_reads_it_from_a_copy() {
 
 #[test]
 fn a_float_in_json_keeps_its_last_bit() {
-    let Strict(float): Strict<f64> = serde_json::from_str("0.9662636808280649").unwrap();
+    let float: f64 = decode_json(b"0.9662636808280649").unwrap();
     assert_eq!(float, 0.9662636808280649);
 }
 

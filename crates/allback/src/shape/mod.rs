@@ -3,6 +3,7 @@
 //! A task's encoding has no names in it, so a type of another shape would misread it without a word.
 //! The shape is therefore part of the task's [`Kind`], and only a worker with that kind gets the task.
 
+mod layout;
 mod trace;
 
 use std::any::TypeId;
@@ -13,6 +14,8 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::layout::Layout;
+use self::trace::Graph;
 use crate::table::with_tables;
 use crate::{Error, Task};
 
@@ -25,27 +28,40 @@ pub(crate) fn type_of<T: Task>(task: &T) -> Result<(&str, Kind), Error> {
     }
 }
 
-/// The kind of a Rust type. It is traced once.
+/// The kind of a Rust type.
 pub(crate) fn kind_of<T: Task>() -> Result<Kind, Error> {
-    static KINDS: Mutex<FxHashMap<TypeId, Kind>> =
+    Ok(known::<T>()?.0)
+}
+
+pub(crate) fn layout_of<T: Task>(task: &T) -> Result<&'static Layout, Error> {
+    if task.as_dynamic().is_some() { Ok(&layout::UNKNOWN) } else { Ok(known::<T>()?.1) }
+}
+
+/// A type is traced once.
+fn known<T: Task>() -> Result<(Kind, &'static Layout), Error> {
+    static KNOWN: Mutex<FxHashMap<TypeId, (Kind, &Layout)>> =
         Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
-    if let Some(&kind) = KINDS.lock().get(&TypeId::of::<T>()) {
-        return Ok(kind);
+    if let Some(&known) = KNOWN.lock().get(&TypeId::of::<T>()) {
+        return Ok(known);
     }
-    let kind = Kind::new(T::NAME, &describe::<T>()?);
-    KINDS.lock().insert(TypeId::of::<T>(), kind);
-    Ok(kind)
+    let graph = graph::<T>();
+    let kind = Kind::new(T::NAME, &with_version::<T>(&graph)?);
+    Ok(*KNOWN.lock().entry(TypeId::of::<T>()).or_insert_with(|| (kind, graph.layout())))
 }
 
 /// All that tells a type from others of its name.
 pub(crate) fn describe<T: Task>() -> Result<String, Error> {
-    match shape::<T>() {
+    with_version::<T>(&graph::<T>())
+}
+
+fn with_version<T: Task>(graph: &Graph) -> Result<String, Error> {
+    match graph.text() {
         (shape, false) if T::VERSION == 0 => Err(Error::Untraceable { name: T::NAME, shape }),
         (shape, _) => Ok(format!("version {} of {shape}", T::VERSION)),
     }
 }
 
-fn shape<T: DeserializeOwned>() -> (String, bool) {
+fn graph<T: DeserializeOwned>() -> Graph {
     // A made-up reference names table 0 or 1 of those beside its payload.
     let mut tables = Handles::from([Handle::void(), Handle::void()]);
     with_tables(&mut tables, trace::trace::<T>)
@@ -66,7 +82,7 @@ mod tests {
     use crate::{Context, TableRef, TaskError};
 
     fn whole<T: DeserializeOwned>() -> String {
-        let (text, is_whole) = shape::<T>();
+        let (text, is_whole) = graph::<T>().text();
         assert!(is_whole, "{text}");
         text
     }

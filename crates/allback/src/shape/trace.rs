@@ -3,12 +3,15 @@
 //! One decoding meets one variant of each enum, and ends at the first value that the type refuses. So
 //! there are many, each steered to a part that has not been seen yet.
 
-use std::any::TypeId;
+use std::any::{TypeId, type_name};
+use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::value::{Error, StrDeserializer, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Error as _, Visitor};
+
+use super::layout::{ENUM, Layout, STRUCT, TUPLE, UNKNOWN};
 
 /// How often to try to reach one part, with other made-up values each time.
 const ATTEMPTS: u32 = 400;
@@ -18,8 +21,7 @@ const MAX_DEPTH: usize = 32;
 const TEXTS: [&str; 6] = ["a", "1", "", "http://a/", "2000-01-01", "2000-01-01T00:00:00Z"];
 const LENGTHS: [usize; 4] = [16, 32, 1, 0];
 
-/// A type's shape as text, and whether that has all of it. A `?` stands for what could not be reached.
-pub(super) fn trace<T: DeserializeOwned>() -> (String, bool) {
+pub(super) fn trace<T: DeserializeOwned>() -> Graph {
     let mut graph = Graph::default();
     graph.nodes.push(Node::new(Form::Tuple, "", &[], 1));
     let mut next = 0;
@@ -29,17 +31,14 @@ pub(super) fn trace<T: DeserializeOwned>() -> (String, bool) {
         }
         next += 1;
     }
-    let mut text = String::new();
-    graph.write(graph.nodes[0].parts[0], &mut text, &mut Vec::new(), &mut Vec::new());
-    let is_whole = graph.nodes.iter().all(|node| node.parts.iter().all(Option::is_some));
-    (text, is_whole && !graph.is_ambiguous)
+    graph
 }
 
 /// A node, and one of its parts.
 type Slot = (usize, usize);
 
 #[derive(Default)]
-struct Graph {
+pub(super) struct Graph {
     nodes: Vec<Node>,
     /// A visitor's type tells a type from its namesakes, and shows where one contains itself.
     by_visitor: FxHashMap<(TypeId, Form, &'static str, usize), usize>,
@@ -59,6 +58,8 @@ struct Node {
     parent: Slot,
     /// For an enum, a variant that is known not to recur for ever.
     exit: Option<usize>,
+    /// Whether it is known to read just these parts, each at its position, whatever their values.
+    is_certain: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -73,11 +74,47 @@ enum Form {
 
 impl Node {
     fn new(form: Form, name: &'static str, labels: &'static [&'static str], len: usize) -> Node {
-        Node { form, name, labels, parts: vec![None; len], parent: (0, 0), exit: None }
+        Node {
+            form,
+            name,
+            labels,
+            parts: vec![None; len],
+            parent: (0, 0),
+            exit: None,
+            is_certain: true,
+        }
     }
 }
 
 impl Graph {
+    /// The shape as text, and whether that has all of it. A `?` stands for what could not be reached.
+    pub fn text(&self) -> (String, bool) {
+        let mut text = String::new();
+        self.write(self.nodes[0].parts[0], &mut text, &mut Vec::new(), &mut Vec::new());
+        let is_whole = self.nodes.iter().all(|node| node.parts.iter().all(Option::is_some));
+        (text, is_whole && !self.is_ambiguous)
+    }
+
+    /// What is certain of the shape. It is never freed, so make it once for each type.
+    pub fn layout(&self) -> &'static Layout {
+        let asks = |node: &Node| match node.form {
+            _ if !node.is_certain || self.is_ambiguous => UNKNOWN.asks,
+            Form::Leaf | Form::Generic => node.name,
+            Form::Tuple => TUPLE,
+            Form::Struct => STRUCT,
+            Form::Enum => ENUM,
+        };
+        let all =
+            self.nodes.iter().map(|node| Layout { asks: asks(node), parts: Default::default() });
+        let all = &*Vec::from_iter(all).leak();
+        let layout = |id: Option<usize>| id.map_or(&UNKNOWN, |id| &all[id]);
+        for (node, own) in self.nodes.iter().zip(all) {
+            let labels = node.labels.iter().copied().chain(std::iter::repeat(""));
+            own.parts.get_or_init(|| labels.zip(node.parts.iter().copied().map(layout)).collect());
+        }
+        layout(self.nodes[0].parts[0])
+    }
+
     fn reach<T: DeserializeOwned>(&mut self, (node, part): Slot) {
         let mut route = vec![part];
         let ancestors = std::iter::successors(Some(node), |&node| Some(self.nodes[node].parent.0));
@@ -161,7 +198,12 @@ impl<'a> Probe<'a> {
         let key = (typeid::of::<V>(), node.form, node.name, end);
         let id = *graph.by_visitor.entry(key).or_insert(graph.nodes.len());
         if id == graph.nodes.len() {
-            graph.nodes.push(Node { parent: self.slot, ..node });
+            // A hand-written visitor may choose what it reads by what it has read, or leave some of a list unread.
+            let visitor = type_name::<V>().trim_start_matches('<');
+            let is_serdes = ["serde::", "serde_core::"].iter().any(|it| visitor.starts_with(it));
+            let is_certain =
+                node.form == Form::Leaf || is_serdes || visitor.contains("::__Visitor");
+            graph.nodes.push(Node { parent: self.slot, is_certain, ..node });
         }
         let known = *graph.nodes[self.slot.0].parts[self.slot.1].get_or_insert(id);
         graph.is_ambiguous |= known != id;
@@ -207,12 +249,17 @@ impl Parts<'_> {
     }
 
     /// Names the next field or variant.
-    fn label<'de, S: DeserializeSeed<'de>>(&self, seed: S) -> Result<S::Value, Error> {
-        let Probe { graph, slot: (node, part), .. } = &self.probe;
-        match graph.nodes[*node].labels.get(*part).filter(|_| !graph.by_position) {
-            Some(label) => seed.deserialize(StrDeserializer::new(label)),
+    fn label<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
+        let Probe { graph, slot: (node, part), .. } = &mut self.probe;
+        let named = match graph.nodes[*node].labels.get(*part).filter(|_| !graph.by_position) {
+            Some(label) => seed.deserialize(StrDeserializer::<Error>::new(label)),
             None => seed.deserialize(U32Deserializer::new(*part as u32)),
-        }
+        }?;
+        // Aliases are among the labels, and move the later ones off their positions. Serde's own enum of the fields
+        // or variants has the true position.
+        let position = FxBuildHasher.hash_one(std::mem::discriminant(&named));
+        graph.nodes[*node].is_certain &= position == FxBuildHasher.hash_one(*part as isize);
+        Ok(named)
     }
 }
 
@@ -370,7 +417,7 @@ impl<'de> de::EnumAccess<'de> for Parts<'_> {
     type Error = Error;
     type Variant = Self;
 
-    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self), Error> {
+    fn variant_seed<S: DeserializeSeed<'de>>(mut self, seed: S) -> Result<(S::Value, Self), Error> {
         Ok((self.label(seed)?, self))
     }
 }

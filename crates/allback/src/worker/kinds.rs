@@ -9,11 +9,12 @@ use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
 use crate::node::Identity;
-use crate::{Error, Task, shape};
+use crate::shape::{self, Layout};
+use crate::{Error, Task};
 
 /// The task types that one thread has spawned. Rust has no statics for each type, or this would be one.
 pub(super) struct Kinds {
-    last: (TypeId, Spawned),
+    last: Option<(TypeId, Spawned)>,
     by_type: FxHashMap<TypeId, Spawned>,
     by_kind: FxHashMap<Kind, Spawned>,
 }
@@ -21,14 +22,14 @@ pub(super) struct Kinds {
 #[derive(Clone, Copy)]
 pub(super) struct Spawned {
     pub kind: Kind,
+    pub layout: &'static Layout,
     /// Whether this worker can run it.
     pub is_known: bool,
 }
 
 impl Kinds {
     pub fn new() -> Kinds {
-        let last = (TypeId::of::<()>(), Spawned { kind: Kind(0), is_known: false });
-        Kinds { last, by_type: FxHashMap::default(), by_kind: FxHashMap::default() }
+        Kinds { last: None, by_type: FxHashMap::default(), by_kind: FxHashMap::default() }
     }
 
     #[inline(always)] // Part of every tiny task.
@@ -37,22 +38,26 @@ impl Kinds {
             return self.look_up(task, identity);
         }
         let id = TypeId::of::<T>();
-        if self.last.0 != id {
-            let spawned = match self.by_type.get(&id) {
-                Some(&spawned) => spawned,
-                None => {
-                    self.look_up(task, identity).inspect(|&new| _ = self.by_type.insert(id, new))?
-                }
-            };
-            self.last = (id, spawned);
+        if let Some((last, spawned)) = self.last
+            && last == id
+        {
+            return Ok(spawned);
         }
-        Ok(self.last.1)
+        let spawned = match self.by_type.get(&id) {
+            Some(&spawned) => spawned,
+            None => {
+                self.look_up(task, identity).inspect(|&new| _ = self.by_type.insert(id, new))?
+            }
+        };
+        self.last = Some((id, spawned));
+        Ok(spawned)
     }
 
     #[inline(never)]
     fn look_up(&mut self, task: &impl Task, identity: &Arc<Identity>) -> Result<Spawned, Error> {
         let (name, kind) = shape::type_of(task)?;
         crate::error::check_name(name)?;
+        let layout = shape::layout_of(task)?;
         Ok(*self.by_kind.entry(kind).or_insert_with(|| {
             identity.with(|state, now| {
                 let is_known = state.worker.can_run(kind);
@@ -60,7 +65,7 @@ impl Kinds {
                     // Perhaps no worker knows it, and then `status` could not name it.
                     state.worker.request(Request::NameType(kind, name.into()), Handles::new(), now);
                 }
-                Spawned { kind, is_known }
+                Spawned { kind, layout, is_known }
             })
         }))
     }

@@ -7,6 +7,7 @@ use allback_protocol::limits::{Limit, MAX_OPEN_SCOPES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Place};
 use allback_worker::{Call, Emitted, Handle};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::context::{Context, Gathered};
@@ -158,7 +159,7 @@ impl Context {
     /// In a continuation: what the tasks of its scope emitted, in no particular order.
     ///
     /// If it adds up to more than [`MAX_RESULTS_BYTES`](crate::MAX_RESULTS_BYTES), the job fails.
-    pub fn results<T: DeserializeOwned>(&self) -> Result<Vec<T>, Error> {
+    pub fn results<T: Serialize + DeserializeOwned>(&self) -> Result<Vec<T>, Error> {
         let results = self.gathered.as_ref().ok_or(Error::NoContinuation)?.results.iter();
         results
             .map(|result| payload::decode_result(&result.payload, result.tables.clone()))

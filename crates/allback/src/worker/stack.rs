@@ -4,6 +4,7 @@ use allback_protocol::mark::Mark;
 use allback_protocol::task::{Kind, Label, Place};
 use allback_worker::{Call, Handle, Handles, Payload};
 
+use crate::shape::Layout;
 use crate::{Error, Task, payload};
 
 /// A stack is unpacked when it has this much, so that one always fits in a commit.
@@ -66,13 +67,14 @@ impl Stack {
     pub fn push<T: Task>(
         &mut self,
         task: &T,
+        layout: &'static Layout,
         kind: Kind,
         depth: u32,
         check: impl FnOnce(&[Handle]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (start, mut handles) = (self.payloads.len(), Handles::new());
         let draft = Draft { payloads: &mut self.payloads, start };
-        payload::encode_task(task, draft.payloads, &mut handles)?;
+        payload::append_task(task, layout, draft.payloads, &mut handles)?;
         let tables = handles.len() as u32;
         if tables > 0 {
             check(&handles)?;

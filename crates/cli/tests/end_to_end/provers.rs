@@ -232,7 +232,7 @@ fn no_task_is_charged_for_a_prover_that_ends_between_tasks_or_cannot_start() {
     done(&job);
 }
 
-#[derive(serde::Deserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 struct WithTables {
     value: String,
     tables: Vec<TableRef>,

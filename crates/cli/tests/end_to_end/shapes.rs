@@ -64,7 +64,7 @@ impl Task for Common {
     const NAME: &'static str = "common";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        #[derive(Deserialize)]
+        #[derive(Serialize, Deserialize)]
         struct Answer {
             proof: Option<u32>,
         }
