@@ -63,6 +63,7 @@ impl Bridge {
             }
             Output::Barrier(barrier) => {
                 self.barrier = Some(barrier);
+                server.handle_barrier();
                 return self.tell(server, Output::Follow(None), now);
             }
             Output::Need(need) => server.handle_need(need),

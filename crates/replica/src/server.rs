@@ -104,7 +104,7 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
             security.revoke(server.bank().revoked().iter().copied());
         }
         if let Some(barrier) = bridge.take_barrier() {
-            drop((hub, surveys));
+            std::iter::from_fn(|| server.poll_link()).for_each(|command| hub.execute(command));
             let (dir, report) = (options.dir.clone(), report(options, &server, Stage::Saving));
             return at_barrier::wait(server, barrier, dir, report, &mut replication).await;
         }

@@ -339,6 +339,13 @@ impl Server {
         }
     }
 
+    /// The log has ended, since the cluster is being stopped.
+    pub fn handle_barrier(&mut self) {
+        if self.leader.is_some() {
+            self.state.links.broadcast(&FromBank::Stopped);
+        }
+    }
+
     /// Takes a change in the bank's replicas.
     pub fn handle_replicas(&mut self, replicas: Vec<ReplicaStatus>) {
         let before = self.state.addresses();
