@@ -41,6 +41,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Serde](serde.md): tasks are checked against their shape as they are written, and results by writing them again.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
+- [Going on without a task](parking.md): parked at its job's home, or replaced in one last run.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.

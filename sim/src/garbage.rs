@@ -72,6 +72,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             likeness: None,
             payload,
             keeps_lemmas: true,
+            parks: false,
             call: None,
             extra_slots: 0,
         }
@@ -251,6 +252,7 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
         back.claimed.into_iter().map(|(claim, Spawn { label, mark, tables, payload, .. })| {
             let claim = Some(claim.serial);
             Delivery {
+                is_given_up: false,
                 label,
                 mark,
                 keyed,

@@ -66,8 +66,12 @@ pub enum Step {
     },
     /// Cancels its scope, if it is in one.
     Cancel,
-    /// Errs the first so many times that it comes here. Three or more may fail the job.
+    /// Errs the first so many times that it comes here. Four or more may fail the job.
     Err(u32),
+    /// Errs whenever it comes here before the world is so old.
+    ErrUntil(Time),
+    /// Names the task that takes its place if it is given up. All else is as with a [`Step::Limit`].
+    OnFailure(TaskNo),
     /// Always errs, with a message of this length.
     Rant(usize),
     /// Adds to the counters with these numbers, whose names are as long as names may be.
@@ -139,6 +143,8 @@ pub struct Mission {
     pub repeats: bool,
     /// How long after submitting it cancels, if it does.
     pub cancels_after: Option<Duration>,
+    /// If the job is to park tasks that are given up: when the client has those run again.
+    pub retries_at: Option<Time>,
     /// Whether it reads the results as they come, or only after the verdict.
     pub streams: bool,
     /// How often it does all that, under the same name.
@@ -177,6 +183,7 @@ impl Mission {
             pins: false,
             repeats: false,
             cancels_after: None,
+            retries_at: None,
             streams: false,
             rounds: 1,
         }
@@ -280,7 +287,9 @@ impl Program {
 
     /// Whether a task has a time limit, and so adds nothing to its job's counters.
     pub fn is_limited(&self, task: TaskNo) -> bool {
-        self.tasks[task as usize].iter().any(|step| matches!(step, Step::Limit { .. }))
+        self.tasks[task as usize]
+            .iter()
+            .any(|step| matches!(step, Step::Limit { .. } | Step::OnFailure(_)))
     }
 
     /// Whether `instead` may run because its parent was over its limit. Each of the pauses that a
@@ -292,7 +301,7 @@ impl Program {
             match *step {
                 Step::Limit { time, .. } => limit = time,
                 Step::Work(time) => work += time,
-                Step::Overrun { .. } => return true,
+                Step::Overrun { .. } | Step::OnFailure(_) => return true,
                 _ => {}
             }
         }
@@ -328,6 +337,7 @@ fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
         Step::Spawn { child, place, .. } | Step::Limit { instead: child, place, .. } => {
             Some((child, place))
         }
+        Step::OnFailure(child) => Some((child, Place::Anywhere)),
         _ => None,
     })
 }

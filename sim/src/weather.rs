@@ -90,6 +90,20 @@ impl World {
         self.shared.runs_on.borrow().get(&machine).copied().unwrap_or(0)
     }
 
+    /// How many tasks are parked, of the job that began with `root`.
+    pub fn parked(&self, root: TaskNo) -> u64 {
+        let checker = self.shared.checker();
+        let status = |job| checker.state.bank(BankId::FIRST).job_status(job, true);
+        checker.job_of(root).and_then(status).map_or(0, |status| status.parked.tasks)
+    }
+
+    /// Whether the banks say that only those are left.
+    pub fn is_stalled(&self, root: TaskNo) -> bool {
+        let (parked, checker) = (self.parked(root), self.shared.checker());
+        let mut banks = (0..self.shape.banks.len() as u16).map(|id| checker.state.bank(BankId(id)));
+        parked > 0 && checker.job_of(root).is_some_and(|job| banks.all(|it| !it.is_busy_with(job)))
+    }
+
     /// The workers that their banks name as flawed.
     pub fn named(&self) -> Vec<WorkerId> {
         let checker = self.shared.checker();

@@ -43,6 +43,7 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
             pins: puts && rng.bool(),
             repeats: one_in(rng, 5),
             cancels_after: one_in(rng, 7).then(|| ms(pick(rng, &[3, 30, 300])).mul_f64(rng.f64())),
+            retries_at: None,
             streams: rng.bool(),
             rounds: 1 + u32::from(one_in(rng, 8)),
         });

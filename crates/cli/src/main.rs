@@ -67,6 +67,8 @@ enum Command {
     Logs(job::LogsArgs),
     /// End a job early
     Cancel(job::Name),
+    /// Run a job's parked tasks again
+    Retry(job::Name),
     /// Forget a finished job and its results
     Delete(job::Name),
     /// Show the banks, workers and jobs, or one job
@@ -123,6 +125,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
         Command::Logs(args) => job::logs(args, out),
+        Command::Retry(name) => job::retry(name, out),
         Command::Cancel(name) => job::cancel(name, out),
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),

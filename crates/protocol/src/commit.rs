@@ -47,7 +47,9 @@ pub struct Commit<'a> {
     pub flushed: Vec<(TaskId, u64, RunMarks)>,
     /// The runs of logged tasks that have failed.
     pub erred: Vec<FailedRun>,
-    /// Sums up those that have finished, logged or not.
+    /// Those of them, and of the suspects of a crash, whose runs have named a task to take their place.
+    pub replaceable: Vec<TaskId>,
+    /// Sums up the tasks that have finished, logged or not.
     #[serde(deserialize_with = "codec::at_most::<MAX_SUCCESSES, _, _>")]
     pub successes: Vec<Successes>,
     /// Logged tasks for others to run.
@@ -216,6 +218,8 @@ pub enum Request {
         payload: Vec<u8>,
         /// Whether its shared goals that finish are kept until it is deleted.
         keeps_lemmas: bool,
+        /// Whether a task that is given up is parked, and does not fail the job.
+        parks: bool,
         /// Drawn at random for each call, and the same in each of its tries. A try starts no job if an
         /// earlier one has, even if that has been deleted since.
         call: Option<u64>,
@@ -259,6 +263,8 @@ pub enum Request {
     },
     /// Starts to remove a bank, writes off table bytes, or revokes a credential.
     Remove(Order),
+    /// Has a job's parked tasks run again.
+    Retry(JobId),
 }
 
 /// What a table holds besides its bytes.

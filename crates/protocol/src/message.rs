@@ -472,6 +472,8 @@ pub enum Query {
     CanRun(Kind),
     /// What waits here for an operator, and may hold up an account.
     Waits(AccountId),
+    /// Whether a job has anything at this bank that may go on by itself.
+    IsBusyWith(JobId),
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
     /// The best offer so far to one of a job's bounds, as a page of one result or none.
@@ -508,6 +510,8 @@ pub enum Answer {
     Status(Box<BankStatus>, Vec<Wait>),
     /// What waits for an operator.
     Waits(Vec<Wait>),
+    /// Whether the bank is busy with the job.
+    IsBusy(bool),
     /// The jobs asked for that exist.
     Jobs(Vec<JobStatus>),
     /// Results, which are empty only when all have been read.

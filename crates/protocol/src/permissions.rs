@@ -45,8 +45,12 @@ impl Role {
             commit;
         let made =
             logged.len() + sent.len() + claimed.len() + staged.len() + commit.scope_ends.len();
-        let ended =
-            finished.len() + confirmed.len() + flushed.len() + erred.len() + commit.successes.len();
+        let ended = finished.len()
+            + confirmed.len()
+            + flushed.len()
+            + erred.len()
+            + commit.successes.len()
+            + commit.replaceable.len();
         let moved = given_up.len() + passed.len() + hindrances.len() + commit.disowned.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());
         self.is_trusted()
@@ -59,6 +63,7 @@ impl Role {
             Request::Remove(_) => matches!(self, Role::Operator | Role::Replica),
             Request::Submit { .. }
             | Request::Cancel(_)
+            | Request::Retry(_)
             | Request::Delete(_)
             | Request::Pin { .. }
             | Request::Unpin { .. }

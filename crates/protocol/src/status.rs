@@ -75,6 +75,17 @@ pub struct JobStatus {
     pub results: u64,
     /// What has come of its shared goals.
     pub shared: SharedTally,
+    /// Its tasks that were given up, if it parks those.
+    pub parked: Parked,
+}
+
+/// A job's tasks that wait for somebody to have them tried again. It cannot be done meanwhile.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parked {
+    /// How many they are.
+    pub tasks: u64,
+    /// Up to 100 of them, each with its last error. A list of all jobs leaves these out.
+    pub reasons: Vec<String>,
 }
 
 /// What the runtime counts of a job's shared goals.

@@ -192,6 +192,8 @@ pub struct Delivery<'a> {
     pub needs: Option<Needs>,
     /// How many of its runs were [hindered](crate::commit::Hindrance), up to 255.
     pub hindered: u8,
+    /// Whether it has been given up, and runs only to name the task that takes its place.
+    pub is_given_up: bool,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.
@@ -224,7 +226,7 @@ pub struct Tally {
     pub moved: u64,
     /// How often a task was taken back from a fenced worker, or retried after an error.
     pub requeued: u64,
-    /// Runs that went over their time limit, and were replaced.
+    /// Tasks that went over their time limit or were given up, and were replaced.
     pub replaced: u32,
     /// The depth of the deepest finished task. The first task has depth 0.
     pub max_depth: u32,

@@ -96,6 +96,13 @@ pub enum Need {
         /// What a worker must have.
         size: Size,
     },
+    /// Tasks were given up, and are parked.
+    Retry {
+        /// How many.
+        tasks: u64,
+        /// Names one, and its last error.
+        reason: String,
+    },
     /// A task keeps erring. It is still being tried, since the cause may pass, or lie with its workers.
     Success {
         /// How often it has.
@@ -135,6 +142,7 @@ impl Wait {
             Need::Worker(_) => "worker",
             Need::LargerWorker { .. } => "larger_worker",
             Need::Unhindered { .. } => "hindered",
+            Need::Retry { .. } => "parked",
             Need::Success { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -169,6 +177,11 @@ impl Wait {
                 "a task{} was stopped {runs} times through no fault of its own, and is being tried \
                  again. The last time, {reason}",
                 self.account.map_or(String::new(), |job| format!(" of job {job}"))
+            ),
+            Need::Retry { tasks, reason } => format!(
+                "job {} has {}, such as {reason}",
+                self.account.map_or("?".into(), |job| job.to_string()),
+                crate::count::Count(*tasks, "parked task"),
             ),
             Need::Success { errors, reason } => format!(
                 "a task{} has erred {errors} times, and is being tried again. The last time, {reason}",
@@ -290,6 +303,9 @@ impl Wait {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
                     .into()
+            }
+            Need::Retry { .. } => {
+                "remove the cause and run `allback retry JOB`, or run `allback cancel JOB`".into()
             }
             Need::Success { .. } => {
                 "remove the cause before its tries run out, or run `allback cancel JOB`".into()

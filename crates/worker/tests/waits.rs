@@ -60,6 +60,7 @@ impl Story {
             Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
+            is_given_up: false,
             label,
             mark: Default::default(),
             keyed,

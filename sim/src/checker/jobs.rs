@@ -295,6 +295,10 @@ impl Checker {
         }
     }
 
+    pub fn job_of(&self, root: TaskNo) -> Option<JobId> {
+        self.submitted.get(&root).copied()
+    }
+
     /// Whether the job that began with this task has been announced as done.
     pub fn is_done(&self, root: TaskNo) -> bool {
         let job = self.submitted.get(&root).and_then(|job| self.jobs.get(job));

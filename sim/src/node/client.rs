@@ -100,6 +100,10 @@ impl Identity {
             self.shared.checker().cancelling(job);
             self.request(Request::Cancel(job), &[]).await;
         }
+        if let Some(time) = mission.retries_at {
+            self.sleep(time.saturating_sub(self.shared.now())).await;
+            self.request(Request::Retry(job), &[]).await;
+        }
 
         let asked_at = self.shared.now();
         let mut outputs = Vec::new();
@@ -154,6 +158,7 @@ impl Identity {
             likeness: Some(Default::default()),
             payload: codec::encode(&mission.root).into(),
             keeps_lemmas: self.search_of(mission.root).is_some(),
+            parks: mission.retries_at.is_some(),
             call: Some(self.shared.draw_mark().0.into()),
             extra_slots: 0,
         };

@@ -95,6 +95,7 @@ impl Job {
             bounds,
             results,
             shared,
+            parked: Default::default(),
         };
         Job::new(client, status)
     }
@@ -115,6 +116,8 @@ impl Job {
     }
 
     /// Waits for the verdict. By then the counters are final, and every result can be read.
+    ///
+    /// A job with parked tasks has none until somebody [retries](Job::retry) or cancels it.
     pub fn wait(&self) -> Result<JobStatus, Error> {
         self.note(self.client.ask(Query::Job { job: self.id, wait: true })?)
     }
@@ -140,6 +143,25 @@ impl Job {
     /// Ends it early, unless it has ended. The verdict follows once every node has dropped its tasks.
     pub fn cancel(&self) -> Result<(), Error> {
         self.client.request(Request::Cancel(self.id), Handles::new()).map(drop)
+    }
+
+    /// Has its [parked](Client::parking_failures) tasks run again, with all of their tries.
+    pub fn retry(&self) -> Result<(), Error> {
+        self.client.request(Request::Retry(self.id), Handles::new()).map(drop)
+    }
+
+    /// Whether nothing is left of it but parked tasks, and what waits for those.
+    ///
+    /// Unlike a verdict, this rests on two looks at every bank, and is no promise.
+    pub fn is_stalled(&self) -> Result<bool, Error> {
+        let progress = |status: JobStatus| (status.parked.tasks, status.tally);
+        let before = progress(self.status()?);
+        let is_idle = || {
+            let answers = self.client.query_every_bank(Query::IsBusyWith(self.id))?;
+            Ok::<_, Error>(answers.iter().all(|(_, it)| matches!(it, Some(Answer::IsBusy(false)))))
+        };
+        // A task may go from a bank that has yet to answer to one that has answered.
+        Ok(before.0 > 0 && is_idle()? && is_idle()? && progress(self.status()?) == before)
     }
 
     /// Forgets it and its results, and frees its name. It must have a verdict.

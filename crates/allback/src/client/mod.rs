@@ -39,7 +39,14 @@ use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, paylo
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>);
+pub struct Client(Arc<ClientState>, OnFailure);
+
+/// What the jobs that a client submits do with a task that is given up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnFailure {
+    Fail,
+    Park,
+}
 
 struct ClientState {
     /// Made when first needed: a client that only asks questions needs no identity.
@@ -74,16 +81,19 @@ impl Client {
             async move { Queries::connect(&options, None, &security, is_hasty).await }
         })?;
         let (succession, has_left, other_banks) = Default::default();
-        Ok(Client(Arc::new(ClientState {
-            succession,
-            has_left,
-            first_bank,
-            other_banks,
-            options,
-            security,
-            cluster,
-            background,
-        })))
+        Ok(Client(
+            Arc::new(ClientState {
+                succession,
+                has_left,
+                first_bank,
+                other_banks,
+                options,
+                security,
+                cluster,
+                background,
+            }),
+            OnFailure::Fail,
+        ))
     }
 
     /// A new client, for whatever cluster is at the same addresses now. It is the way on after
@@ -91,6 +101,16 @@ impl Client {
     pub fn reconnect(&self) -> Result<Client, Error> {
         let options = self.0.options.clone();
         Client::connect(ClientOptions { join: self.0.first_bank_addresses(), ..options })
+            .map(|new| Client(new.0, self.1))
+    }
+
+    // Gains: one bad task costs only itself, and not the hours of its search. Off by default, since a
+    // job with a typo would run all its tasks and never end. Use it for a long search. See
+    // journal/parking.md.
+    /// The same client, but a job that it submits [parks](JobStatus::parked) each task that is given up, and
+    /// goes on with the rest. It cannot be done until those are [retried](Job::retry).
+    pub fn parking_failures(&self) -> Client {
+        Client(self.0.clone(), OnFailure::Park)
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -300,6 +320,7 @@ impl Client {
                 likeness,
                 payload,
                 keeps_lemmas,
+                parks: self.1 == OnFailure::Park,
                 call: Some(call),
                 extra_slots,
             },

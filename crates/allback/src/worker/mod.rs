@@ -15,6 +15,7 @@ mod handlers;
 mod idle_list;
 mod kinds;
 mod log;
+mod on_failure;
 mod pause;
 mod pool;
 mod putting;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
-use allback_worker::{Run, Worker};
+use allback_worker::{Call, Run, Worker};
 
 use super::context::Context;
 use crate::{Error, Task};
@@ -42,13 +42,20 @@ impl Context {
         place: Place,
         instead: &impl Task,
     ) -> Result<(), Error> {
-        self.children();
-        let bytes = self.spending.children_bytes;
-        self.add_child(place, instead)?;
-        let instead = self.children().pop().expect("it was just spawned");
-        (self.spending.children_bytes, self.spending.has_limit) = (bytes, true);
+        let instead = self.replacement(place, instead)?;
+        self.spending.has_limit = true;
         self.with_own_run(|worker, run, now| worker.limit(run, time, instead, now));
         Ok(())
+    }
+
+    /// Encodes a task as a child of this one, without spawning it.
+    pub(super) fn replacement(&mut self, place: Place, task: &impl Task) -> Result<Call, Error> {
+        self.children();
+        let bytes = self.spending.children_bytes;
+        self.add_child(place, task)?;
+        let call = self.children().pop().expect("it was just spawned");
+        self.spending.children_bytes = bytes;
+        Ok(call)
     }
 
     /// Has the [limit](Context::limit) count as exceeded already, for a task that has run out of something

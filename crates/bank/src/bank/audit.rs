@@ -22,6 +22,7 @@ pub(super) enum Spot<'a> {
     Task(WorkerId),
     Queued,
     Pausing,
+    Parked,
     /// Many shares come as one sum.
     Spilled,
     Staged(WorkerId),
@@ -113,6 +114,7 @@ impl Bank {
             ("contents of tables", self.contents.iter().len()),
             ("remote calls", identities().map(|identity| identity.remote_calls.len()).sum()),
             ("crowded jobs", usize::from(self.early_results.crowding != Default::default())),
+            ("jobs with parked tasks", self.queues.set_aside.parked().count()),
             ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
@@ -183,8 +185,9 @@ impl Bank {
     }
 
     fn queues_with_spots(&self) -> impl Iterator<Item = (&ReadyQueue, Spot<'_>)> {
+        let parked = self.queues.set_aside.parked().map(|(_, tasks)| (tasks, Spot::Parked));
         let pausing = self.queues.set_aside.pausing().map(|tasks| (tasks, Spot::Pausing));
-        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing)
+        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing).chain(parked)
     }
 
     /// The same as [`Bank::visit_credit`], without packs and channels.

@@ -16,6 +16,7 @@ use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
 use super::identities::{Identity, ShareSource, Staged};
+use super::retries::Replacement;
 use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::{Ending, TaskReport};
@@ -100,7 +101,9 @@ impl Bank {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
                 reports.extend(share.map(TaskReport::abandoning));
             }
-            if let Some(history) = task.history.take_if(|it| !it.tries.sites().is_empty()) {
+            if let Some(history) = task.history.take_if(|it| {
+                !it.tries.sites().is_empty() && it.replacement != Some(Replacement::Due)
+            }) {
                 retried.push((task.sort(), history));
             }
             for share in task.into_shares() {
@@ -161,6 +164,10 @@ impl Bank {
             .hindrances
             .into_iter()
             .for_each(|it| identity.tasks.note_hindrance(Hindrance::new(it.task, it.reason)));
+        for id in &commit.replaceable {
+            let Some(task) = identity.tasks.get_mut(id) else { continue };
+            task.history.get_or_insert_default().replacement.get_or_insert(Replacement::Named);
+        }
         let mut take_back = |id| identity.take_back(id, deferred);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));

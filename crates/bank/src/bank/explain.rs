@@ -82,6 +82,7 @@ impl Bank {
             Spot::Task(id) => (HolderKind::Task, identity(id)),
             Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
             Spot::Pausing => (HolderKind::Queued, format!("bank {}, between two tries", self.id)),
+            Spot::Parked => (HolderKind::Queued, format!("bank {}, parked", self.id)),
             Spot::Spilled => (HolderKind::Queued, format!("bank {}, on disk", self.id)),
             Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),

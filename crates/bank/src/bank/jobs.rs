@@ -75,6 +75,8 @@ pub(super) struct FirstTask {
     pub tables: Vec<TableId>,
     pub likeness: Option<Likeness>,
     pub keeps_lemmas: bool,
+    #[serde(default)]
+    pub parks: bool,
     pub call: Option<u64>,
 }
 
@@ -93,9 +95,10 @@ impl FirstTask {
     }
 
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
-        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call: _ } = other;
+        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call: _ } =
+            other;
         (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
-            && self.keeps_lemmas == *keeps_lemmas
+            && (self.keeps_lemmas, self.parks) == (*keeps_lemmas, *parks)
             && (self.tables == *tables || likeness.is_some() && self.likeness == *likeness)
     }
 }
@@ -121,6 +124,10 @@ impl Job {
         self.first_task.keeps_lemmas
     }
 
+    pub(super) fn parks(&self) -> bool {
+        self.first_task.parks
+    }
+
     pub fn offers(&self) -> &Offers {
         &self.offers
     }
@@ -138,6 +145,7 @@ impl Job {
             bounds: self.offers.bounds().map(|it| (it.name.clone(), it.score)).collect(),
             results: self.outputs.len(),
             shared: self.shared,
+            parked: Default::default(),
         }
     }
 
@@ -297,6 +305,11 @@ impl Jobs {
         self.by_id.insert(id, job);
     }
 
+    /// While any job runs, how long ago the last was submitted.
+    pub(super) fn least_age_ms(&self, now_ms: u64) -> Option<u64> {
+        self.by_id.values().next_back().filter(|_| self.running > 0).map(|job| job.age_ms(now_ms))
+    }
+
     pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
         self.by_id.entry(id).and_modify(|job| job.began_ms = Some(now_ms));
     }
@@ -392,6 +405,7 @@ mod tests {
             tables: Vec::new(),
             likeness: None,
             keeps_lemmas: false,
+            parks: false,
             call: None,
         }
     }

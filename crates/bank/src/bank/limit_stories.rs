@@ -96,6 +96,7 @@ fn submission(name: usize) -> Request {
         likeness: None,
         payload,
         keeps_lemmas: false,
+        parks: false,
         call: None,
         extra_slots: 0,
     }

@@ -130,9 +130,9 @@ impl Queues {
         by_kind.chain(self.large.iter().map(|(&class, tasks)| (class, tasks)))
     }
 
-    /// How many tasks wait here.
+    /// How many tasks wait here, not counting the parked. More workers would not help those.
     pub fn len(&self) -> usize {
-        self.all().map(ReadyQueue::len).sum()
+        self.waiting().chain(self.set_aside.pausing()).map(ReadyQueue::len).sum()
     }
 
     /// About how many tasks could be handed out now.
@@ -206,6 +206,10 @@ impl Queues {
             .values_mut()
             .chain(self.large.values_mut())
             .chain([&mut self.common, &mut self.unsorted])
+    }
+
+    pub(super) fn unpark(&mut self, job: JobId) {
+        self.displaced.splice(..0, self.set_aside.take_parked(job));
     }
 
     /// Displaces the tasks whose pause is over.

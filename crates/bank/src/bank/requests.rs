@@ -85,12 +85,21 @@ impl Bank {
                 likeness,
                 payload,
                 keeps_lemmas,
+                parks,
                 call,
                 extra_slots,
             } => {
                 let tables = tables.to_vec();
-                let task =
-                    FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, call };
+                let task = FirstTask {
+                    type_name,
+                    kind,
+                    payload,
+                    tables,
+                    likeness,
+                    keeps_lemmas,
+                    parks,
+                    call,
+                };
                 self.submit(worker, name, task, extra_slots)
             }
             Request::Cancel(job) => {
@@ -98,6 +107,7 @@ impl Bank {
                 self.end_early(job, Verdict::Cancelled);
                 Ok(Reply::Ok)
             }
+            Request::Retry(job) => self.retry_parked(job),
             Request::Delete(job) => self.delete(job),
             Request::Remove(order) => self.take_order(order),
             Request::Pin { name, table, extent } => {

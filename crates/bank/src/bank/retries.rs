@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
+use super::jobs::Job;
 use super::queues::banks_that_run;
 use super::task::Task;
 use super::task_report::{Failure, TaskReport};
@@ -33,6 +34,18 @@ pub(crate) enum Next {
     Judgement,
     /// It is given up.
     End,
+    /// It was parked, and begins anew.
+    Pardon,
+}
+
+/// Of a task that names another to take its place if it fails.
+///
+/// The bank never has that other task, whose tables may be lost with the run that crashed. It has the first run
+/// once more, and its worker replaces it as soon as it has named the other again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Replacement {
+    Named,
+    Due,
 }
 
 impl Bank {
@@ -77,6 +90,9 @@ impl Bank {
 
     /// Gives up a task for a `reason` that more tries would not change.
     pub(super) fn fail_for_good(&mut self, mut task: Task, reason: String) {
+        if self.cancelled.covers(&task.label()) {
+            return self.drop_task(task);
+        }
         task.history.get_or_insert_default().error = reason;
         self.go_on(Next::End, task);
     }
@@ -86,6 +102,14 @@ impl Bank {
         let history = task.history.get_or_insert_default();
         match next {
             Next::Try | Next::TryHere => self.aim(task, next == Next::Try),
+            Next::Pardon => {
+                history.pardon();
+                self.keep(task);
+            }
+            Next::End if history.replacement == Some(Replacement::Named) => {
+                history.replacement = Some(Replacement::Due);
+                self.aim(task, true);
+            }
             _ if job.home() == BankId::FIRST && self.id != BankId::FIRST => {
                 self.send_for(next, BankId::FIRST, task)
             }
@@ -100,6 +124,10 @@ impl Bank {
                 history.error = first_line(&history.error);
                 self.count_requeued(&mut task);
                 self.pause(task, false);
+            }
+            Next::End if self.jobs.get(job).is_some_and(Job::parks) => {
+                (history.next, task.since) = (Some(Next::Pardon), self.events.now());
+                self.queues.set_aside.park(task);
             }
             Next::End => {
                 let failure = Failure { errors: 0, error: std::mem::take(&mut history.error) };

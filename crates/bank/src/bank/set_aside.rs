@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use allback_protocol::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::ready_queue::ReadyQueue;
@@ -13,19 +14,42 @@ use super::task::Task;
 pub(crate) struct SetAside {
     /// Those between two tries, by when their pause ends.
     pausing: BTreeMap<u64, ReadyQueue>,
+    #[serde(default)]
+    parked: BTreeMap<JobId, ReadyQueue>,
 }
 
 impl SetAside {
     pub(super) fn iter(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.pausing.values()
+        self.pausing.values().chain(self.parked.values())
     }
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.pausing.values_mut()
+        self.pausing.values_mut().chain(self.parked.values_mut())
     }
 
     pub(super) fn pausing(&self) -> impl Iterator<Item = &ReadyQueue> {
         self.pausing.values()
+    }
+
+    pub(super) fn parked(&self) -> impl Iterator<Item = (JobId, &ReadyQueue)> {
+        self.parked.iter().map(|(&job, tasks)| (job, tasks))
+    }
+
+    pub(super) fn parked_of(&self, job: JobId) -> Option<&ReadyQueue> {
+        self.parked.get(&job)
+    }
+
+    pub(super) fn park(&mut self, task: Task) {
+        self.parked.entry(task.job()).or_default().push(&task.label(), task);
+    }
+
+    pub(super) fn take_parked(&mut self, job: JobId) -> Option<ReadyQueue> {
+        self.parked.remove(&job)
+    }
+
+    /// Forgets the jobs whose parked tasks have all been cancelled.
+    pub(super) fn tidy(&mut self) {
+        self.parked.retain(|_, tasks| !tasks.is_empty() || tasks.spills().next().is_some());
     }
 
     pub(super) fn pause(&mut self, task: Task, until_ms: u64) {

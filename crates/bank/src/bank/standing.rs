@@ -65,12 +65,6 @@ impl Identity {
 }
 
 impl Bank {
-    /// In how many milliseconds the bank needs an entry, to end a pause or a spell.
-    pub(crate) fn wakes_in_ms(&self) -> Option<u64> {
-        let times = self.queues.set_aside.due_at().into_iter().chain(self.standings.review_at());
-        Some(times.min()?.saturating_sub(self.clock.now_ms()))
-    }
-
     /// What is proven against a worker.
     pub fn bars(&self, worker: WorkerId) -> Vec<Bar> {
         let Some(identity) = self.identities.live.get(&worker) else { return Vec::new() };

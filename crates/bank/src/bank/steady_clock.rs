@@ -3,7 +3,10 @@
 //! One leader's clock is steady, but the next one's may be hours off. That would end every task's tries at once,
 //! or have it pause for hours. So only the time between two entries of the same leader counts.
 
+use allback_sched::tuning::SPANS_MS;
 use serde::{Deserialize, Serialize};
+
+use super::Bank;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SteadyClock {
@@ -23,5 +26,17 @@ impl SteadyClock {
 
     pub(super) fn change_leader(&mut self) {
         self.unix_ms = None;
+    }
+}
+
+impl Bank {
+    /// In how many milliseconds the bank needs an entry, to end a pause or a spell.
+    pub(crate) fn wakes_in_ms(&self) -> Option<u64> {
+        let now_ms = self.clock.now_ms();
+        let ends = self.queues.set_aside.due_at().into_iter().chain(self.standings.review_at());
+        // The time since the last entry goes with its leader, and a job of long tasks would pass for new.
+        let young = self.jobs.least_age_ms(now_ms).filter(|&age_ms| age_ms < 2 * SPANS_MS.1);
+        let tick = young.map(|age_ms| (age_ms / 64).max(250));
+        ends.map(|at| at.saturating_sub(now_ms)).chain(tick).min()
     }
 }

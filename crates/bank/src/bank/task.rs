@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
-use super::retries::Next;
+use super::retries::{Next, Replacement};
 use super::sizes::{CLEANUPS, MemorySize};
 
 /// After this many fences, people are told of a task.
@@ -103,6 +103,8 @@ pub(crate) struct History {
     pub tries: Tries,
     #[serde(default)]
     pub next: Option<Next>,
+    #[serde(default)]
+    pub replacement: Option<Replacement>,
     /// Whether it would have been given up for its crashes, had they not been where they were.
     #[serde(default)]
     pub is_reprieved: bool,
@@ -297,6 +299,10 @@ impl Task {
             is_reader: self.is_reader && self.keyed,
             moved: self.born.worker() != to,
             needs: self.is_large().then(|| self.needs()),
+            is_given_up: self
+                .history
+                .as_ref()
+                .is_some_and(|it| it.replacement == Some(Replacement::Due)),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),

@@ -55,6 +55,7 @@ fn submit(bank: &mut Bank, name: &str) -> JobId {
         likeness: None,
         payload,
         keeps_lemmas,
+        parks: false,
         call: None,
         extra_slots: 0,
     };

@@ -113,8 +113,8 @@ impl Leader {
 
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
-        let (jobs, unix_ms) = (&bank.jobs, bank.events.unix_ms);
-        let status = |id| jobs.get(id).map(|job| job.status(id, unix_ms));
+        let jobs = &bank.jobs;
+        let status = |id| bank.job_status(id, true);
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -138,6 +138,7 @@ impl Leader {
                     known.iter().all(|&kind| types.contains(kind)) && !types.contains(unknown)
                 }))
             }
+            &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
@@ -153,7 +154,7 @@ impl Leader {
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
-                Answer::Jobs(page.map(|(id, job)| job.status(id, unix_ms)).collect())
+                Answer::Jobs(page.filter_map(|(id, _)| bank.job_status(id, false)).collect())
             }
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())

@@ -1,4 +1,4 @@
-//! `allback submit`, `wait`, `logs`, `cancel` and `delete`.
+//! `allback submit`, `wait`, `logs`, `retry`, `cancel` and `delete`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
@@ -10,7 +10,7 @@ use allback::status::{JobStatus, Verdict, Wait};
 use allback::{Client, ClientOptions, Job};
 use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use serde_json::{Value, json};
 
@@ -40,6 +40,11 @@ pub struct SubmitArgs {
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
+    // Parking gains that one bad task costs only itself. It is not the default, since a job with a
+    // typo would run all its tasks and never end. Use it for a long search. See journal/parking.md.
+    /// What to do with a task that keeps erring or crashing
+    #[arg(long, value_enum, default_value = "fail")]
+    on_failure: OnFailure,
     /// Send this along, for workers with --allow-programs to run: a Python file with the modules
     /// beside it, a folder of Python, or an executable prover. See docs/programs.md
     #[arg(long, value_name = "PATH")]
@@ -47,6 +52,14 @@ pub struct SubmitArgs {
     /// Start the program by these words instead, in the folder that has its files
     #[arg(last = true, requires = "program")]
     command: Vec<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OnFailure {
+    /// Fail the job
+    Fail,
+    /// Go on with the rest, and keep the task for `allback retry`
+    Park,
 }
 
 #[derive(clap::Args)]
@@ -73,6 +86,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         program = program.map(|program| program.started_by(Start::Command(args.command)));
     }
     with_client(args.job.client, move |client| {
+        let client = &match args.on_failure {
+            OnFailure::Fail => client.clone(),
+            OnFailure::Park => client.parking_failures(),
+        };
         let job = match program {
             Some(program) => {
                 serde_json::from_str::<Value>(&args.payload).context("the task is not JSON")?;
@@ -153,6 +170,27 @@ pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
     })
 }
 
+pub fn retry(Name { name, client }: Name, out: Output) -> Result<Exit> {
+    with_client(client, move |client| {
+        let job = find(client, &name)?;
+        let JobStatus { verdict, parked, .. } = job.status()?;
+        if let Some(verdict) = verdict.filter(|verdict| *verdict != Verdict::Done) {
+            bail!(
+                "job {name} has ended as {}: only a job that runs with `--on-failure park` keeps tasks to retry",
+                verdict.word()
+            );
+        }
+        job.retry()?;
+        let text = format!(
+            "job {}: parked tasks that run again: {}",
+            one_line(&name),
+            HumanCount(parked.tasks)
+        );
+        out.print(json!({ "name": name, "retried": parked.tasks }), text)?;
+        Ok(Exit::Success)
+    })
+}
+
 pub fn delete(Name { name, client }: Name, out: Output) -> Result<Exit> {
     with_client(client, move |client| {
         find(client, &name)?.delete()?;
@@ -181,6 +219,7 @@ pub fn to_text(job: &JobStatus) -> String {
         ("results", job.results),
     ];
     let if_any = [
+        ("tasks parked", job.parked.tasks),
         ("runs replaced", tally.replaced.into()),
         ("shared goals", job.shared.goals),
         ("shared hits", job.shared.hits),
@@ -194,7 +233,9 @@ pub fn to_text(job: &JobStatus) -> String {
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
     let rows = output::table(counts.chain(counters).chain(bounds));
-    format!("job {}: {}\n{rows}", one_line(&job.name), indented(state(job)))
+    let parked = job.parked.reasons.iter().map(|reason| format!("\nparked: {}", indented(reason)));
+    let parked = String::from_iter(parked);
+    format!("job {}: {}\n{rows}{parked}", one_line(&job.name), indented(state(job)))
 }
 
 pub fn state(job: &JobStatus) -> String {
@@ -222,6 +263,8 @@ enum News {
     Wait(Wait),
     /// The last result has been told.
     Verdict(JobStatus),
+    /// Only parked tasks are left.
+    Stalled(JobStatus),
 }
 
 /// The job is read on other threads, so that the timeout holds even while the cluster is down.
@@ -248,10 +291,14 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
     let reader = job.clone();
     thread::spawn(move || {
         while sender.send(reader.status().map(News::Progress)).is_ok() {
+            if reader.is_stalled().unwrap_or(false) {
+                _ = sender.send(reader.status().map(News::Stalled));
+            }
             thread::sleep(Duration::from_millis(200));
         }
     });
 
+    let (mut printed, mut has_told_of_parking) = (0, false);
     let mut progress = Progress::after(latest.tally.finished);
     loop {
         let left = match deadline {
@@ -263,11 +310,26 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
         let Some(news) = news.recv_timeout(left).ok().filter(|_| !left.is_zero()) else { break };
         match news? {
             News::Result(result) => {
+                printed += 1;
                 progress.above(|| out.print(json!({ "result": result }), &result))?
             }
             News::Progress(status) => {
                 progress.update(status.tally.finished, format!("depth {}", status.tally.max_depth));
+                if let Some(reason) = status.parked.reasons.first().filter(|_| !has_told_of_parking)
+                {
+                    progress.above(|| output::note(format_args!("parked: {}", indented(reason))));
+                    has_told_of_parking = true;
+                }
                 latest = status;
+            }
+            // This is told again and again, and the results so far come first.
+            News::Stalled(status) if printed < status.results || status.parked.tasks == 0 => {}
+            News::Stalled(status) => {
+                let advice =
+                    "only parked tasks are left: run `allback retry JOB` or `allback cancel JOB`";
+                progress.above(|| output::note(advice));
+                latest = status;
+                break;
             }
             News::Wait(wait) => progress.above(|| output::note(one_line(wait))),
             News::Verdict(status) => {

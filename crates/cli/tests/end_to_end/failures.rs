@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::browser::Browser;
 use crate::harness::*;
+use crate::tasks::{Do, pattern};
 
 /// A binary tree. A leaf counts `leaves`, unless `folder` has a file named after its worker's process.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +31,33 @@ impl Task for Cube {
         }
         thread::sleep(Duration::from_millis(5));
         cx.add("leaves", 1);
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Risky {
+    /// Spawns this, and a task that needs the file.
+    Beside(Do, PathBuf),
+    Needs(PathBuf),
+    /// Names its replacement, and then errs or, if it is told to, crashes.
+    Or(Do, bool),
+}
+
+impl Task for Risky {
+    const NAME: &'static str = "risky";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Risky::Beside(other, path) => cx.spawn(&other).and(cx.spawn(&Risky::Needs(path)))?,
+            Risky::Needs(path) if path.exists() => {}
+            Risky::Needs(_) => Err("the cube is too hard")?,
+            Risky::Or(instead, crashes) => {
+                cx.add("dropped", 1);
+                cx.on_failure(&instead)?;
+                if crashes { std::process::abort() } else { Err("the cube is too hard")? }
+            }
+        }
         Ok(())
     }
 }
@@ -60,4 +88,55 @@ fn a_worker_that_lacks_the_solver_costs_no_job_and_is_named_until_it_is_mended()
 
     fs::remove_file(turn.path(&sick.to_string())).unwrap();
     eventually("it has been tried again, and is cleared", || search().is_empty());
+}
+
+#[test]
+fn a_parked_task_is_listed_and_holds_back_only_the_verdict_until_it_is_retried() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4");
+    let (client, mended) = (up.client(), turn.path("mended"));
+    let task = serde_json::to_string(&Risky::Beside(Do::tree(5, 0), mended.clone())).unwrap();
+    for name in ["retried", "cancelled"] {
+        let mut submit =
+            up.command(&format!("submit --on-failure park --wait --json {name} risky"));
+        let status = run(submit.arg(&task)).json_lines(5).pop().unwrap();
+        assert_eq!(
+            (&status["counters"]["tasks"], &status["parked"]["tasks"]),
+            (&63.into(), &1.into())
+        );
+        let reason = status["parked"]["reasons"][0].as_str().unwrap();
+        assert!(
+            status["verdict"].is_null() && reason.contains("too hard") && reason.contains("mended")
+        );
+    }
+    for command in ["status", "status retried", "wait retried"] {
+        let Ran { stdout, stderr, .. } = up.run(command);
+        assert!(
+            stdout.contains("too hard") && (stdout + &stderr).contains("allback retry"),
+            "{command}"
+        );
+    }
+    assert!(up.run("explain retried").stdout.contains("bank 0, parked"));
+    assert_eq!(total(&client, |bank| bank.tasks_surplus), 0);
+    assert_eq!(up.run("cancel cancelled --json").json()["verdict"], "cancelled");
+    up.run("retry cancelled").assert_error("has ended");
+
+    fs::write(mended, "").unwrap();
+    assert_eq!(up.run("retry retried --json").json()["retried"], 1);
+    let status = done(&client.job("retried").unwrap());
+    assert_eq!((status.tally.finished, status.parked.tasks), (65, 0));
+}
+
+#[test]
+fn a_task_that_errs_or_crashes_for_good_is_replaced_by_the_one_that_it_named() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let client = up.client();
+    for crashes in [false, true] {
+        let instead = Do::Read(client.put(pattern(1000)).unwrap());
+        let status =
+            done(&client.submit(&format!("{crashes}"), &Risky::Or(instead, crashes)).unwrap());
+        assert_eq!((status.tally.finished, status.tally.replaced), (2, 1));
+        assert_eq!(status.counters, [("bytes".into(), 1000)].into());
+    }
 }

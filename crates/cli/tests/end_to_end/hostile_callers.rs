@@ -52,6 +52,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             likeness,
             payload,
             keeps_lemmas: false,
+            parks: false,
             call: None,
             extra_slots: 0,
         }

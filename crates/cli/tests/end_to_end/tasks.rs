@@ -42,6 +42,7 @@ fn worker_program() {
             .task::<Greed>()
             .task::<crate::odd_uses::Odd>()
             .task::<crate::failures::Cube>()
+            .task::<crate::failures::Risky>()
             .task::<Emitter>()
             .task::<Growth>()
             .task::<Bid>()

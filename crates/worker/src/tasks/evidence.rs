@@ -65,7 +65,7 @@ impl Tasks {
     }
 
     /// The running tasks that may have caused the crash, if there was one.
-    fn suspects(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn suspects(&self) -> impl Iterator<Item = usize> {
         self.evidence.iter().flat_map(|evidence| {
             let is_running = |task: &Held| matches!(task.state, State::Running { .. });
             let running =

@@ -14,16 +14,25 @@ pub(super) struct Standing {
     pub successes: Vec<Successes>,
 }
 
-/// What a bank is told of a task if its run fails.
+/// What matters of a task only if it fails.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Failure {
     pub ran_ms: u32,
+    /// Whether its run has named a task to take its place.
+    pub is_replaceable: bool,
+    /// As in [`Delivery`](allback_protocol::task::Delivery).
+    pub is_given_up: bool,
 }
 
 impl Tasks {
     /// The run of the task in `held[at]` has failed after this `time`.
     pub fn note_failure(&mut self, at: usize, time: Duration) {
         self.held[at].failure.ran_ms = time.as_millis().try_into().unwrap_or(u32::MAX);
+    }
+
+    /// The run of the task in `held[at]` has named a task to take its place.
+    pub fn note_replaceable(&mut self, at: usize) {
+        self.held[at].failure.is_replaceable = true;
     }
 
     /// Whether such a task must go to the bank, and not start here.

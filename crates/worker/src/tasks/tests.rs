@@ -26,6 +26,7 @@ fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
     let (keyed, is_reader, moved, needs, hindered, claim, tables) = Default::default();
     let payload = &[];
     let delivery = Delivery {
+        is_given_up: false,
         label,
         mark: Default::default(),
         keyed,

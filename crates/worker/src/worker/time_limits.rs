@@ -21,6 +21,22 @@ impl Worker {
         }
     }
 
+    /// `run` names the task that is to run `instead`, should its own be given up. If that has been, the run is
+    /// over its limit from now on, and this says so.
+    pub fn on_failure(&mut self, run: &Run, instead: Call, now: Time) -> bool {
+        self.tasks.note_replaceable(run.0);
+        if !self.tasks[run.0].failure.is_given_up {
+            return false;
+        }
+        self.limit(run, Duration::ZERO, instead, now);
+        // The run may crash at any moment, so this cannot wait for the stopwatch.
+        if !self.is_abandoned(run) && self.tasks.can_part(run.0) {
+            self.tasks.time_out(run.0, now);
+            self.settle_loans(now);
+        }
+        true
+    }
+
     /// The time until [`Worker::resume_limit`] does not count toward the limit of `run`.
     pub fn hold_limit(&mut self, run: &Run, now: Time) {
         self.tasks.stopwatch.hold(run.0, now);

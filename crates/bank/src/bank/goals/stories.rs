@@ -32,6 +32,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         tables: Vec::new(),
         likeness: None,
         keeps_lemmas: false,
+        parks: false,
         call: None,
     };
     bank.submit(CLIENT, name.into(), first, 0).unwrap();

@@ -1,0 +1,78 @@
+//! Tasks that were given up, in a job that is to go on without them until somebody has them tried again.
+//!
+//! A **parked** task waits at its job's home with all of its shares, so neither its job nor its scope can end as done.
+//! It has nothing to do with a shared goal that waits in its graph, which is also said to be parked.
+
+use allback_protocol::JobId;
+use allback_protocol::commit::{Refusal, Reply, first_line};
+use allback_protocol::status::{JobStatus, Parked};
+use allback_protocol::wait::Need;
+
+use super::Bank;
+use super::ready_queue::ReadyQueue;
+use super::task::{History, Task};
+
+/// A job's status gives the reasons of at most so many.
+const MAX_LISTED: usize = 100;
+
+impl Bank {
+    /// That of a job whose home this is. Reasons are long, so a list of many jobs does not `list` them.
+    pub fn job_status(&self, id: JobId, lists: bool) -> Option<JobStatus> {
+        let parked = self.queues.set_aside.parked_of(id).map(|tasks| Parked {
+            tasks: tasks.len() as u64,
+            reasons: reasons(tasks, if lists { MAX_LISTED } else { 0 }),
+        });
+        let status = self.jobs.get(id)?.status(id, self.events.unix_ms);
+        Some(JobStatus { parked: parked.unwrap_or_default(), ..status })
+    }
+
+    /// Each job that has parked tasks, and what to tell an operator of them.
+    pub(crate) fn parked_jobs(&self) -> impl Iterator<Item = (JobId, Need)> {
+        self.queues.set_aside.parked().filter_map(|(job, tasks)| {
+            let reason = first_line(reasons(tasks, 1).first()?);
+            Some((job, Need::Retry { tasks: tasks.len() as u64, reason }))
+        })
+    }
+
+    /// Whether anything of a job may go on here by itself. Parked tasks do not, nor what waits for a scope.
+    pub fn is_busy_with(&self, job: JobId) -> bool {
+        // A bank with more than this on its way is not searched, and is taken to be busy.
+        const QUICK_BYTES: usize = 1 << 20;
+        let in_transit = || self.channels.in_transit(|_, _| 0).flat_map(|(_, it)| it.credit_held());
+        let has_some = |tasks: &ReadyQueue| tasks.count(job, None, 1) > 0;
+        self.identities.live.values().any(|identity| identity.tasks.sizes().of(job) > 0)
+            || self.queues.waiting().chain(self.queues.set_aside.pausing()).any(has_some)
+            || self.goals.sizes().of(job) > 0
+            || self.has_deferred_work()
+            || self.channels.bytes() > QUICK_BYTES
+            || in_transit().any(|(account, ..)| account == job)
+    }
+
+    /// Has all of a job's parked tasks run again. They may be millions, and move a part at a time.
+    pub(super) fn retry_parked(&mut self, job: JobId) -> Result<Reply, Refusal> {
+        self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
+        self.queues.unpark(job);
+        Ok(Reply::Ok)
+    }
+}
+
+impl History {
+    /// Gives a task all of its tries anew. It still knows what it has flushed, and a suspect still runs alone.
+    pub(super) fn pardon(&mut self) {
+        (self.errors, self.hindered, self.tries, self.error) = Default::default();
+        (self.crashes, self.is_reprieved) = (self.crashes.min(1), false);
+        self.replacement = None;
+    }
+}
+
+fn reasons(tasks: &ReadyQueue, most: usize) -> Vec<String> {
+    let reason = |task: &Task| task.history.as_ref().map(|it| it.error.clone()).unwrap_or_default();
+    let mut reasons = Vec::from_iter(tasks.in_memory().loose().take(most).map(reason));
+    for pack in tasks.in_memory().packs() {
+        if reasons.len() >= most {
+            break;
+        }
+        pack.visit(|task| reasons.extend((reasons.len() < most).then(|| reason(task))));
+    }
+    reasons
+}

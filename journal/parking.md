@@ -1,0 +1,24 @@
+# Going on without a task
+
+Among billions of calls of a solver, one always crashes. One bad leaf in 1,000 failed its job, and the frontier was dropped.
+
+## Where a parked task waits
+
+At its job's home, where it has gone anyway [to be judged](standing.md), in a ready queue for its job. So it goes to disk and is cancelled like any other, no other bank
+needs to know that the job parks, and `retry` and the list are one bank's business. Leaving it where it failed would have needed three more messages between banks.
+The price is that all parked tasks count toward the first bank's limit on disk.
+
+## When only parked tasks are left
+
+Credit cannot tell. A parked member keeps its scope's continuation waiting, at any bank, and that holds credit too. So the client asks each bank twice whether
+the job has anything that can move. That is good enough to end a `wait`, with the exit code for "still running", and is no verdict.
+
+## `on_failure`
+
+| option | |
+|---|---|
+| Send the replacement to the bank with the error. | It needs shares of tables that the failed run made and may not have saved, must travel with the task, and must get out of a process that is crashing. It is a second way for a task to be born. |
+| Send it ahead, at the call. | A commit for each task, of which hardly any fail. |
+| **Tell the bank only that there is one. Run the task once more, and replace it at the call.** | One bit each way, and the path of [time limits](time-limits.md) does the rest. |
+
+The third costs one more start of the task, and needs the call to come before the trouble. These were reasoned about, not measured.
