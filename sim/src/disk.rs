@@ -13,15 +13,25 @@ pub(crate) struct Disk {
     pub tables: BTreeSet<TableId>,
     /// Whether its worker runs and is not paused.
     pub is_served: bool,
+    /// Whether it takes no more copies until its worker starts again.
+    pub is_closed: bool,
+    pub domain: String,
     machine: Machine,
 }
 
 impl Disk {
-    pub fn new(machine: Machine, id: u64) -> Disk {
-        Disk { id: DiskId(id), tables: BTreeSet::new(), is_served: false, machine }
+    pub fn new(machine: Machine, id: u64, domain: String) -> Disk {
+        Disk {
+            id: DiskId(id),
+            tables: BTreeSet::new(),
+            is_served: false,
+            is_closed: false,
+            domain,
+            machine,
+        }
     }
 
     pub fn profile(&self) -> tables::Disk {
-        tables::Disk { id: self.id, address: address(self.machine), domain: address(self.machine) }
+        tables::Disk { id: self.id, address: address(self.machine), domain: self.domain.clone() }
     }
 }

@@ -32,6 +32,8 @@ pub enum Fault {
     HandOver(Machine, Machine),
     /// A worker is asked to drain.
     Drain(Machine),
+    /// A worker has 10 s to leave for good. If it says that its copies are replaced, its disk goes with it.
+    Notice(Machine),
     /// Nothing gets from the first machine to the second.
     Cut(Machine, Machine),
     /// Nothing gets from the machines in the first set to those in the second, one bit for each.
@@ -136,6 +138,12 @@ impl World {
                     self.wake(machine);
                 }
             }
+            Fault::Notice(machine) => {
+                if let Role::Node { process: Some(node), .. } = &mut self.machines[machine].role {
+                    node.give_notice(now + Duration::from_secs(10));
+                    self.wake(machine);
+                }
+            }
             Fault::Cut(from, to) => self.apply(Fault::CutSets(1 << from, 1 << to)),
             Fault::CutSets(from, to) => {
                 for machine in all.filter(|machine| from >> machine & 1 == 1) {
@@ -180,7 +188,7 @@ impl World {
             Fault::Wipe(machine) => {
                 self.replace_disk(machine, |_| Saved::default());
                 if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
-                    let blank = Disk::new(machine, self.shared.rng().u64(..));
+                    let blank = Disk::new(machine, self.shared.rng().u64(..), disk.domain.clone());
                     self.wiped.push(std::mem::replace(disk, blank));
                 }
             }
@@ -199,6 +207,24 @@ impl World {
                 let disks = self.wiped.iter().map(|disk| disk.id).collect();
                 self.order(Order::WriteOffBytes(WrittenOff { disks, ..WrittenOff::default() }));
             }
+        }
+    }
+
+    /// Takes a worker at its word that no table needs its disk.
+    pub(crate) fn give_machine_back(&mut self, machine: Machine) {
+        let Some(tables) = self.shared.disks.borrow().get(&machine).map(|it| it.tables.clone())
+        else {
+            return;
+        };
+        self.apply(Fault::Wipe(machine));
+        let (disks, mut checker) = (self.shared.disks.borrow(), self.shared.checker());
+        checker.report.copies_handed_over += tables.len() as u64;
+        for table in tables {
+            let is_saved =
+                checker.state.ids().any(|bank| checker.state.bank(bank).has_saved(table));
+            let has_copy = disks.values().any(|disk| disk.tables.contains(&table));
+            let why = format_args!("P7: m{machine} left with the last copy of table {table}");
+            checker.demand(has_copy || !is_saved, why);
         }
     }
 

@@ -69,6 +69,8 @@ report! {
         overruns,
         /// Runs of tasks that took the place of one that was over its limit.
         time_outs,
+        /// Copies on the disks of workers that were given notice, and left in good order.
+        copies_handed_over,
         /// Times that a worker began to drain because a run would not return.
         stuck_workers,
         /// Offers to bounds.

@@ -38,6 +38,8 @@ pub struct Shape {
     pub clients: usize,
     /// On how many disks a table is saved.
     pub copies: usize,
+    /// How many failure domains the disks take turns at, unless each is its own.
+    pub zones: Option<usize>,
     /// The credit of a new account or note.
     pub note_units: u32,
     /// The limit on the results of one job.
@@ -104,6 +106,7 @@ impl Default for Shape {
             is_mixed: false,
             clients: 1,
             copies: 2,
+            zones: None,
             note_units: 2,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             work_per_entry: 32_000,
@@ -155,6 +158,7 @@ impl Shape {
             slots: pick(rng, &[1, 2, 2, 4]),
             clients: rng.usize(1..=2),
             copies: rng.usize(1..=keepers.min(3)),
+            zones: None,
             note_units: pick(rng, &[1, 2, 3, u32::MAX]),
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),

@@ -127,6 +127,31 @@ pub fn outage(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but workers keep getting notice, several at once, and take their disks with them.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn turnover(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        shape.workers.extend([None; 3]);
+        (shape.keepers, shape.first_workers) = (shape.workers.len(), usize::MAX);
+        shape.copies = [1, 2, 3, 3][shape.seed as usize % 4];
+        shape.zones = (shape.seed % 3 == 0).then_some(3);
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    storm.kinds.extend([Kind::Notice; 5]);
+    // While workers leave, a table may be down to one copy. So a loss would prove nothing after a wipe.
+    storm.may_wipe_worker = false;
+    storm.span = storm.span.max(ms(6000));
+    storm.plan_removals(seed, 3);
+    storm.removals.retain(|(_, removal)| matches!(removal, Removal::Retire(_)));
+    storm.rage();
+    // A notice is a fault until its worker has gone: if all have one, nobody is there to run tasks.
+    storm.world.heal();
+    storm.world.run_until(|world| !world.is_anyone_leaving());
+    storm.world.settle()
+}
+
 struct Storm {
     world: World,
     rng: Rng,
@@ -151,6 +176,7 @@ enum Kind {
     Pause,
     Stall,
     Drain,
+    Notice,
     Add,
     Isolate,
     Cut,
@@ -328,6 +354,16 @@ impl Storm {
             Kind::Drain => {
                 let worker = self.world.worker(self.rng.usize(..self.world.shape.workers.len()));
                 self.hold(Fault::Drain(worker), time, Fault::Start(worker));
+            }
+            Kind::Notice => {
+                let rarity = pick(&mut self.rng, &[1, 2, 3, 6]);
+                for worker in self.world.worker(0)..self.world.client(0) {
+                    if one_in(&mut self.rng, rarity) {
+                        self.hold(Fault::Notice(worker), time, Fault::Start(worker));
+                    } else {
+                        self.world.inject(Fault::Start(worker));
+                    }
+                }
             }
             Kind::Add => {
                 let bank = self.rng.u16(..self.world.shape.banks.len() as u16);

@@ -72,8 +72,11 @@ impl World {
         }
         for (worker, wish) in shape.workers.iter().enumerate() {
             let machine = roles.len();
+            let domain =
+                shape.zones.map_or(address(machine), |all| format!("zone {}", worker % all));
             disks.extend(
-                (worker < shape.keepers).then(|| (machine, Disk::new(machine, rng.u64(..)))),
+                (worker < shape.keepers)
+                    .then(|| (machine, Disk::new(machine, rng.u64(..), domain))),
             );
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
@@ -209,6 +212,17 @@ impl World {
         self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())
     }
 
+    /// Whether a machine's process runs.
+    pub fn is_running(&self, machine: Machine) -> bool {
+        self.network.hosts[machine].is_listening
+    }
+
+    pub(crate) fn is_anyone_leaving(&self) -> bool {
+        self.machines.iter().any(
+            |it| matches!(&it.role, Role::Node { process: Some(node), .. } if node.has_notice()),
+        )
+    }
+
     /// How many blobs a running replica has on its disk that are no longer part of its state.
     pub fn unused_blobs(&self, machine: Machine) -> usize {
         let Role::Replica { folder, process: Some(replica), .. } = &self.machines[machine].role
@@ -312,6 +326,7 @@ impl World {
             }
             Role::Node { process, .. } => *process = None,
         }
+        self.shared.disks.borrow_mut().entry(machine).and_modify(|disk| disk.is_closed = false);
         self.network.stop(machine, dark, self.now());
         self.set_paused(machine, false);
     }
@@ -384,6 +399,11 @@ impl World {
             return;
         }
         self.shared.trace(format_args!("m{machine} ends"));
+        if let Role::Node { process: Some(node), .. } = &computer.role
+            && node.has_handed_over()
+        {
+            self.give_machine_back(machine);
+        }
         self.stop(machine, false);
         // A drain that outlasts the other faults is the last fault.
         if self.is_healed && self.shared.checker().is_strict() && !self.is_removed(machine) {

@@ -68,7 +68,10 @@ fn overwrite(intruder: &Intruder, len: usize) -> Result<()> {
         // An ordinary save, in which the intruder answers in place of the table's home.
         let mut save = store.start_save(table, vec![0; len].into());
         for _ in 0..20 {
-            let placement = Answer::Placement { disks: disks.clone(), copies: disks.len() };
+            let placement = Answer::Placement {
+                disks: disks.clone(),
+                need: allback_protocol::tables::Redundancy::full(disks.len()),
+            };
             store.handle(FromCatalog::Answer(table, placement));
             if tokio::time::timeout(Duration::from_millis(100), &mut save).await.is_ok() {
                 break;

@@ -94,6 +94,12 @@ pub enum Error {
     /// restored from a backup since this client connected.
     #[error("turned away: {0}")]
     TurnedAway(String),
+    /// A worker's time to leave ran out before its copies of so many tables were known to be replaced.
+    #[error(
+        "left before its copies of {0} tables were replaced, so they may be lost with its data folder: keep that, \
+         and start a worker on it again"
+    )]
+    NotHandedOver(usize),
     /// The credentials or addresses cannot work.
     #[error(transparent)]
     Net(#[from] NetError),

@@ -60,10 +60,13 @@ pub struct WorkerOptions {
     /// How many threads run at once while tasks take only microseconds [default: the machine's cores]
     #[arg(long, env = "ALLBACK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
-    /// How long running tasks may take to finish after SIGTERM. The rest run again elsewhere
+    /// How long running tasks may take to finish after SIGTERM, and saved copies to be replaced
     #[arg(long, env = "ALLBACK_DRAIN_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "30s")]
     pub drain_timeout: Duration,
+    /// Exit with this code after `allback drain`, for a service manager that restarts workers otherwise
+    #[arg(long, env = "ALLBACK_DRAINED_EXIT_CODE", value_name = "CODE")]
+    pub drained_exit_code: Option<u8>,
     /// How long a task may go on once it is cancelled or over its limit, before the worker drains and
     /// starts its program anew. While other tasks run too, it waits up to 15 times as long
     #[arg(long, env = "ALLBACK_STOP_TIMEOUT", value_name = "TIME")]
@@ -110,6 +113,7 @@ impl WorkerOptions {
             waiting_tasks: None,
             cores: None,
             drain_timeout,
+            drained_exit_code: None,
             stop_timeout: Duration::from_secs(2),
             host_label: None,
             tables,

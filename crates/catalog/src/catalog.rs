@@ -7,7 +7,7 @@ use allback_protocol::limits::MAX_SAVED_DISKS;
 use allback_protocol::link::Time;
 use allback_protocol::membership::WrittenOff;
 use allback_protocol::tables::{Copies, Digest, DiskId};
-use allback_protocol::{BankId, TableId};
+use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// The open tables of one home, and where their saved copies are.
@@ -29,6 +29,10 @@ pub struct Catalog {
     unsettled: BTreeSet<BankId>,
     /// Without the disks and tables that have come back since.
     written_off: WrittenOff,
+    /// The workers whose copies can be read, but do not count. If a new leader forgot one that had
+    /// been released, it could release the others on the strength of that one's copies.
+    #[serde(default)]
+    pub(crate) leaving: BTreeSet<WorkerId>,
 }
 
 /// What is known about one open table.
@@ -53,6 +57,10 @@ pub enum Change {
     Lost(DiskId, Vec<TableId>),
     /// These disks, and no others, have been without a live worker for so long.
     Absent(Vec<(DiskId, Time)>),
+    /// This worker is leaving, and its disk may go with it.
+    Leaving(WorkerId),
+    /// These leaving workers have gone.
+    Left(Vec<WorkerId>),
 }
 
 impl Catalog {
@@ -95,6 +103,8 @@ impl Catalog {
                 }
             }
             Change::Absent(absences) => self.absences = absences,
+            Change::Leaving(worker) => _ = self.leaving.insert(worker),
+            Change::Left(workers) => workers.iter().for_each(|it| _ = self.leaving.remove(it)),
             Change::Found(disk, tables) => {
                 self.written_off.disks.remove(&disk);
                 tables.iter().for_each(|&table| self.end_write_off(table));

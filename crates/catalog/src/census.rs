@@ -31,7 +31,7 @@ impl Census {
 
     /// Those that were short, and those that have lost a copy since.
     pub fn at_most(&self, disk_list: &DiskList) -> u64 {
-        let gone = self.relying.iter().filter(|(disk, _)| !disk_list.is_sure(**disk));
+        let gone = self.relying.iter().filter(|(disk, _)| !disk_list.stays(**disk));
         self.short + gone.map(|(_, tables)| tables).sum::<u64>()
     }
 }

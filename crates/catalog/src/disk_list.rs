@@ -18,6 +18,10 @@ pub(crate) struct DiskList {
     shunned: BTreeMap<DiskId, Time>,
     /// The banks that are away. Their workers would hear of no free, so their disks are the very last resort.
     away: BTreeSet<BankId>,
+    /// The workers that are leaving.
+    leaving: BTreeSet<WorkerId>,
+    /// How many disks that [stay](DiskList::stays) each failure domain has, if any.
+    staying: BTreeMap<String, usize>,
     turnover: Vec<Turnover>,
 }
 
@@ -58,6 +62,7 @@ impl DiskList {
                 self.turnover.push(Turnover::Left(disk));
             }
         }
+        self.count_staying();
     }
 
     /// The changes since the last call, oldest first.
@@ -78,13 +83,50 @@ impl DiskList {
         self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
     }
 
-    /// Whether a live worker has `disk`, at a bank that would say if it had gone.
-    pub fn is_sure(&self, disk: DiskId) -> bool {
-        self.by_disk(disk).is_some_and(|(worker, _)| !self.away.contains(&worker.bank))
+    /// Whether a live worker has `disk` and is not leaving, at a bank that would say if it had gone.
+    pub fn stays(&self, disk: DiskId) -> bool {
+        self.by_disk(disk).is_some_and(|&(worker, _)| self.worker_stays(worker))
+    }
+
+    /// Those of `disks` that stay.
+    pub fn staying_among(&self, disks: &[DiskId]) -> Vec<&Disk> {
+        let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
+        live.filter(|(worker, _)| self.worker_stays(*worker)).map(|(_, disk)| disk).collect()
+    }
+
+    /// The failure domains in which disks stay, and how many do.
+    pub fn staying(&self) -> &BTreeMap<String, usize> {
+        &self.staying
+    }
+
+    pub fn is_leaving(&self, worker: WorkerId) -> bool {
+        self.leaving.contains(&worker)
+    }
+
+    pub fn note_leaving(&mut self, worker: WorkerId) {
+        let counted = self.by_worker(worker).filter(|_| self.worker_stays(worker));
+        if let Some(domain) = counted.map(|(_, disk)| disk.domain.clone())
+            && let Some(disks @ 2..) = self.staying.remove(&domain)
+        {
+            self.staying.insert(domain, disks - 1);
+        }
+        self.leaving.insert(worker);
+    }
+
+    /// Forgets the leaving workers that their banks no longer list, and returns them.
+    pub fn take_left(&mut self) -> Vec<WorkerId> {
+        let has_left =
+            |it: &WorkerId| self.banks.contains_key(&it.bank) && self.by_worker(*it).is_none();
+        let left = Vec::from_iter(self.leaving.iter().copied().filter(has_left));
+        left.iter().for_each(|worker| _ = self.leaving.remove(worker));
+        left
     }
 
     pub fn set_away(&mut self, banks: BTreeSet<BankId>) {
-        self.away = banks;
+        if self.away != banks {
+            self.away = banks;
+            self.count_staying();
+        }
     }
 
     /// Gives the disks that have been shunned for long enough another chance.
@@ -102,11 +144,8 @@ impl DiskList {
         live.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
     }
 
-    /// The same, without those at banks that are away. Nobody would say if their workers had gone.
-    pub fn sure_domains(&self, disks: &[DiskId]) -> usize {
-        let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
-        let sure = live.filter(|(worker, _)| !self.away.contains(&worker.bank));
-        sure.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
+    pub fn workers_with(&self, disk: DiskId) -> BTreeSet<WorkerId> {
+        self.disks.get(&disk).cloned().unwrap_or_default()
     }
 
     pub fn by_worker(&self, worker: WorkerId) -> Option<&DiskOwner> {
@@ -131,6 +170,23 @@ impl DiskList {
         sound
             .or_else(|| self.draw_any(near, rng, |disk| !self.is_away(disk.id) && suits(disk)))
             .or_else(|| self.draw_any(near, rng, suits))
+    }
+
+    fn worker_stays(&self, worker: WorkerId) -> bool {
+        !self.away.contains(&worker.bank) && !self.is_leaving(worker)
+    }
+
+    fn count_staying(&mut self) {
+        let mut staying = std::mem::take(&mut self.staying);
+        staying.values_mut().for_each(|disks| *disks = 0);
+        for (_, disk) in self.banks.values().flatten().filter(|it| self.worker_stays(it.0)) {
+            match staying.get_mut(&disk.domain) {
+                Some(disks) => *disks += 1,
+                None => _ = staying.insert(disk.domain.clone(), 1),
+            }
+        }
+        staying.retain(|_, disks| *disks > 0);
+        self.staying = staying;
     }
 
     fn draw_any(

@@ -11,6 +11,7 @@ mod catalog;
 mod census;
 mod disk_list;
 mod missed;
+mod placement;
 mod placer;
 mod repair;
 mod shortage;

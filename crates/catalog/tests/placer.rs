@@ -6,7 +6,7 @@ use std::time::Instant;
 use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble,
+    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble, Urgency,
 };
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -35,8 +35,11 @@ impl Bank {
     }
 
     fn disk_list(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
-        let disk =
-            |n| Disk { id: DiskId(n), address: String::new(), domain: domain(n).to_string() };
+        let disk = |n| Disk {
+            id: DiskId(n),
+            address: format!("m{}:{n}", n / 4),
+            domain: domain(n).to_string(),
+        };
         let disk_list: Vec<_> = workers.into_iter().map(|n| (worker(n), disk(n))).collect();
         self.placer.handle_disk_list(disk_list[0].0.bank, disk_list);
     }
@@ -69,7 +72,7 @@ impl Bank {
     /// The repairs that are ordered in this time: the table, and from which disk to which.
     fn orders(&mut self, millis: u64) -> BTreeSet<(TableId, u64, u64)> {
         let order = |action| match action {
-            Action::Send(from, FromCatalog::Repair(table, to)) => {
+            Action::Send(from, FromCatalog::Repair(table, to, _)) => {
                 Some((table, from.serial.into(), to.id.0))
             }
             _ => None,
@@ -82,6 +85,34 @@ impl Bank {
         let change = Change::Saved(Copies { table, digest, disks: vec![DiskId(disk)] });
         self.catalog.apply(change.clone());
         self.placer.handle_applied(&change, &self.catalog);
+    }
+
+    /// Has a worker say that it leaves with these tables until that is on record. Says what it is told.
+    fn leave(&mut self, from: u64, tables: &[TableId]) -> Vec<TableId> {
+        let mut released = Vec::new();
+        for _ in 0..2 {
+            for action in self.tell(from, ToCatalog::Leaving(tables.into())) {
+                match action {
+                    Action::Propose(change) => self.catalog.apply(change),
+                    Action::Send(to, FromCatalog::Released(more)) if to == worker(from) => {
+                        released = more
+                    }
+                    Action::Send(..) => {}
+                }
+            }
+        }
+        released
+    }
+
+    fn place(&mut self, from: u64, covered: &[Disk], avoid: &[(DiskId, Trouble)]) -> Vec<Disk> {
+        let (table, covered, avoid) = (table(1 << 20), covered.into(), avoid.into());
+        self.catalog.open(table);
+        let actions = self.tell(from, ToCatalog::Place { table, digest: DIGEST, covered, avoid });
+        let disks = actions.into_iter().find_map(|action| match action {
+            Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => Some(disks),
+            _ => None,
+        });
+        disks.unwrap()
     }
 
     /// Ten disks in ten domains, and a table on the first three.
@@ -487,4 +518,120 @@ fn inherited_tables_count_as_short_until_a_whole_sweep_has_seen_them() {
         bank.wait(Time::from_secs(seconds));
         assert_eq!(bank.placer.short_of_copies(&bank.catalog), short);
     }
+}
+
+#[test]
+fn a_leaving_worker_is_released_once_a_disk_that_stays_has_taken_its_place() {
+    let (mut bank, tables) = (Bank::with_a_table(), [table(0)]);
+    assert_eq!(bank.leave(0, &tables), []);
+    let (_, _, to) = bank.orders(1000).pop_first().unwrap();
+    bank.leave(to, &[]);
+    bank.report_copy(table(0), to);
+    assert_eq!(bank.leave(0, &tables), [], "the new copy's disk has been given notice too");
+    let (_, _, next) = bank.orders(1000).pop_first().unwrap();
+    bank.report_copy(table(0), next);
+    assert_eq!([0, to].map(|leaver| bank.leave(leaver, &tables)), [tables; 2]);
+}
+
+#[test]
+fn a_new_leader_releases_nobody_on_the_strength_of_those_that_the_last_has_released() {
+    let (mut bank, tables) = (Bank::with_a_table(), [table(0)]);
+    (3..6).for_each(|disk| bank.report_copy(table(0), disk));
+    bank.wait(Time::ZERO);
+    let first_word = bank.tell(0, ToCatalog::Leaving(tables.into()));
+    assert_eq!(first_word, [Action::Propose(Change::Leaving(worker(0)))]);
+    (0..3).for_each(|leaver| assert_eq!(bank.leave(leaver, &tables), tables));
+    bank.placer = Placer::new(HOME, 3, 1, bank.now);
+    bank.disk_list(0..10, |n| n);
+    bank.wait(Time::from_secs(3));
+    (3..6).for_each(|leaver| assert_eq!(bank.leave(leaver, &tables), []));
+}
+
+#[test]
+fn a_worker_that_has_left_is_forgotten() {
+    let mut bank = Bank::with_a_table();
+    let before = bank.catalog.clone();
+    bank.leave(9, &[]);
+    bank.disk_list(0..9, |n| n);
+    let left = Change::Left(vec![worker(9)]);
+    assert!(bank.wait(Time::from_secs(5)).contains(&Action::Propose(left.clone())));
+    bank.catalog.apply(left);
+    assert_eq!(bank.catalog, before);
+}
+
+#[test]
+fn a_worker_stays_for_a_copy_whose_put_has_yet_to_record_it() {
+    let mut bank = Bank::with_a_table();
+    bank.catalog.open(table(1));
+    (0..3).for_each(|leaver| assert_eq!(bank.leave(leaver, &[table(1)]), []));
+}
+
+#[test]
+fn tables_that_only_leaving_disks_have_go_first() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..10, |n| n);
+    let tables = Vec::from_iter((0..100).map(table));
+    tables[..99].iter().for_each(|&table| bank.save(table, 100_000_000, [0, 1, 3]));
+    bank.save(table(99), 100_000_000, [0, 1, 2]);
+    bank.wait(Time::from_secs(2));
+    // The first two are busy with other tables by the time that the third gets notice.
+    (0..2).for_each(|leaver| _ = bank.leave(leaver, &tables[..99]));
+    let actions = bank.tell(2, ToCatalog::Leaving(vec![table(99)]));
+    let rescued = actions.into_iter().filter_map(|action| match action {
+        Action::Send(_, FromCatalog::Repair(table, _, Urgency::Rescue)) => Some(table),
+        _ => None,
+    });
+    assert_eq!(rescued.collect::<Vec<_>>(), [table(99)]);
+}
+
+#[test]
+fn a_leaving_disk_gets_a_copy_only_if_no_other_can_take_it() {
+    for (disks, on_the_leaver) in [(3, 1), (4, 0)] {
+        let mut bank = Bank::new();
+        bank.disk_list(0..disks, |n| n.min(2));
+        bank.wait(Time::from_secs(2));
+        bank.leave(0, &[]);
+        let placed = bank.place(0, &[], &[]);
+        assert_eq!(placed.len(), 3);
+        assert_eq!(placed.iter().filter(|disk| disk.id.0 == 0).count(), on_the_leaver);
+    }
+}
+
+#[test]
+fn copies_share_a_domain_only_while_none_is_left_and_then_are_on_other_machines() {
+    let distinct =
+        |disks: &[Disk], of: fn(&Disk) -> u64| disks.iter().map(of).collect::<BTreeSet<_>>().len();
+    let mut bank = Bank::new();
+    bank.disk_list(0..16, |n| n / 8);
+    assert_eq!(bank.place(0, &[], &[]).len(), 2, "another bank may be about to list the third");
+    bank.wait(Time::from_secs(2));
+    for from in 0..16 {
+        let disks = bank.place(from, &[], &[]);
+        assert_eq!(
+            (distinct(&disks, |it| it.id.0 / 8), distinct(&disks, |it| it.id.0 / 4)),
+            (2, 3)
+        );
+    }
+    let lost = Disk { id: DiskId(99), address: "gone:1".into(), domain: "gone".into() };
+    let second_is_slow = Vec::from_iter((8..16).map(|n| (DiskId(n), Trouble::Slow)));
+    assert_eq!(bank.place(0, &[lost], &second_is_slow).len(), 1);
+
+    bank.disk_list(0..17, |n| n / 8);
+    assert_eq!(bank.place(0, &[], &[(DiskId(16), Trouble::Full)]).len(), 2);
+}
+
+#[test]
+fn a_lost_domains_copies_are_made_anew_in_the_others_and_then_in_one_that_comes() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..9, |n| n % 3);
+    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.wait(Time::from_secs(6));
+    bank.disk_list((0..9).filter(|n| n % 3 != 2), |n| n % 3);
+    assert!(bank.orders(9000).is_empty(), "it may only be restarting");
+    let (_, _, to) = bank.orders(2000).pop_first().unwrap();
+    bank.report_copy(table(0), to);
+    assert!(bank.orders(20_000).is_empty());
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
+    bank.disk_list((0..9).filter(|&n| n != 2), |n| n % 3);
+    assert_eq!(bank.orders(4500).pop_first().unwrap().2 % 3, 2);
 }

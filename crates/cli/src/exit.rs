@@ -11,7 +11,7 @@ pub enum Exit {
     Cancelled = 4,
     StillRunning = 5,
     WrongAnswer = 6,
-    /// A replica has stopped for good, and must not be started again.
+    /// A replica or a drained worker has stopped for good, and must not be started again.
     Removed = 7,
     Interrupted = 130,
 }

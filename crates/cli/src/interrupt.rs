@@ -46,11 +46,6 @@ impl Interrupts {
         }
         Ok(None)
     }
-
-    /// Waits for a request to stop.
-    pub fn wait(&mut self) {
-        self.0.forever().next();
-    }
 }
 
 const POLL: std::time::Duration = std::time::Duration::from_millis(20);

@@ -77,6 +77,8 @@ enum Command {
     Events(cluster::EventsArgs),
     /// Show who keeps a job from being done, or a table from being freed
     Explain(explain::Args),
+    /// Have a machine's workers hand over their tasks and tables, and exit
+    Drain(commands::drain::Args),
     /// Take a live bank out of the cluster while jobs run. Nothing is lost
     Retire(removal::RetireArgs),
     /// Give up a lost bank, disks or tables for good, so that nothing waits for them
@@ -131,6 +133,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Drain(args) => commands::drain::run(args, out),
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Cursor, Line, MAX_JOBS_ASKED, Report};
-use crate::commit::Reply;
+use crate::commit::{Refusal, Reply};
 use crate::credential::Credential;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
@@ -17,7 +17,7 @@ use crate::membership::Membership;
 use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
-use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
+use crate::tables::{Disk, DiskId, FromCatalog, Reliance, ToCatalog, Usage};
 use crate::task::{Delivery, Label, Output};
 use crate::wait::{Need, Wait};
 use crate::{AccountId, BankId, ClusterId, JobId, WorkerId, codec};
@@ -224,6 +224,8 @@ pub enum FromBank<'a> {
     Crowded(Crowding),
     /// All the sorts of task that the worker must not start. Each link begins with none.
     Barred(Vec<crate::standing::Sort>),
+    /// An operator asks the worker to leave for good, as a signal would.
+    Notice,
 }
 
 /// The jobs of which the first bank has so many results, from runs that have not ended, that it wants no more.
@@ -412,7 +414,7 @@ impl Load {
     }
 }
 
-/// A question that changes nothing. The answer reflects all that was acknowledged before it.
+/// A question that changes nothing in a bank's state. The answer reflects all that was acknowledged before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// Which bank a worker should join: the one that it wishes for, once that exists and unless it
@@ -497,6 +499,10 @@ pub enum Query {
     Position,
     /// Whether one of this bank's workers knows both of two task types, but not a third.
     CanRunWithout([Kind; 2], Kind),
+    /// Gives [notice](FromBank::Notice) to those of these workers that are live here, and asks which they are.
+    Drain(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<WorkerId>),
+    /// What this bank's tables would lose with these disks.
+    Reliance(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<DiskId>),
 }
 
 /// The answer to a [`Query`].
@@ -530,4 +536,10 @@ pub enum Answer {
     Lemmas(Vec<Lemma>),
     /// How many log entries the bank has applied.
     Position(u64),
+    /// The workers that were given notice, and their disks.
+    Draining(Vec<(WorkerId, Option<DiskId>)>),
+    /// What its tables would lose.
+    Reliance(Reliance),
+    /// The caller may not ask that.
+    Refused(Refusal),
 }

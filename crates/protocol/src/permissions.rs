@@ -30,10 +30,13 @@ impl Role {
 
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Lost, RepairFailed, Repairing};
+        use ToCatalog::{Leaving, Lost, RepairFailed, Repairing};
         let is_of_a_disk = matches!(
             message,
-            ToBank::ForCatalog { message: Lost(..) | RepairFailed(..) | Repairing(_), .. }
+            ToBank::ForCatalog {
+                message: Lost(..) | RepairFailed(..) | Repairing(_) | Leaving(_),
+                ..
+            }
         );
         self.is_trusted() || !(is_of_a_disk || matches!(message, ToBank::Report(_)))
     }
@@ -57,10 +60,15 @@ impl Role {
             || (tasks == 0 && reports.is_empty() && crash.is_none() && saved.is_empty())
     }
 
+    /// Whether it may take banks and workers out of the cluster.
+    pub fn may_remove(self) -> bool {
+        matches!(self, Role::Operator | Role::Replica)
+    }
+
     /// Whether it may make `request`.
     pub fn may_request(self, request: &Request) -> bool {
         match request {
-            Request::Remove(_) => matches!(self, Role::Operator | Role::Replica),
+            Request::Remove(_) => self.may_remove(),
             Request::Submit { .. }
             | Request::Cancel(_)
             | Request::Retry(_)

@@ -32,7 +32,7 @@ pub struct Options {
     /// The folder with the cluster's credentials. Without it, only loopback is allowed
     #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
     pub credentials: Option<PathBuf>,
-    /// In how many failure domains each table is saved
+    /// On how many disks each table is saved, in as many failure domains if there are so many
     #[arg(long, env = "ALLBACK_COPIES", default_value_t = 3, value_name = "N",
           value_parser = clap::value_parser!(u8).range(1..))]
     pub copies: u8,

@@ -35,7 +35,7 @@ pub(crate) enum Original {
     /// The bytes of a put, and the run that waits for it.
     Given(TableBytes, Arc<Manifest>, Option<Putter>),
     /// This node's own copy, in a repair.
-    Saved(Arc<SavedCopy>),
+    Saved(Arc<SavedCopy>, Rank),
 }
 
 /// How a copy gets on.
@@ -64,7 +64,7 @@ impl Original {
     pub fn manifest(&self) -> &Arc<Manifest> {
         match self {
             Original::Given(_, manifest, _) => manifest,
-            Original::Saved(copy) => &copy.manifest,
+            Original::Saved(copy, _) => &copy.manifest,
         }
     }
 
@@ -89,7 +89,7 @@ impl Original {
     async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         let chunk = match self {
             Original::Given(bytes, manifest, _) => bytes.chunk(manifest, index).await,
-            Original::Saved(copy) => copy.read(index).await,
+            Original::Saved(copy, _) => copy.read(index).await,
         };
         chunk.map_err(Failure::Unreadable)
     }
@@ -154,7 +154,7 @@ impl Transfer {
         let (chunks, taken) = (Vec::from_iter(0..manifest.chunks()), taken.unwrap_or_default());
         let sending = &self.node.uplink.begin(match *self.original {
             Original::Given(..) => Rank::of(manifest.len()),
-            Original::Saved(_) => Rank::Repair,
+            Original::Saved(_, rank) => rank,
         });
         let first = Round { transfer: self, sending, chunks, taken, partner };
         self.node.peers.call(&self.disk, &mut LeadStream(first)).await
@@ -168,7 +168,7 @@ impl Round<'_> {
         let save = Save { manifest, partner, is_from_partner: false, putter: original.putter() };
         let wish = match **original {
             Original::Given(..) => Wish::Save(save),
-            Original::Saved(_) => Wish::Repair(save),
+            Original::Saved(..) => Wish::Repair(save),
         };
         encode(&Request { to: node.name(disk.id), table: *table, wish })
     }

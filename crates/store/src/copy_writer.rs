@@ -1,6 +1,7 @@
 //! Writing one copy of a table to this node's disk.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use allback_protocol::TableId;
 
@@ -49,6 +50,7 @@ impl<'a> CopyWriter<'a> {
         let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
         let drive = folder.drive.clone();
         drive.check()?;
+        check_open(node)?;
         folder.dedicate(cluster).await?;
         let target = if folder.contains(table) && folder.verify(table).await.is_ok() {
             Target::Nowhere
@@ -71,6 +73,7 @@ impl<'a> CopyWriter<'a> {
     }
 
     pub async fn write(&mut self, chunks: Vec<Chunk>) -> Result<(), Refusal> {
+        check_open(self.node)?;
         match &mut self.target {
             Target::Nowhere => {}
             Target::Pack(_, bytes) => {
@@ -102,6 +105,11 @@ impl<'a> CopyWriter<'a> {
         };
         let outcome = outcome.map_err(Refusal::from);
         self.node.precedence.note(self.putter, outcome.as_ref().err());
-        outcome
+        // A copy that came after the disk's last list is handed over to nobody, so it must not count.
+        outcome.and(check_open(self.node))
     }
+}
+
+fn check_open(node: &StoreState) -> Result<(), Refusal> {
+    if node.is_closed.load(SeqCst) { Err(Refusal::Leaving) } else { Ok(()) }
 }

@@ -1,7 +1,7 @@
 //! The state of a store.
 
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use allback_protocol::ClusterId;
@@ -26,6 +26,8 @@ use crate::uplink::Uplink;
 pub(crate) struct StoreState {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
+    /// Whether the disk takes no more copies, because its worker is about to leave.
+    pub is_closed: AtomicBool,
     /// The temporary folder, as it was before any task could change the working directory.
     pub temp_dir: PathBuf,
     pub arrivals: Arrivals,

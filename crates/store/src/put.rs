@@ -4,13 +4,14 @@
 //! a spare is started beside it, and the first to finish counts. But when this node's own link is at
 //! fault, the spares lag too and take their shares of it. So of those that lag, only the best go on.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::TableId;
-use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, ToCatalog, Trouble};
+use allback_protocol::tables::{
+    Answer, Copies, Digest, Disk, DiskId, Redundancy, ToCatalog, Trouble,
+};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -61,7 +62,7 @@ pub(crate) async fn save(
         table,
         digest,
         has_others: putter.is_some_and(|it| it.has_others),
-        copies: usize::MAX,
+        need: Redundancy::full(usize::MAX),
         saved: Vec::new(),
         running: Vec::new(),
         tasks: JoinSet::new(),
@@ -104,9 +105,8 @@ struct Put {
     original: Arc<Original>,
     /// Whether its run may have room for other tables.
     has_others: bool,
-    /// How many are needed, once home has said.
-    copies: usize,
-    /// Each in a failure domain of its own.
+    /// What is needed, once home has said.
+    need: Redundancy,
     saved: Vec<Disk>,
     running: Vec<Attempt>,
     tasks: JoinSet<Result<(), Failure>>,
@@ -134,7 +134,7 @@ struct Attempt {
 
 /// What is to be hoped of a copy that is slow, and still has chunks to be sent.
 struct Prospect<'a> {
-    domain: &'a str,
+    disk: &'a Disk,
     done: usize,
     left: Duration,
 }
@@ -144,15 +144,15 @@ impl Put {
     async fn run(mut self) -> Result<Vec<DiskId>, Unplaced> {
         let (began, mut patience) = (Instant::now(), Patience::new());
         let mut next_question = began;
-        while self.saved.len() < self.copies {
+        while !self.is_met_by(&self.saved) {
             self.look_for_lag();
             self.give_up_the_outrun();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
                 // Another node has saved it meanwhile.
-                if self.copies == 0 {
+                if self.need.copies == 0 {
                     break;
                 }
-                if self.hopeful_domains() < self.copies {
+                if self.falls_short() {
                     self.node.homes.obstacles.note(self.table);
                 }
                 let is_full = |(_, why): &&(Disk, Failure)| {
@@ -160,7 +160,7 @@ impl Put {
                 };
                 let mut pause = RETRY;
                 if let Some(full) = self.failures.iter().find(is_full)
-                    && self.hopeful_domains() < self.copies
+                    && self.falls_short()
                 {
                     let is_in_the_way = self.is_in_the_way();
                     if began.elapsed() > FULL_WAIT || is_in_the_way {
@@ -203,26 +203,28 @@ impl Put {
         self.failures.iter().any(is_behind) && (self.has_others || !self.saved.is_empty())
     }
 
-    /// The failure domains that have a copy, or will soon.
-    fn covered(&self) -> Vec<String> {
-        let on_time = self.running.iter().filter(|it| it.lag.is_none()).map(|it| &it.disk);
-        self.saved.iter().chain(on_time).map(|disk| disk.domain.clone()).collect()
+    fn is_met_by<'a>(&self, disks: impl IntoIterator<Item = &'a Disk>) -> bool {
+        self.need.count(disks) >= self.need.copies
     }
 
-    /// How many failure domains have a copy, or may get one from the copies that are running.
-    fn hopeful_domains(&self) -> usize {
-        let disks = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
-        disks.map(|disk| &disk.domain).collect::<BTreeSet<_>>().len()
+    /// The disks that have a copy, or will soon.
+    fn covered(&self) -> Vec<Disk> {
+        let on_time = self.running.iter().filter(|it| it.lag.is_none()).map(|it| &it.disk);
+        self.saved.iter().chain(on_time).cloned().collect()
+    }
+
+    /// Whether it would lack copies even if all that are running were saved.
+    fn falls_short(&self) -> bool {
+        !self.is_met_by(self.saved.iter().chain(self.running.iter().map(|it| &it.disk)))
     }
 
     fn wants_a_disk(&self) -> bool {
         // When this node's own link is at fault, every copy lags, and each spare makes it worse.
         let slow = self.running.iter().filter(|it| it.lag == Some(Trouble::Slow)).count();
         let moving = self.running.iter().filter(|it| it.lag != Some(Trouble::Hung));
-        let disks = self.saved.iter().chain(moving.map(|it| &it.disk));
-        let moving_domains = disks.map(|disk| &disk.domain).collect::<BTreeSet<_>>().len();
-        self.covered().len() < self.copies
-            && (slow + self.outrun <= self.copies || moving_domains < self.copies)
+        let moving = self.saved.iter().chain(moving.map(|it| &it.disk));
+        !self.is_met_by(&self.covered())
+            && (slow + self.outrun <= self.need.copies || !self.is_met_by(moving))
     }
 
     fn look_for_lag(&mut self) {
@@ -249,8 +251,7 @@ impl Put {
         let is_outrun = |it: &Prospect| {
             let others = prospects.iter().flatten();
             let better = others.filter(|other| other.done > it.done && other.left < it.left);
-            let saved = self.saved.iter().map(|disk| &*disk.domain);
-            saved.chain(better.map(|it| it.domain)).collect::<BTreeSet<_>>().len() >= self.copies
+            self.is_met_by(self.saved.iter().chain(better.map(|it| it.disk)))
         };
         if let Some(at) = prospects.iter().position(|it| it.as_ref().is_some_and(is_outrun)) {
             let attempt = self.running.swap_remove(at);
@@ -268,20 +269,20 @@ impl Put {
         let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
         let Put { table, digest, .. } = *self;
         let question = ToCatalog::Place { table, digest, covered: covered.clone(), avoid };
-        let (mut disks, copies) = (self.node.homes)
+        let (mut disks, need) = (self.node.homes)
             .ask(table, question, |answer| match answer {
-                Answer::Placement { disks, copies } => Some(Ok((disks, copies))),
+                Answer::Placement { disks, need } => Some(Ok((disks, need))),
                 // Another node that had the bytes has saved them, so no more copies are needed.
-                Answer::Recorded => Some(Ok((Vec::new(), 0))),
+                Answer::Recorded => Some(Ok((Vec::new(), Redundancy::full(0)))),
                 Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
                 _ => None,
             })
             .await??;
-        self.copies = copies;
+        self.need = need;
         // The answer may be to an earlier question.
         disks.retain(|disk| {
             let mut taken = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
-            !covered.contains(&disk.domain) && taken.all(|taken| taken.id != disk.id)
+            need.gains(covered.iter(), disk) && taken.all(|taken| taken.id != disk.id)
         });
         let mut partners = Partner::pair_up(&self.node, &disks, self.bytes.len());
         for disk in &disks {
@@ -308,18 +309,19 @@ impl Put {
                 if !self.node.owns(disk.id) {
                     self.quickest = self.quickest.into_iter().chain([began.elapsed()]).min();
                 }
-                for rival in self.running.extract_if(.., |it| it.disk.domain == disk.domain) {
+                self.saved.push(disk);
+                let is_needless = |it: &mut Attempt| !self.need.gains(self.saved.iter(), &it.disk);
+                for rival in self.running.extract_if(.., is_needless) {
                     rival.task.abort();
                     rival.lag.inspect(|_| self.node.peers.suspect(rival.disk.id));
                 }
-                self.saved.push(disk);
             }
             Err(Failure::Unreadable(cause)) => return Err(self.bytes.blame(&cause)),
             Err(why) => {
                 tracing::debug!("cannot save table {table} at {}: {why}", disk.address);
                 // A spare that fails is no loss while the copy that it stands in for goes on.
-                let is_hopeless = self.hopeful_domains() < self.copies
-                    && self.stall.is_hopeless(&why, self.saved.len());
+                let is_hopeless =
+                    self.falls_short() && self.stall.is_hopeless(&why, self.saved.len());
                 let failure = (disk, why);
                 if is_hopeless {
                     return Err(StoreError::Stalled { table, reason: explain(&failure) });
@@ -335,10 +337,10 @@ impl Put {
         let why = (lagging.map(|(address, lag)| format!("the worker at {address} {lag}")))
             .or(self.failures.last().map(explain))
             .unwrap_or("start more workers with data folders in other failure domains".into());
-        let Put { table, saved, copies, .. } = self;
+        let (table, copies) = (self.table, self.need.copies);
         tracing::warn!(
             "table {table} has {} of its {copies} copies, and waits: {why}",
-            saved.len()
+            self.need.count(&self.saved)
         );
     }
 }
@@ -351,9 +353,9 @@ impl Attempt {
     }
 
     fn prospect(&self, chunks: usize, now: Instant) -> Option<Prospect<'_>> {
-        let (domain, done) = (&self.disk.domain, self.seen.0);
+        let (disk, done) = (&self.disk, self.seen.0);
         (self.lag == Some(Trouble::Slow) && done < chunks).then(|| Prospect {
-            domain,
+            disk,
             done,
             left: self.time_left(chunks, now),
         })

@@ -23,6 +23,8 @@ pub(crate) struct Uplink {
 /// Each goes before those below it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
+    /// Only leaving disks have the table.
+    Rescue,
     Small,
     Large,
     /// Nobody waits for it.

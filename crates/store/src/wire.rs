@@ -108,6 +108,8 @@ pub(crate) enum Refusal {
     OtherBytes,
     #[error("an older run waits for its room")]
     Behind,
+    #[error("it is leaving")]
+    Leaving,
 }
 
 /// Why a transfer failed. Another peer, or another attempt, may do better.

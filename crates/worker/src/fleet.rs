@@ -224,6 +224,11 @@ impl Fleet {
         self.peers.get(&worker).is_some_and(|peer| peer.takes_tasks)
     }
 
+    /// Its own bank, and every one that it has heard of.
+    pub fn banks(&self) -> impl Iterator<Item = BankId> {
+        self.banks.iter().map(|&(bank, _)| bank).chain([self.own_bank])
+    }
+
     /// Whether a worker can be expected to return what it has borrowed, as it does while it drains.
     pub fn is_present(&self, worker: WorkerId) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.is_present)

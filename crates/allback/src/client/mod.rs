@@ -1,6 +1,7 @@
 //! Submits jobs, and watches them and the cluster.
 
 mod background;
+mod drain;
 mod job;
 mod logs;
 mod removal;

@@ -15,6 +15,7 @@ mod handlers;
 mod idle_list;
 mod kinds;
 mod log;
+mod notice;
 mod on_failure;
 mod pause;
 mod pool;
@@ -35,15 +36,13 @@ mod time_limit;
 use std::convert::Infallible;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback_net::{NetError, Security};
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::{BankId, ClusterId, credential};
 use allback_store::Role;
 use clap::Parser;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::context::Context;
 use self::crash::Witness;
@@ -51,6 +50,7 @@ pub use self::crash::report_exit;
 pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::log::Logger;
+use self::notice::{Notice, drain};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::large_stack;
 pub use self::putting::PendingTable;
@@ -59,11 +59,6 @@ use self::restart::Lookout;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
-/// A bank that does not hear the goodbye in this time will fence the worker instead.
-const GOODBYE: Duration = Duration::from_secs(2);
-/// Signals within this time are one. A service manager signals a whole group of processes, of which
-/// the worker's parent may pass its own on.
-const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 /// A worker that has left its bank only to even them out goes back if the other has not answered in this time.
 const RELOCATION: Duration = Duration::from_secs(2);
 /// It then stays for this long, and for twice as long each time, since its disk is out of use at each try.
@@ -144,7 +139,8 @@ impl Worker {
     }
 
     /// Works until SIGTERM or SIGINT, then drains: it hands back the tasks that wait and lets the
-    /// running ones finish. Another signal, a second or more later, cuts that short.
+    /// running ones finish, while its saved copies of tables are replaced. Another signal, a second or
+    /// more later, cuts that short. If copies are left then, it gives [`Error::NotHandedOver`].
     ///
     /// It waits out any outage of the cluster, and joins anew if it is fenced. It installs handlers for
     /// the signals of a crash, by which a task that keeps ending the process fails its job.
@@ -187,18 +183,18 @@ impl Worker {
     async fn work(self, options: WorkerOptions, restart: Command) -> Result<(), Error> {
         tracing::info!(pid = std::process::id(), "a worker starts");
         self.handlers.log();
-        let mut signals =
-            Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
+        let signals = notice::Signals::catch()?;
         let security = options.cluster.security(&[credential::Role::Worker])?;
         security.await_revocations();
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         node.host = options.host_label.clone().unwrap_or(node.host);
+        let notice = Notice::listen(signals, &node, &options);
         let own_bank = options.bank.map(BankId);
         let mut post = match restart::former_post() {
             Some(post) => post,
             None => tokio::select! {
                 post = find_post(&node, &options.cluster, None, own_bank, &security) => post?,
-                () = signals.next() => return Ok(()),
+                outcome = notice.runs_out() => return outcome,
             },
         };
         let cores = options
@@ -210,7 +206,7 @@ impl Worker {
         loop {
             tokio::select! {
                 () = node.locate_inbox(&post) => {}
-                () = signals.next() => return Ok(()),
+                outcome = notice.runs_out() => return outcome,
             }
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let pool = ThreadPool::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
@@ -222,12 +218,12 @@ impl Worker {
             let mut is_restarting = false;
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
-                () = drain_on_signal(&identity, &mut signals, options.drain_timeout) => Ok(()),
+                () = notice.serve(&identity) => Ok(()),
                 () = async {
                     lookout.watch(&identity, &handlers, &options).await;
                     is_restarting = true;
-                    drain(&identity, tokio::time::sleep(options.drain_timeout)).await;
-                } => Ok(()),
+                    drain(&identity, options.drain_timeout).await;
+                }, if !notice.is_given() => Ok(()),
                 never = allow_relocation(&identity, stay), if own_bank.is_none() => match never {},
                 never = move_in_time(&identity, options.drain_timeout) => match never {},
                 () = witness.testify(&identity) => Ok(()),
@@ -235,11 +231,12 @@ impl Worker {
             witness.stand_down();
             reporting.abort();
             identity.end();
-            if identity.is_signalled.load(Relaxed) || result.is_err() {
-                return result;
+            result?;
+            if let Some(outcome) = notice.outcome(&identity) {
+                return outcome;
             }
             post.replicas = identity.with(|state, _| state.worker.replicas());
-            if is_restarting {
+            if is_restarting && !notice.is_given() {
                 return Err(restart::replace_process(restart, &post).into());
             }
             lookout.note_ended(&identity);
@@ -268,7 +265,7 @@ impl Worker {
                         stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
                         tracing::warn!("staying at bank {}: that bank or the first does not answer", post.bank)
                     }
-                    () = signals.next() => return Ok(()),
+                    outcome = notice.runs_out() => return outcome,
                 }
                 continue;
             }
@@ -376,50 +373,4 @@ async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible
     identity.with(|state, _| state.worker.leave());
     identity.stir();
     std::future::pending().await
-}
-
-/// Returns only if the bank does not hear the worker leave.
-async fn drain_on_signal(identity: &Arc<Identity>, signals: &mut Signals, timeout: Duration) {
-    signals.next().await;
-    identity.is_signalled.store(true, Relaxed);
-    identity.with(|state, _| state.worker.await_orphans());
-    let signalled_at = Instant::now();
-    let second_signal = async {
-        signals.next().await;
-        while signalled_at.elapsed() < SIGNAL_ECHO {
-            signals.next().await;
-        }
-    };
-    drain(identity, tokio::time::timeout(timeout, second_signal)).await;
-}
-
-/// Has the identity leave once its running tasks have ended, or `patience` has. Returns only if the
-/// bank does not hear that.
-async fn drain(identity: &Arc<Identity>, patience: impl Future) {
-    tracing::info!("draining");
-    identity.with(|state, _| state.worker.drain());
-    identity.stir();
-    let out_of_touch = async {
-        while identity.with(|state, now| state.worker.has_lease(now)) {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::select! {
-        _ = patience => {}
-        () = out_of_touch => return,
-    }
-    identity.with(|state, _| state.worker.leave());
-    tokio::time::sleep(GOODBYE).await;
-}
-
-struct Signals([Signal; 2]);
-
-impl Signals {
-    async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    }
 }

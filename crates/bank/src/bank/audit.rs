@@ -38,6 +38,11 @@ pub(super) enum Spot<'a> {
 }
 
 impl Bank {
+    /// Whether `table` is open here, and its put has saved it.
+    pub fn has_saved(&self, table: allback_protocol::TableId) -> bool {
+        self.catalog.get(table).is_some_and(|record| record.digest.is_some())
+    }
+
     /// What it has done since it was created.
     pub fn totals(&self) -> allback_protocol::status::Totals {
         self.totals

@@ -11,6 +11,7 @@ mod balance;
 mod caller_stories;
 mod cancellations;
 mod doubt;
+mod drains;
 mod duplicate_banks;
 mod duplicate_disks;
 mod feed;

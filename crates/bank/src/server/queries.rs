@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use allback_protocol::commit::Refusal;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
@@ -67,12 +68,19 @@ impl Leader {
                 self.readers.explained_items += cost;
                 had_turns.insert(link);
             }
-            let Some(answer) = self.answer(state, query, now) else {
+            let answer = match query {
+                Query::Drain(_) | Query::Reliance(_) if !role.may_remove() => {
+                    Some(Answer::Refused(Refusal::NotAllowed(role)))
+                }
+                _ => self.answer(state, query, now),
+            };
+            let Some(answer) = answer else {
                 if let &Query::Referral { wish: Some(bank), .. } = query {
                     self.readers.wishes.insert(bank);
                 }
                 return true;
             };
+            self.give_notice(state, &answer);
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
             let bytes = bytes.max(LEAST_ANSWER_BYTES);
             *self.readers.answered_bytes.entry(link).or_default() += bytes;
@@ -139,6 +147,11 @@ impl Leader {
                 }))
             }
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
+            Query::Drain(workers) => self.to_drain(state, workers)?,
+            Query::Reliance(disks) => {
+                let disks = disks.iter().copied().collect();
+                Answer::Reliance(self.placer.reliance(&bank.catalog, &disks)?)
+            }
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {

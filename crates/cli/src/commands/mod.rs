@@ -4,6 +4,7 @@ pub mod bench;
 pub mod cluster;
 pub mod credentials;
 pub mod demo;
+pub mod drain;
 pub mod explain;
 mod faults;
 pub mod job;

@@ -121,15 +121,16 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
     }
     // Wrong settings show at once. Later on, one worker's trouble must not stop the others.
     let starting = processes.clone();
-    let started = interrupts.race(move || {
-        thread::sleep(Duration::from_secs(3));
-        starting.check(Duration::MAX)
-    })?;
-    started.inspect(|()| interrupts.wait());
     interrupts.race(move || {
-        processes.drain();
+        thread::sleep(Duration::from_secs(3));
+        starting.check(Duration::MAX)?;
+        while !starting.are_all_removed() {
+            thread::sleep(Duration::from_millis(100));
+        }
         Ok(())
     })?;
+    let drained = interrupts.race(move || processes.drain())?;
+    drained.context("the workers were killed before they had left: keep any data folders")?;
     Ok(Exit::Success)
 }
 
@@ -151,7 +152,7 @@ fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
         set("--advertise", shift_port(advertise, n)?.into());
     }
     command.extend(std::env::args_os().skip(1).skip_while(|word| word != "--"));
-    Ok(Program { name, command, env: Vec::new(), log: None, can_be_removed: false, shield: None })
+    Ok(Program { name, command, env: Vec::new(), log: None, shield: None })
 }
 
 fn shift_port(address: &str, by: u16) -> Result<String> {

@@ -151,14 +151,7 @@ impl Node {
             }
         };
         let log = cluster.dir.join("logs").join(format!("{}.log", self.name));
-        Program {
-            name: self.name.clone(),
-            command,
-            env,
-            log: Some(log),
-            can_be_removed: self.role == Role::Bank,
-            shield,
-        }
+        Program { name: self.name.clone(), command, env, log: Some(log), shield }
     }
 }
 

@@ -39,8 +39,6 @@ pub struct Program {
     pub env: Vec<(&'static str, Option<OsString>)>,
     /// Where its output is appended. Without it, the output is this process's.
     pub log: Option<PathBuf>,
-    /// Whether it is a replica, which is not restarted once it says that its bank was removed.
-    pub can_be_removed: bool,
     /// What hides the cluster's secrets from it.
     pub shield: Option<Shield>,
 }
@@ -74,7 +72,7 @@ impl Drop for Supervisor {
 }
 
 impl Processes {
-    /// Starts a process, and from now on restarts it whenever it ends.
+    /// Starts a process, and from now on restarts it whenever it ends, unless it was removed or drained.
     pub fn add(&self, program: Program) -> Result<()> {
         let mut state = self.0.lock();
         if state.restarting != Restarting::Always {
@@ -127,12 +125,24 @@ impl Processes {
         state.running.keys().for_each(|&pid| os::signal(pid, libc::SIGTERM));
     }
 
-    /// Asks every process to stop, and waits until all have.
-    pub fn drain(&self) {
+    /// Asks every process to stop, and waits until all have. Fails if any of them did.
+    pub fn drain(&self) -> Result<()> {
         self.give_notice();
         while !self.0.lock().running.is_empty() {
             thread::sleep(Duration::from_millis(10));
         }
+        match &self.0.lock().failed_to_drain[..] {
+            [] => Ok(()),
+            names => {
+                bail!("{} did not leave in good order: keep any data folders", names.join(", "))
+            }
+        }
+    }
+
+    /// Whether all have said that they must not be started again.
+    pub fn are_all_removed(&self) -> bool {
+        let state = self.0.lock();
+        state.running.is_empty() && state.due.is_empty()
     }
 
     /// Fails if one of them keeps ending by itself within `start` of being started.
@@ -162,6 +172,7 @@ struct State {
     due: Vec<(Instant, usize)>,
     restarting: Restarting,
     version: u64,
+    failed_to_drain: Vec<String>,
 }
 
 #[derive(Default, PartialEq)]
@@ -231,8 +242,11 @@ impl State {
         let process = &mut self.all[number];
         process.pid = None;
         self.version += 1;
-        if status.code() == Some(Exit::Removed as i32) && process.program.can_be_removed {
+        if status.code() == Some(Exit::Removed as i32) {
             return;
+        }
+        if self.restarting == Restarting::Never && !status.success() {
+            self.failed_to_drain.push(process.program.name.clone());
         }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
         process.lives.insert(0, process.started.elapsed());
@@ -267,6 +281,7 @@ impl Program {
     fn spawn(&self, group: Pid) -> std::io::Result<Pid> {
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).stdin(Stdio::null()).process_group(group as i32);
+        command.env("ALLBACK_DRAINED_EXIT_CODE", (Exit::Removed as u8).to_string());
         for (name, value) in &self.env {
             match value {
                 Some(value) => command.env(name, value),

@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<Exit> {
         // Workers wait out any outage, but this machine is being paid for. If the cluster was
         // killed, nobody else will ever give it back.
         let (mut reached_at, patience) = (Instant::now(), args.slurm.idle_timeout);
-        loop {
+        while !starting.are_all_removed() {
             thread::sleep(PROBE_EVERY);
             starting.check(SLOWEST_START)?;
             match reach(join) {
@@ -52,11 +52,10 @@ pub fn run(args: Args) -> Result<Exit> {
                 None => ensure!(reached_at.elapsed() <= patience, "the cluster has gone"),
             }
         }
-    })?;
-    interrupts.race(move || {
-        draining.drain();
         Ok(())
     })?;
+    // Its workers have no data folders, so nothing is lost however they end.
+    interrupts.race(move || Ok(draining.drain().ok()))?;
     Ok(Exit::Success)
 }
 
@@ -98,7 +97,6 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
         command: program.clone(),
         env: env.clone(),
         log: None,
-        can_be_removed: false,
         shield: shield.clone(),
     };
     Ok((0..cpus / cores).map(worker).collect())

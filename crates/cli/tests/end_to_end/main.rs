@@ -24,6 +24,7 @@ mod goodbyes;
 mod harness;
 mod hostile_callers;
 mod hosts;
+mod leaving;
 mod limits;
 mod locking;
 mod names;

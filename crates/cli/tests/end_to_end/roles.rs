@@ -48,6 +48,10 @@ fn each_command_needs_its_role() {
     run_as(&up, "client", submit).json();
     run_as(&up, "watcher", "status job --json").json();
     run_as(&up, "client", "retire 1").assert_error("the role client do not allow");
+    for role in ["watcher", "client", "worker"] {
+        let drain = format!("drain {}", allback_net::host_name());
+        run_as(&up, role, &drain).assert_error(&format!("the role {role} do not allow"));
+    }
     run_as(&up, "client", "worker").assert_error("their role is client, and this needs worker");
     let replica = format!("bank --dir {}", turn.path("replica").display());
     run_as(&up, "worker", &replica).assert_error("their role is worker, and this needs replica");

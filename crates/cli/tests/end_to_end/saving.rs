@@ -283,6 +283,9 @@ fn a_bank_counts_a_table_as_short_until_the_others_can_know_of_a_lost_disk() {
         workers = first().map_or(Vec::new(), |bank| bank.workers);
         !workers.is_empty()
     });
+    // A disk is listed from the bank's next tick on, and nobody misses one that never was. A free takes a tick.
+    drop(client.put("a byte").unwrap());
+    up.expect_no_tables(&client);
     let [replica, other] = up.pids("bank")[..] else { panic!("{:?}", up.processes()) };
 
     signal(other, libc::SIGSTOP);

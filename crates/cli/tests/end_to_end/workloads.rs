@@ -66,6 +66,16 @@ fn weather(kinds: &str) -> Value {
 }
 
 #[test]
+fn a_search_with_tables_outlasts_machines_that_get_notice() {
+    weather("churn,notice");
+}
+
+#[test]
+fn a_search_with_tables_outlasts_a_pool_that_never_returns() {
+    weather("pool");
+}
+
+#[test]
 fn calm_weather_takes_no_less_than_its_bound() {
     let report = weather("calm");
     assert!((3.5..4.5).contains(&number(&report, "bound_seconds")), "{report}");

@@ -47,7 +47,10 @@ async fn plant(cluster: &Cluster, role: credential::Role, table: &Table, at: &No
             asked.recv().await
             && avoid.iter().all(|(_, trouble)| matches!(trouble, Trouble::Slow | Trouble::Hung))
         {
-            let placement = Answer::Placement { disks: vec![at.store.disk().unwrap()], copies: 1 };
+            let placement = Answer::Placement {
+                disks: vec![at.store.disk().unwrap()],
+                need: allback_protocol::tables::Redundancy::full(1),
+            };
             store.handle(FromCatalog::Answer(table.id, placement));
         }
     };

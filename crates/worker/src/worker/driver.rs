@@ -90,6 +90,7 @@ impl Worker {
                 if let FromCatalog::Answer(table, answer) = &message {
                     self.handle_answer(*table, answer);
                 }
+                self.note_releases(&message);
                 self.events.push_back(Event::Catalog(message));
             }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
@@ -100,6 +101,7 @@ impl Worker {
                 self.events.push_back(Event::FirstBank(replicas))
             }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
+            Some(FromBank::Notice) => self.events.push_back(Event::Notice),
             Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {
@@ -138,9 +140,10 @@ impl Worker {
             let is_saving = self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
             if self.tasks.is_drained() && !is_saving && !has_orphans {
-                self.lifecycle.advance(Stage::Leaving);
+                self.end_drain();
             }
         }
+        self.tend_hand_over(now);
         if self.commit_at() <= now {
             self.commit(now);
         }
@@ -156,6 +159,7 @@ impl Worker {
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
         let first = first.min(self.slots.poll_timeout()).min(self.tasks.room().poll_timeout());
+        let first = self.hand_over.iter().map(|it| it.poll_timeout()).fold(first, Time::min);
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }

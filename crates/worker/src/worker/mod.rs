@@ -4,6 +4,7 @@ mod ahead;
 mod commits;
 mod driver;
 mod loans;
+mod notice;
 mod offers;
 mod readers;
 mod runs;
@@ -36,6 +37,7 @@ use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::cancellations::Cancellations;
 use crate::fleet::Fleet;
+use crate::hand_over::HandOver;
 use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
 use crate::requests::Requests;
@@ -56,6 +58,8 @@ pub struct Worker {
     saves: Saves,
     lifecycle: Lifecycle,
     awaits_orphans: bool,
+    /// Once it has been given notice.
+    hand_over: Option<HandOver>,
     slots: Slots,
     waits: waiting::Waits,
     cancellations: Cancellations,
@@ -138,6 +142,10 @@ pub enum Event {
     Revoked(Vec<Credential>),
     /// Where the first bank's replicas are.
     FirstBank(Vec<Address>),
+    /// An operator asks this worker to leave for good.
+    Notice,
+    /// Have the disk take no more copies, and then call [`Worker::handle_closed_disk`].
+    CloseDisk,
 }
 
 /// How a flush or a request went.
@@ -187,6 +195,7 @@ impl Worker {
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
             awaits_orphans: false,
+            hand_over: None,
             slots: Slots::default(),
             waits: Default::default(),
             cancellations: Cancellations::default(),

@@ -40,7 +40,7 @@ pub(crate) struct Identity {
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
     pub store: Store,
-    /// Whether its worker has been told to stop, by a signal.
+    /// Whether its worker has been told to stop, by a signal or an operator.
     pub is_signalled: AtomicBool,
     /// Whether a reference of an earlier identity has been used since this was last cleared.
     pub has_met_void_reference: AtomicBool,
@@ -269,6 +269,15 @@ impl Identity {
             let next = state.worker.poll_timeout().min(now + Duration::from_secs(1));
             state.turns.record(next, now);
             self.instant(next)
+        })
+    }
+
+    /// Has the disk take no more copies, and says for how many tables the worker must still stay.
+    pub fn close_disk(self: &Arc<Self>) -> usize {
+        let copies = self.store.close_disk();
+        self.with(|state, _| {
+            state.worker.handle_closed_disk(copies);
+            state.worker.copies_awaited()
         })
     }
 

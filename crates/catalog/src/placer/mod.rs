@@ -1,19 +1,23 @@
 //! Answers workers' questions about tables, and tells them what to copy and to delete.
 
+mod leaving;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog, Trouble,
+    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Redundancy, ToCatalog, Trouble,
 };
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
+use self::leaving::Growth;
 use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
+use crate::placement::Placement;
 use crate::repair::Repairs;
 use crate::shortage::Shortage;
 use crate::traffic::Traffic;
@@ -22,8 +26,7 @@ use crate::{Catalog, Change, Record};
 
 /// What a bank's leader does about tables. Make a new one for each term.
 pub struct Placer {
-    bank: BankId,
-    copies: usize,
+    placement: Placement,
     rng: Rng,
     disk_list: DiskList,
     repairs: Repairs,
@@ -48,6 +51,8 @@ pub struct Placer {
     /// So does word of the copies that have just been recorded, or that the sweep has just passed. Their
     /// workers then need no home to read them. Answers would wait behind word of a whole sweep at once.
     expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
+    /// And word of the tables that leaving workers need no longer stay for.
+    released: BTreeMap<WorkerId, Vec<TableId>>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
     /// The same for a copy of each table that is written off.
@@ -55,7 +60,8 @@ pub struct Placer {
     /// The disks that were chosen for each table after their write-off. One that saves it is back.
     trials: BTreeMap<TableId, BTreeSet<DiskId>>,
     sweep: Sweep,
-    repairs_begin: Time,
+    informed_at: Time,
+    growth: Growth,
     actions: VecDeque<Action>,
 }
 
@@ -90,13 +96,11 @@ const RETURN: Time = Time::from_secs(3);
 impl Placer {
     /// A placer that keeps `copies` copies of each table whose home is `bank`.
     pub fn new(bank: BankId, copies: usize, seed: u64, now: Time) -> Self {
-        let copies = copies.max(1);
         Placer {
-            bank,
-            copies,
+            placement: Placement { bank, copies: copies.max(1), is_informed: false },
             rng: Rng::with_seed(seed),
             disk_list: DiskList::default(),
-            repairs: Repairs::new(bank, copies),
+            repairs: Repairs::default(),
             missed: Missed::default(),
             shortage: Shortage::default(),
             census: None,
@@ -108,11 +112,13 @@ impl Placer {
             announced: BTreeMap::new(),
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
+            released: BTreeMap::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
-            repairs_begin: now + WARM_UP,
+            informed_at: now + WARM_UP,
+            growth: Growth::default(),
             actions: VecDeque::new(),
         }
     }
@@ -147,7 +153,7 @@ impl Placer {
                 let Some(record) = self.look_up(from, table, catalog) else { return };
                 if record.digest.is_none() {
                     self.announced.insert(table, digest);
-                } else if record.disks.len() >= self.copies {
+                } else if record.disks.len() >= self.placement.copies {
                     return self.answer(from, table, Answer::Recorded);
                 }
                 let chosen = self.place(from, table, covered, &avoid, now);
@@ -188,6 +194,7 @@ impl Placer {
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
+            ToCatalog::Leaving(tables) => self.hand_over(from, tables, catalog, now),
         }
     }
 
@@ -228,11 +235,12 @@ impl Placer {
                 tables
             }
             Change::Lost(_, tables) => tables,
-            Change::Absent(_) => return,
+            Change::Absent(_) | Change::Leaving(_) | Change::Left(_) => return,
         };
         for &table in changed {
             if let Some(record) = catalog.get(table) {
-                self.repairs.inspect(table, record, &self.disk_list);
+                self.repairs.inspect(table, record, self.placement, &self.disk_list);
+                self.release_holders(table, record, catalog);
             }
         }
     }
@@ -256,6 +264,9 @@ impl Placer {
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
         self.tables = catalog.len() as u64;
         self.census.get_or_insert_with(|| Census::of_unseen(self.tables));
+        self.placement.is_informed = now >= self.informed_at;
+        catalog.leaving.iter().for_each(|&worker| self.disk_list.note_leaving(worker));
+        self.growth.watch(&self.disk_list, now);
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
@@ -266,7 +277,9 @@ impl Placer {
         self.send_lists(expected, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
-        if now >= self.repairs_begin {
+        let released = std::mem::take(&mut self.released);
+        self.send_lists(released, FromCatalog::Released);
+        if self.placement.is_informed {
             self.repair(catalog, now);
         }
     }
@@ -320,59 +333,56 @@ impl Placer {
         &mut self,
         from: WorkerId,
         table: TableId,
-        mut covered: Vec<String>,
+        covered: Vec<Disk>,
         avoid: &[(DiskId, Trouble)],
         now: Time,
     ) -> Vec<DiskId> {
         for &(disk, _) in avoid {
             self.disk_list.shun(disk, now);
         }
+        let (placement, list) = (self.placement, &self.disk_list);
         let avoided = BTreeSet::from_iter(avoid.iter().map(|&(disk, _)| disk));
-        let is_avoided = |disk: &Disk| avoided.contains(&disk.id);
-        let mut disks = Vec::<Disk>::new();
-        while covered.len() < self.copies {
-            // Two workers may have copies of one folder, and the catalog would record them as one.
-            let is_new = |disk: &Disk| disks.iter().all(|chosen| chosen.id != disk.id);
-            let suits =
-                |disk: &Disk| !covered.contains(&disk.domain) && !is_avoided(disk) && is_new(disk);
+        let is_usable = |disk: &Disk| !avoided.contains(&disk.id);
+        // No put has more, and the draws take longer for each that a caller has made up.
+        let covered = &covered[..covered.len().min(4 * placement.copies)];
+        let mut disks = Vec::from_iter(covered);
+        while let need = placement.need(list, &disks)
+            && need.count(disks.iter().copied()) < need.copies
+        {
+            let gains = |(_, disk): &&DiskOwner| need.gains(disks.iter().copied(), disk);
             // The sender's own disk costs no network, and is where the first readers will be.
-            let own = self.disk_list.by_worker(from).filter(|(_, disk)| suits(disk));
-            let owner = match own {
-                Some((_, disk)) if !self.disk_list.is_shunned(disk.id) => own,
-                _ => self.disk_list.draw(self.bank, &mut self.rng, suits),
+            let own = list.by_worker(from).filter(gains);
+            let owner = (own.filter(|(_, disk)| list.stays(disk.id) && !list.is_shunned(disk.id)))
+                .or_else(|| {
+                    let suits = |disk: &Disk| list.stays(disk.id) && is_usable(disk);
+                    placement.next(list, &disks, &mut self.rng, suits)
+                })
+                .or_else(|| placement.next(list, &disks, &mut self.rng, is_usable));
+            let unfit = avoid.iter().filter_map(|&(disk, trouble)| {
+                list.by_disk(disk).filter(gains).map(|(_, disk)| (disk, trouble))
+            });
+            // A copy at a bank that is away stays until that is back, and one on a leaving disk must be
+            // made again. So neither is a spare for a slow one.
+            let only_lags = |(disk, trouble): (&Disk, Trouble)| {
+                matches!(trouble, Trouble::Slow | Trouble::Hung) && list.stays(disk.id)
             };
-            // A copy at a bank that is away stays until that is back, so it is no spare for a slow one.
-            let only_lags = |&(disk, trouble): &(DiskId, Trouble)| {
-                let is_wanted = |(_, disk): &DiskOwner| !covered.contains(&disk.domain);
-                matches!(trouble, Trouble::Slow | Trouble::Hung)
-                    && !self.disk_list.is_away(disk)
-                    && self.disk_list.by_disk(disk).is_some_and(is_wanted)
-            };
-            let is_needless =
-                |disk: &Disk| self.disk_list.is_away(disk.id) && avoid.iter().any(only_lags);
+            let is_needless = |disk: &Disk| !list.stays(disk.id) && unfit.clone().any(only_lags);
             let Some((worker, disk)) = owner.filter(|(_, disk)| !is_needless(disk)) else {
-                self.note_shortage(&covered, avoid, now);
+                if unfit.clone().all(|(_, trouble)| trouble != Trouble::Slow) {
+                    let unfit = unfit.map(|(disk, trouble)| (disk.address.clone(), trouble));
+                    let domains = Redundancy::full(need.copies).count(disks.iter().copied());
+                    self.shortage.note(domains, need.copies, unfit.collect(), now);
+                }
                 break;
             };
             self.holders.entry(table).or_default().insert(*worker, now);
-            covered.push(disk.domain.clone());
-            disks.push(disk.clone());
+            disks.push(disk);
         }
+        let need = placement.need(list, &disks);
+        let disks = Vec::from_iter(disks.into_iter().skip(covered.len()).cloned());
         let chosen = disks.iter().map(|disk| disk.id).collect();
-        self.answer(from, table, Answer::Placement { disks, copies: self.copies });
+        self.answer(from, table, Answer::Placement { disks, need });
         chosen
-    }
-
-    /// Notes that no disk is left outside the `covered` domains, but for those to `avoid`.
-    fn note_shortage(&mut self, covered: &[String], avoid: &[(DiskId, Trouble)], now: Time) {
-        let unfit = avoid.iter().filter_map(|&(disk, trouble)| {
-            let (_, disk) = self.disk_list.by_disk(disk)?;
-            (!covered.contains(&disk.domain)).then(|| (disk.address.clone(), trouble))
-        });
-        let unfit: Vec<_> = unfit.collect();
-        if unfit.iter().all(|&(_, trouble)| trouble != Trouble::Slow) {
-            self.shortage.note(covered.len(), self.copies, unfit, now);
-        }
     }
 
     fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {
@@ -477,7 +487,7 @@ impl Placer {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
             if record.disks.contains(&disk) {
                 lost.push(table);
-            } else if self.disk_list.domains(&record.disks) >= self.copies {
+            } else if self.disk_list.domains(&record.disks) >= self.placement.copies {
                 replaced.push(table);
             }
         }
@@ -494,7 +504,7 @@ impl Placer {
         let mut records = catalog.after(self.sweep.reached);
         for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
             self.sweep.reached = Some(table);
-            self.repairs.inspect(table, record, &self.disk_list);
+            self.repairs.inspect(table, record, self.placement, &self.disk_list);
             self.review_disks(table, record);
             if let Some(holders) = self.holders.get_mut(&table) {
                 holders.retain(|_, since| now < *since + HOLDER_MEMORY);
@@ -510,6 +520,10 @@ impl Placer {
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
+            }
+            let left = self.disk_list.take_left();
+            if !left.is_empty() {
+                self.actions.push_back(Action::Propose(Change::Left(left)));
             }
             self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
             self.traffic.fade();
@@ -529,12 +543,13 @@ impl Placer {
                 None => absent.push(disk),
             }
         }
-        let is_short = self.disk_list.sure_domains(&record.disks) < self.copies;
+        let full = Redundancy::full(self.placement.copies);
+        let is_short = full.count(self.disk_list.staying_among(&record.disks)) < full.copies;
         self.sweep.census.short += u64::from(is_short && record.digest.is_some());
-        for &disk in record.disks.iter().filter(|&&it| !is_short && self.disk_list.is_sure(it)) {
+        for &disk in record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it)) {
             self.sweep.census.rely_on(disk);
         }
-        if absent.len() > self.copies && !is_short {
+        if absent.len() > self.placement.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
         }
     }
@@ -548,12 +563,15 @@ impl Placer {
     }
 
     fn repair(&mut self, catalog: &Catalog, now: Time) {
-        self.repairs.watch(catalog, &mut self.disk_list, now);
-        for (table, order) in self.repairs.orders(catalog, &mut self.disk_list, &mut self.rng, now)
-        {
+        let Placer { repairs, placement, disk_list, rng, .. } = self;
+        repairs.watch(catalog, *placement, disk_list, now);
+        for (table, order) in repairs.orders(catalog, *placement, disk_list, rng, now) {
             let (owner, disk) = order.to;
             self.holders.entry(table).or_default().insert(owner, now);
-            self.actions.push_back(Action::Send(order.source, FromCatalog::Repair(table, disk)));
+            self.actions.push_back(Action::Send(
+                order.source,
+                FromCatalog::Repair(table, disk, order.urgency),
+            ));
         }
     }
 

@@ -1,0 +1,51 @@
+//! What an operator does about workers that are to go.
+
+use allback_protocol::WorkerId;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::tables::{DiskId, Reliance};
+
+use super::Client;
+use crate::Error;
+
+/// A worker that has been asked to leave, and its disk.
+type Draining = (WorkerId, Option<DiskId>);
+
+impl Client {
+    /// Asks `workers` to leave as SIGTERM does, and returns those that are still there, with their disks.
+    /// Repeating it is harmless. It returns nothing if a bank does not answer.
+    pub fn drain(&self, workers: &[WorkerId]) -> Result<Option<Vec<Draining>>, Error> {
+        let mut draining = Vec::new();
+        for (_, answer) in self.query_every_bank(Query::Drain(workers.into()))? {
+            match answer {
+                Some(Answer::Draining(more)) => draining.extend(more),
+                other => return unanswered(other),
+            }
+        }
+        Ok(Some(draining))
+    }
+
+    /// What the saved tables would lose with these `disks`. It returns nothing if a bank does not answer.
+    ///
+    /// Each bank looks at all of its tables for this.
+    pub fn reliance_on(&self, disks: &[DiskId]) -> Result<Option<Reliance>, Error> {
+        let mut sum = Reliance::default();
+        for (_, answer) in self.query_every_bank(Query::Reliance(disks.into()))? {
+            match answer {
+                Some(Answer::Reliance(part)) => {
+                    sum.short += part.short;
+                    sum.stranded += part.stranded;
+                }
+                other => return unanswered(other),
+            }
+        }
+        Ok(Some(sum))
+    }
+}
+
+fn unanswered<T>(answer: Option<Answer>) -> Result<Option<T>, Error> {
+    match answer {
+        None => Ok(None),
+        Some(Answer::Refused(refusal)) => Err(refusal.into()),
+        Some(_) => Err(Error::Protocol),
+    }
+}

@@ -1,0 +1,191 @@
+//! How a worker's process ends once a signal or an operator has asked it to.
+//!
+//! The notice belongs to the process. A worker that is fenced meanwhile, or has yet to join, joins in
+//! order to have its copies replaced.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use allback_store::Store;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::node::{Identity, Node};
+use crate::{Error, WorkerOptions};
+
+/// A bank that does not hear the goodbye in this time will fence the worker instead.
+const GOODBYE: Duration = Duration::from_secs(2);
+/// If tasks take all the time, their homes still need a moment to release the last copies that came.
+const LAST_WORD: Duration = Duration::from_secs(1);
+/// Signals within this time are one. A service manager signals a whole group of processes, of which
+/// the worker's parent may pass its own on.
+const SIGNAL_ECHO: Duration = Duration::from_secs(1);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const REMIND_EVERY: Duration = Duration::from_secs(3);
+
+pub(super) struct Notice {
+    stage: watch::Receiver<Stage>,
+    store: Store,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stage {
+    is_given: bool,
+    is_over: bool,
+    /// How the process is to exit if all goes well, in place of returning.
+    exit_code: Option<u8>,
+}
+
+impl Notice {
+    pub fn listen(mut signals: Signals, node: &Node, options: &WorkerOptions) -> Notice {
+        let (sender, stage) = watch::channel(Stage::default());
+        let WorkerOptions { drain_timeout, drained_exit_code, .. } = *options;
+        let dismissal = node.dismissal.clone();
+        tokio::spawn(async move {
+            let (is_signalled, exit_code) = tokio::select! {
+                () = signals.next() => (true, None),
+                () = dismissal.notified() => (false, drained_exit_code),
+            };
+            sender.send_replace(Stage { is_given: true, is_over: false, exit_code });
+            _ = timeout(drain_timeout, signals.second(is_signalled)).await;
+            sender.send_modify(|stage| stage.is_over = true);
+        });
+        Notice { stage, store: node.store.clone() }
+    }
+
+    pub fn is_given(&self) -> bool {
+        self.stage.borrow().is_given
+    }
+
+    /// For a worker without an identity: returns once it has notice, and no reason or no time to join.
+    pub async fn runs_out(&self) -> Result<(), Error> {
+        self.until(|stage| stage.is_given).await;
+        let copies = self.store.close_disk().len();
+        if copies > 0 {
+            tracing::warn!(
+                "joining to have {copies} copies replaced; another signal gives that up"
+            );
+            self.until(|stage| stage.is_over).await;
+        }
+        self.conclude(copies)
+    }
+
+    /// Has the identity leave once there is notice. Returns only if its bank does not hear that.
+    pub async fn serve(&self, identity: &Arc<Identity>) {
+        self.until(|stage| stage.is_given).await;
+        tracing::info!("draining");
+        identity.is_signalled.store(true, Relaxed);
+        let copies = self.store.copies();
+        identity.with(|state, _| {
+            state.worker.await_orphans();
+            state.worker.give_notice(copies);
+        });
+        identity.stir();
+        let has_nothing_to_stay_for = async {
+            out_of_touch(identity).await;
+            // Its bank may only be choosing a leader, and then its tasks can go on as well.
+            while awaited(identity) > 0 || identity.close_disk() > 0 {
+                sleep(LOOK_INTERVAL).await;
+                out_of_touch(identity).await;
+            }
+        };
+        tokio::select! {
+            () = self.until(|stage| stage.is_over) => {}
+            () = has_nothing_to_stay_for => return,
+            () = remind(identity) => {}
+        }
+        if identity.close_disk() > 0 {
+            sleep(LAST_WORD).await;
+        }
+        say_goodbye(identity).await;
+    }
+
+    /// How the process is to end now that `identity` has, unless it is to join anew.
+    pub fn outcome(&self, identity: &Arc<Identity>) -> Option<Result<(), Error>> {
+        let copies = self.is_given().then(|| identity.close_disk())?;
+        (copies == 0 || self.stage.borrow().is_over).then(|| self.conclude(copies))
+    }
+
+    fn conclude(&self, copies_left: usize) -> Result<(), Error> {
+        match (copies_left, self.stage.borrow().exit_code) {
+            (0, None) => Ok(()),
+            (0, Some(code)) => std::process::exit(code.into()),
+            _ => Err(Error::NotHandedOver(copies_left)),
+        }
+    }
+
+    async fn until(&self, is_reached: fn(&Stage) -> bool) {
+        _ = self.stage.clone().wait_for(is_reached).await;
+    }
+}
+
+/// Has an identity whose disk stays leave once its running tasks have ended, or its `patience` has.
+/// Returns only if the bank does not hear that.
+pub(super) async fn drain(identity: &Arc<Identity>, patience: Duration) {
+    tracing::info!("draining");
+    identity.with(|state, _| state.worker.drain());
+    identity.stir();
+    if timeout(patience, out_of_touch(identity)).await.is_err() {
+        say_goodbye(identity).await;
+    }
+}
+
+async fn say_goodbye(identity: &Arc<Identity>) {
+    identity.with(|state, _| state.worker.leave());
+    _ = timeout(GOODBYE, out_of_touch(identity)).await;
+}
+
+async fn out_of_touch(identity: &Arc<Identity>) {
+    while identity.with(|state, now| state.worker.has_lease(now)) {
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+fn awaited(identity: &Arc<Identity>) -> usize {
+    identity.with(|state, _| state.worker.copies_awaited())
+}
+
+/// Says why the worker is still there, for as long as it gets no further.
+async fn remind(identity: &Arc<Identity>) {
+    loop {
+        let copies = awaited(identity);
+        sleep(REMIND_EVERY).await;
+        if copies > 0 && awaited(identity) == copies {
+            tracing::warn!(
+                "staying until {copies} copies of tables are replaced, which takes their banks and room on a \
+                 worker that stays; another signal gives that up"
+            );
+        }
+    }
+}
+
+pub(super) struct Signals([Signal; 2]);
+
+impl Signals {
+    pub fn catch() -> io::Result<Signals> {
+        Ok(Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+
+    /// To stop the service of a worker that an operator is draining must not cut that short.
+    async fn second(&mut self, has_had_first: bool) {
+        if !has_had_first {
+            self.next().await;
+        }
+        let first_at = Instant::now();
+        self.next().await;
+        while first_at.elapsed() < SIGNAL_ECHO {
+            self.next().await;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The one rule for where copies go, which puts, repairs and leaving workers all follow.
+//!
+//! A table wants its copies in as many failure domains as the cluster has, and never all in one.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::BankId;
+use allback_protocol::tables::{Disk, Redundancy};
+use fastrand::Rng;
+
+use crate::disk_list::{DiskList, DiskOwner};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Placement {
+    /// The tables' home, whose workers are preferred.
+    pub bank: BankId,
+    pub copies: usize,
+    /// Whether the other banks have had the time to send their disk lists. Before that, a domain that
+    /// is alive may look gone.
+    pub is_informed: bool,
+}
+
+impl Placement {
+    /// What a table needs that has copies on these `disks`. Their domains count even if they have gone:
+    /// otherwise a put could end with one copy in a lost domain and all the others in a single one.
+    pub fn need(self, list: &DiskList, disks: &[&Disk]) -> Redundancy {
+        let (copies, staying) = (self.copies, list.staying());
+        if staying.len() >= copies || !self.is_informed {
+            return Redundancy::full(copies);
+        }
+        let others = disks.iter().map(|it| &it.domain).filter(|it| !staying.contains_key(*it));
+        let domains = staying.len() + others.collect::<BTreeSet<_>>().len();
+        Redundancy { copies, domains: domains.max(2).min(copies) }
+    }
+
+    /// Draws a disk that `suits`, and whose copy would count beside those on `disks`.
+    pub fn next<'a>(
+        self,
+        list: &'a DiskList,
+        disks: &[&Disk],
+        rng: &mut Rng,
+        suits: impl Fn(&Disk) -> bool,
+    ) -> Option<&'a DiskOwner> {
+        let need = self.need(list, disks);
+        let mut apart_by = |place: fn(&Disk) -> &str| {
+            list.draw(self.bank, rng, |disk| {
+                disks.iter().all(|other| place(other) != place(disk))
+                    && suits(disk)
+                    && need.gains(disks.iter().copied(), disk)
+            })
+        };
+        match apart_by(|disk| &disk.domain) {
+            None if need.domains < need.copies => {
+                apart_by(machine).or_else(|| apart_by(|disk| &disk.address))
+            }
+            found => found,
+        }
+    }
+
+    /// Whether a table is as safe on these `disks` as all those that stay could make it.
+    pub fn is_served_by(self, list: &DiskList, disks: &[&Disk]) -> bool {
+        let (need, staying) = (self.need(list, &[]), list.staying());
+        let room: usize = staying.values().take(need.copies).sum();
+        let best = room.min(staying.len() + need.copies - need.domains);
+        need.count(disks.iter().copied()) >= best.clamp(1, need.copies)
+    }
+}
+
+/// The workers of one machine differ only in their ports.
+fn machine(disk: &Disk) -> &str {
+    disk.address.rsplit_once(':').map_or(&disk.address, |(host, _)| host)
+}

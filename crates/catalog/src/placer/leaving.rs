@@ -1,0 +1,111 @@
+//! When a worker may leave with its disk.
+//!
+//! A leaving disk's copy can be read, but does not count, so the ordinary repair replaces it. The worker
+//! keeps listing its tables, and each is **released** once the disks that stay serve it.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::link::Time;
+use allback_protocol::tables::{DiskId, Redundancy, Reliance};
+use allback_protocol::{TableId, WorkerId};
+
+use super::{Action, Placer};
+use crate::disk_list::DiskList;
+use crate::{Catalog, Change, Record};
+
+/// Whether disks are still joining. When a whole fleet is replaced, the old workers must not all leave as
+/// soon as the first new one has a copy of everything.
+#[derive(Default)]
+pub(super) struct Growth {
+    disks: usize,
+    until: Option<Time>,
+}
+
+const MORE_MAY_JOIN: Time = Time::from_secs(2);
+
+impl Growth {
+    pub fn watch(&mut self, list: &DiskList, now: Time) {
+        let disks = list.staying().values().sum();
+        if disks > std::mem::replace(&mut self.disks, disks) {
+            self.until = Some(now + MORE_MAY_JOIN);
+        }
+        self.until.take_if(|until| now >= *until);
+    }
+}
+
+impl Placer {
+    /// What the tables would lose with these `disks`. It reads the whole catalog.
+    pub fn reliance(&self, catalog: &Catalog, disks: &BTreeSet<DiskId>) -> Option<Reliance> {
+        self.placement.is_informed.then_some(())?;
+        let (list, mut reliance) = (&self.disk_list, Reliance::default());
+        let records = catalog.after(None).map(|(_, record)| record);
+        for record in records.filter(|it| it.disks.iter().any(|disk| disks.contains(disk))) {
+            let staying = list.staying_among(&record.disks).into_iter();
+            let (back, others): (Vec<_>, Vec<_>) = staying.partition(|it| disks.contains(&it.id));
+            if !self.placement.is_served_by(list, &others) {
+                let is_lost = !record.disks.iter().any(|&disk| list.contains(disk));
+                reliance.short += 1;
+                reliance.stranded += u64::from(is_lost || !back.is_empty());
+            }
+        }
+        Some(reliance)
+    }
+
+    /// Notes that `from` is leaving, and releases or repairs each of its `tables`.
+    pub(super) fn hand_over(
+        &mut self,
+        from: WorkerId,
+        tables: Vec<TableId>,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        let Some((_, disk)) = self.disk_list.by_worker(from) else { return };
+        // Nothing is released until every later leader is sure to know.
+        let mut is_on_record = true;
+        // A bank that it has moved from may still list the disk, which must not count under that name either.
+        for worker in self.disk_list.workers_with(disk.id) {
+            self.disk_list.note_leaving(worker);
+            if !catalog.leaving.contains(&worker) {
+                is_on_record = false;
+                self.actions.push_back(Action::Propose(Change::Leaving(worker)));
+            }
+        }
+        for table in tables {
+            let may_go = match self.look_up(from, table, catalog) {
+                None => catalog.is_orphan(table),
+                // Its put may yet record this copy, so the worker stays for that, or for the free.
+                Some(Record { digest: None, .. }) => {
+                    self.holders.entry(table).or_default().insert(from, now);
+                    false
+                }
+                Some(record) => {
+                    self.repairs.inspect(table, record, self.placement, &self.disk_list);
+                    self.is_safe(record)
+                        || record.disks.is_empty() && catalog.has_given_up_on_table(table)
+                }
+            };
+            if may_go && is_on_record {
+                self.released.entry(from).or_default().push(table);
+            }
+        }
+    }
+
+    /// Releases a table whose record has changed, so that its holders need not wait until they ask again.
+    pub(super) fn release_holders(&mut self, table: TableId, record: &Record, catalog: &Catalog) {
+        if catalog.leaving.is_empty() || !self.is_safe(record) {
+            return;
+        }
+        let holders = record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk));
+        for (worker, _) in holders.filter(|(worker, _)| catalog.leaving.contains(worker)) {
+            self.released.entry(*worker).or_default().push(table);
+        }
+    }
+
+    fn is_safe(&self, record: &Record) -> bool {
+        let staying = self.disk_list.staying_among(&record.disks);
+        let full = Redundancy::full(self.placement.copies);
+        let may_do_with_less = self.placement.is_informed && self.growth.until.is_none();
+        full.count(staying.iter().copied()) >= full.copies
+            || may_do_with_less && self.placement.is_served_by(&self.disk_list, &staying)
+    }
+}

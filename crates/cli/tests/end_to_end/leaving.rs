@@ -1,0 +1,198 @@
+//! Machines leave for good, and take their disks with them.
+
+use std::fs;
+use std::path::PathBuf;
+
+use allback::{Client, TableRef};
+
+use crate::harness::*;
+
+/// Banks without workers of their own, and the machines that a test adds.
+struct Fleet<'a> {
+    turn: &'a Turn,
+    up: Up,
+    client: Client,
+    machines: Vec<Machine>,
+    started: usize,
+}
+
+struct Machine {
+    name: String,
+    process: Process,
+    dir: PathBuf,
+}
+
+impl<'a> Fleet<'a> {
+    fn new(turn: &'a Turn, banks: &str) -> Self {
+        let up = Up::new(turn, &format!("{banks} --workers 3 --slots 1"));
+        // Three workers have `up` keep three copies. It does not bring back those that were drained.
+        up.run(&format!("drain {} --wait --json", allback_net::host_name())).json();
+        Fleet { turn, client: up.client(), up, machines: Vec::new(), started: 0 }
+    }
+
+    fn add(&mut self, count: usize, flags: &str) {
+        for n in self.started..self.started + count {
+            let (name, dir) = (format!("m{n}"), self.turn.path(&format!("m{n}")));
+            let own = format!("--host-label {name} --domain {name} --cache-name {name}");
+            let mut command = self.up.command(&format!("worker --slots 2 {own} {flags}"));
+            let process = Process::start(command.arg("--dir").arg(&dir));
+            self.machines.push(Machine { name, process, dir });
+        }
+        self.started += count;
+        let new = &self.machines[self.machines.len() - count..];
+        eventually("they have joined", || {
+            let banks = self.client.status().unwrap().banks;
+            let workers = banks.iter().flat_map(|bank| &bank.workers);
+            new.iter().all(|new| workers.clone().any(|worker| worker.host == new.name))
+        });
+    }
+
+    fn put(&self, count: u8) -> Vec<TableRef> {
+        (0..count).map(|n| self.client.put(contents(n)).unwrap()).collect()
+    }
+
+    #[track_caller]
+    fn expect(&self, tables: &[TableRef]) {
+        // A read of a lost table would wait for ever.
+        let copies: usize = self.machines.iter().map(|it| table_files_in(&it.dir)).sum();
+        assert!(
+            copies >= tables.len() * self.machines.len().min(3),
+            "only {copies} copies are left"
+        );
+        for (n, table) in tables.iter().enumerate() {
+            assert!(*self.client.map(table).unwrap() == contents(n as u8));
+        }
+    }
+}
+
+/// Some go into packs, and some into files of their own.
+fn contents(n: u8) -> Vec<u8> {
+    vec![n; if n.is_multiple_of(10) { 1_500_000 } else { 3000 }]
+}
+
+fn give_notice(machines: &[Machine]) {
+    machines.iter().for_each(|machine| signal(machine.process.pid(), libc::SIGTERM));
+}
+
+#[track_caller]
+fn see_off(machines: Vec<Machine>) {
+    for Machine { name, process, dir } in machines {
+        assert_eq!(process.finish().code, Some(0), "{name}");
+        fs::remove_dir_all(dir).unwrap();
+    }
+}
+
+#[test]
+fn no_table_is_lost_when_every_machine_is_replaced_three_times_during_a_job() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 2");
+    fleet.add(6, "");
+    let tables = fleet.put(60);
+    let bench = "bench search --tasks 100000000 --depth 100 --task-ms 10";
+    let _bench = Process::capture(&mut fleet.up.command(bench));
+    let finished =
+        |client: &Client| client.jobs().unwrap().first().map_or(0, |job| job.tally.finished);
+    for at_once in [3, 3, 6, 2, 4] {
+        let before = finished(&fleet.client);
+        eventually("the job gets on", || finished(&fleet.client) > before + 50);
+        fleet.add(at_once, "");
+        let old = Vec::from_iter(fleet.machines.drain(..at_once));
+        give_notice(&old);
+        see_off(old);
+    }
+    fleet.expect(&tables);
+}
+
+#[test]
+fn no_table_is_lost_when_a_third_of_the_fleet_gets_notice_as_its_leader_dies() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1");
+    fleet.add(12, "--tables-only --drain-timeout 10s");
+    let tables = fleet.put(200);
+    fastrand::shuffle(&mut fleet.machines);
+    let leaving = fleet.machines.split_off(8);
+    let leader = fleet.client.status().unwrap().banks.remove(0).leader.unwrap();
+    let leader = fleet.up.processes().into_iter().find(|process| process["address"] == leader);
+    give_notice(&leaving);
+    signal(leader.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGKILL);
+    see_off(leaving);
+    fleet.expect(&tables);
+}
+
+#[test]
+fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    fleet.add(2, "");
+    fleet.add(1, "--count 1 --drain-timeout 500ms");
+    let tables = fleet.put(5);
+    fleet.up.run("drain m0 m1 --wait --json").json();
+    see_off(fleet.machines.drain(..2).collect());
+    give_notice(&fleet.machines);
+    assert_eq!(fleet.machines.remove(0).process.finish().code, Some(1));
+
+    fleet.started = 2;
+    fleet.add(1, "--count 1 --drain-timeout 500ms");
+    fleet.up.run("drain m2 --wait").assert_error("5 tables still need the data folders on m2");
+    fleet.machines[0].dir.push("worker-0");
+    fleet.expect(&tables);
+}
+
+#[test]
+fn drain_ends_the_workers_of_the_hosts_that_it_names() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 2 --replicas 1");
+    fleet.add(3, "--count 2");
+    let tables = fleet.put(30);
+    fleet.add(3, "");
+    let workers = |client: &Client| total(client, |bank| bank.workers.len() as u64);
+    eventually("all have joined", || workers(&fleet.client) == 9);
+    fleet.up.run("drain m0 m77 --wait").assert_error("no worker runs on \"m77\"");
+    assert_eq!(fleet.up.run("drain m0 m1 m2 --wait --json").json()["workers"], 6);
+    assert_eq!(workers(&fleet.client), 3);
+    see_off(fleet.machines.drain(..3).collect());
+    fleet.expect(&tables);
+}
+
+#[test]
+fn puts_go_on_without_a_zone_and_survive_the_loss_of_another() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    for (zone, count) in [("a", 1), ("b", 3), ("c", 2)] {
+        fleet.add(count, &format!("--domain {zone}"));
+    }
+    fleet.machines.truncate(4);
+    let tables = fleet.put(30);
+    assert!(fleet.machines.iter().map(|it| table_files_in(&it.dir)).sum::<usize>() >= 90);
+    fleet.machines.truncate(1);
+    fleet.expect(&tables);
+}
+
+/// Every copy moves, so that the time can be held against that of copying the old folders.
+#[test]
+#[ignore = "a measurement"]
+fn how_long_a_whole_fleet_takes_to_hand_over() {
+    for (count, len) in [(32, 1000), (20_000, 1000), (96, 2_000_000), (2, 200_000_000)] {
+        let turn = Turn::take();
+        let mut fleet = Fleet::new(&turn, "--banks 1");
+        fleet.add(3, "--drain-timeout 5m");
+        let (client, threads) = (&fleet.client, count.min(32));
+        let put =
+            || Vec::from_iter((0..count / threads).map(|_| client.put(vec![1; len]).unwrap()));
+        let _tables = std::thread::scope(|scope| {
+            let putters = Vec::from_iter((0..threads).map(|_| scope.spawn(put)));
+            Vec::from_iter(putters.into_iter().map(|putter| putter.join().unwrap()))
+        });
+        let began = std::time::Instant::now();
+        let copy = "for m in m?; do cat $m/tables/* | dd of=$m.copy bs=1M conv=fsync & done; wait";
+        run(std::process::Command::new("sh").args(["-c", copy]).current_dir(turn.path("")));
+        let plain = began.elapsed();
+        (0..3).for_each(|n| fs::remove_file(turn.path(&format!("m{n}.copy"))).unwrap());
+
+        fleet.add(3, "");
+        let (old, began) = (Vec::from_iter(fleet.machines.drain(..3)), std::time::Instant::now());
+        give_notice(&old);
+        old.into_iter().for_each(|machine| assert_eq!(machine.process.finish().code, Some(0)));
+        println!("{count} of {len} bytes: {:.2?}, and a plain copy {plain:.2?}", began.elapsed());
+    }
+}
