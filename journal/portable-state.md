@@ -54,3 +54,6 @@ Commit fac8da89 has no `stop`. Its folders are opened by a commit that adds noth
 
 One change therefore came after it. The receiver of a batch used to work out its checksum, and the sender halts if that differs from its own.
 A batch that is on its way at an upgrade is encoded anew, so the sender now says which checksum it was sealed with. The golden cluster has such a batch.
+
+The golden cluster paid at once. With the first new fields, its bank panicked when a job was deleted: the state had a sum of `size_of::<Job>()`,
+and the new release took more away than the old had added. Such sizes are constants now.

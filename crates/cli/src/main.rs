@@ -67,6 +67,8 @@ enum Command {
     Logs(job::LogsArgs),
     /// End a job early
     Cancel(job::Name),
+    /// Run a job's parked tasks again
+    Retry(job::Name),
     /// Forget a finished job and its results
     Delete(job::Name),
     /// Show the banks, workers and jobs, or one job
@@ -75,6 +77,8 @@ enum Command {
     Events(cluster::EventsArgs),
     /// Show who keeps a job from being done, or a table from being freed
     Explain(explain::Args),
+    /// Have a machine's workers hand over their tasks and tables, and exit
+    Drain(commands::drain::Args),
     /// Take a live bank out of the cluster while jobs run. Nothing is lost
     Retire(removal::RetireArgs),
     /// Give up a lost bank, disks or tables for good, so that nothing waits for them
@@ -125,11 +129,13 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
         Command::Logs(args) => job::logs(args, out),
+        Command::Retry(name) => job::retry(name, out),
         Command::Cancel(name) => job::cancel(name, out),
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Drain(args) => commands::drain::run(args, out),
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),

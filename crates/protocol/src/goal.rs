@@ -37,6 +37,9 @@ impl Lemma {
 }
 
 impl GoalKey {
+    /// What one takes on disk.
+    pub const BYTES: usize = 16;
+
     /// The key that these bytes stand for, in any language and on any machine.
     pub fn of(key: &[u8]) -> GoalKey {
         GoalKey::from_bytes(blake3::hash(key).as_bytes().first_chunk().expect("it has 32"))

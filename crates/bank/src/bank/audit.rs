@@ -22,6 +22,7 @@ pub(super) enum Spot<'a> {
     Task(WorkerId),
     Queued,
     Pausing,
+    Parked,
     /// Many shares come as one sum.
     Spilled,
     Staged(WorkerId),
@@ -37,6 +38,11 @@ pub(super) enum Spot<'a> {
 }
 
 impl Bank {
+    /// Whether `table` is open here, and its put has saved it.
+    pub fn has_saved(&self, table: allback_protocol::TableId) -> bool {
+        self.catalog.get(table).is_some_and(|record| record.digest.is_some())
+    }
+
     /// What it has done since it was created.
     pub fn totals(&self) -> allback_protocol::status::Totals {
         self.totals
@@ -113,6 +119,7 @@ impl Bank {
             ("contents of tables", self.contents.iter().len()),
             ("remote calls", identities().map(|identity| identity.remote_calls.len()).sum()),
             ("crowded jobs", usize::from(self.early_results.crowding != Default::default())),
+            ("jobs with parked tasks", self.queues.set_aside.parked().count()),
             ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
@@ -183,8 +190,9 @@ impl Bank {
     }
 
     fn queues_with_spots(&self) -> impl Iterator<Item = (&ReadyQueue, Spot<'_>)> {
+        let parked = self.queues.set_aside.parked().map(|(_, tasks)| (tasks, Spot::Parked));
         let pausing = self.queues.set_aside.pausing().map(|tasks| (tasks, Spot::Pausing));
-        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing)
+        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing).chain(parked)
     }
 
     /// The same as [`Bank::visit_credit`], without packs and channels.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use allback_protocol::commit::Refusal;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
@@ -67,12 +68,19 @@ impl Leader {
                 self.readers.explained_items += cost;
                 had_turns.insert(link);
             }
-            let Some(answer) = self.answer(state, query, now) else {
+            let answer = match query {
+                Query::Drain(_) | Query::Reliance(_) if !role.may_remove() => {
+                    Some(Answer::Refused(Refusal::NotAllowed(role)))
+                }
+                _ => self.answer(state, query, now),
+            };
+            let Some(answer) = answer else {
                 if let &Query::Referral { wish: Some(bank), .. } = query {
                     self.readers.wishes.insert(bank);
                 }
                 return true;
             };
+            self.give_notice(state, &answer);
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
             let bytes = bytes.max(LEAST_ANSWER_BYTES);
             *self.readers.answered_bytes.entry(link).or_default() += bytes;
@@ -113,8 +121,8 @@ impl Leader {
 
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
-        let (jobs, unix_ms) = (&bank.jobs, bank.events.unix_ms);
-        let status = |id| jobs.get(id).map(|job| job.status(id, unix_ms));
+        let jobs = &bank.jobs;
+        let status = |id| bank.job_status(id, true);
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -138,6 +146,12 @@ impl Leader {
                     known.iter().all(|&kind| types.contains(kind)) && !types.contains(unknown)
                 }))
             }
+            &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
+            Query::Drain(workers) => self.to_drain(state, workers)?,
+            Query::Reliance(disks) => {
+                let disks = disks.iter().copied().collect();
+                Answer::Reliance(self.placer.reliance(&bank.catalog, &disks)?)
+            }
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
@@ -153,7 +167,7 @@ impl Leader {
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
-                Answer::Jobs(page.map(|(id, job)| job.status(id, unix_ms)).collect())
+                Answer::Jobs(page.filter_map(|(id, _)| bank.job_status(id, false)).collect())
             }
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())

@@ -156,7 +156,7 @@ impl Node {
             command,
             env,
             log: Some(log),
-            can_be_removed: self.role == Role::Bank,
+            is_replica: self.role == Role::Bank,
             shield,
         }
     }

@@ -39,8 +39,8 @@ pub struct Program {
     pub env: Vec<(&'static str, Option<OsString>)>,
     /// Where its output is appended. Without it, the output is this process's.
     pub log: Option<PathBuf>,
-    /// Whether it is a replica, which is not restarted once it says that its bank was removed or stopped.
-    pub can_be_removed: bool,
+    /// Whether it is a replica. From a user's program, the exit code of a stop means nothing.
+    pub is_replica: bool,
     /// What hides the cluster's secrets from it.
     pub shield: Option<Shield>,
 }
@@ -74,7 +74,7 @@ impl Drop for Supervisor {
 }
 
 impl Processes {
-    /// Starts a process, and from now on restarts it whenever it ends.
+    /// Starts a process, and from now on restarts it whenever it ends, unless it was removed or drained.
     pub fn add(&self, program: Program) -> Result<()> {
         let mut state = self.0.lock();
         if state.restarting != Restarting::Always {
@@ -132,12 +132,24 @@ impl Processes {
         state.running.keys().for_each(|&pid| os::signal(pid, libc::SIGTERM));
     }
 
-    /// Asks every process to stop, and waits until all have.
-    pub fn drain(&self) {
+    /// Asks every process to stop, and waits until all have. Fails if any of them did.
+    pub fn drain(&self) -> Result<()> {
         self.give_notice();
         while !self.0.lock().running.is_empty() {
             thread::sleep(Duration::from_millis(10));
         }
+        match &self.0.lock().failed_to_drain[..] {
+            [] => Ok(()),
+            names => {
+                bail!("{} did not leave in good order: keep any data folders", names.join(", "))
+            }
+        }
+    }
+
+    /// Whether all have said that they must not be started again.
+    pub fn are_all_removed(&self) -> bool {
+        let state = self.0.lock();
+        state.running.is_empty() && state.due.is_empty()
     }
 
     /// Fails if one of them keeps ending by itself within `start` of being started.
@@ -168,6 +180,7 @@ struct State {
     restarting: Restarting,
     version: u64,
     has_stopped: bool,
+    failed_to_drain: Vec<String>,
 }
 
 #[derive(Default, PartialEq)]
@@ -237,10 +250,13 @@ impl State {
         let process = &mut self.all[number];
         process.pid = None;
         self.version += 1;
-        let is = |exit: Exit| status.code() == Some(exit as i32) && process.program.can_be_removed;
-        self.has_stopped |= is(Exit::Stopped);
-        if is(Exit::Removed) || is(Exit::Stopped) {
+        let is_stopped = status.code() == Some(Exit::Stopped as i32) && process.program.is_replica;
+        self.has_stopped |= is_stopped;
+        if is_stopped || status.code() == Some(Exit::Removed as i32) {
             return;
+        }
+        if self.restarting == Restarting::Never && !status.success() {
+            self.failed_to_drain.push(process.program.name.clone());
         }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
         process.lives.insert(0, process.started.elapsed());
@@ -275,6 +291,7 @@ impl Program {
     fn spawn(&self, group: Pid) -> std::io::Result<Pid> {
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).stdin(Stdio::null()).process_group(group as i32);
+        command.env("ALLBACK_DRAINED_EXIT_CODE", (Exit::Removed as u8).to_string());
         for (name, value) in &self.env {
             match value {
                 Some(value) => command.env(name, value),

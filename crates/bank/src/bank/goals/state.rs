@@ -183,9 +183,7 @@ impl Goals {
 
     /// About what each job's seen keys take.
     pub fn disk_sizes(&self) -> impl Iterator<Item = (JobId, usize)> {
-        self.owners
-            .keys()
-            .map(|&job| (job, self.seen_keys.len_of(job) as usize * size_of::<GoalKey>()))
+        self.owners.keys().map(|&job| (job, self.seen_keys.len_of(job) as usize * GoalKey::BYTES))
     }
 
     pub fn remembered(&self) -> usize {

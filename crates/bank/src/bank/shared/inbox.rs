@@ -9,6 +9,9 @@ use super::step::Step;
 
 /// One queue for all steps would now and then be copied whole in one entry, as it grew.
 const MOST_IN_A_LOT: usize = 1024;
+/// About what a step takes beside its payload.
+/// The state has sums of this, so another number needs a [migration](crate::portable).
+const STEP_BYTES: usize = 136;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct StepQueue {
@@ -28,7 +31,7 @@ struct EarlySteps {
 }
 
 fn size(step: &Step) -> usize {
-    size_of::<Step>() + step.bytes()
+    STEP_BYTES + step.bytes()
 }
 
 impl StepQueue {
