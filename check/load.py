@@ -32,7 +32,11 @@ def now():
     return BOOT + time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
 
 
-FILE = os.open(RECORD / f"{NODE}.{now()}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+# A client has this script imported once more, to compare its variables. That is no new start of its node.
+IS_COMPARISON = NODE.startswith("client") and __name__ != "__main__"
+PATH = os.devnull if IS_COMPARISON else RECORD / f"{NODE}.{now()}.jsonl"
+FILE = os.open(PATH, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+__stays_behind__ = "RECORD", "NODE", "BOOT_ID", "BOOT", "IS_COMPARISON", "PATH", "FILE"
 
 
 def write(kind, **fields):
@@ -346,7 +350,7 @@ if __name__ == "__main__":
     parser.add_argument("--credentials")
     options = parser.parse_args()
     threading.excepthook = record_error
-    client = allback.Client(options.join, credentials=options.credentials, timeout=1200)
+    client = allback.Client(options.join, credentials=options.credentials, timeout=1200, ship=False)
     Load(client, options.seed << 24, options.until).run(options.hogs)
     # It stays connected, so that leaving cannot hide a leak.
     threading.Event().wait()

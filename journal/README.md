@@ -84,6 +84,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
+- [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
 - [The status page](status-page.md), and how it costs the banks next to nothing.

@@ -13,4 +13,5 @@ pip install "${ALLBACK_WHEEL:-.}[test]"
 ruff format --check . ../examples/*.py ../examples/refute
 ruff check . ../examples/*.py ../examples/refute
 mypy --strict allback tests/typing_check.py
-pytest "$@"
+# Each test may have a cluster of its own, with a few processes that are busy at once.
+pytest --numprocesses $((($(nproc) + 2) / 2)) --dist worksteal "$@"

@@ -12,7 +12,7 @@ def solve(cx):
         raise RuntimeError("the solver was stopped")
 
 if __name__ == "__main__":
-    with allback.LocalCluster(2) as cluster:
+    with allback.LocalCluster(2, modules=[__file__], ship=False) as cluster:
         print("the job is", cluster.submit("job", solve).wait(60, check=False).verdict)
 END
 said=$(python main.py 2>/dev/null) || exit 2

@@ -16,7 +16,6 @@ A task may run more than once, because its worker may fail. Its children, result
 effect exactly once all the same. What it does to `cx.kept` or to the outside world does not.
 """
 
-from . import _changes, _sources
 from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
 from ._local import LocalCluster
@@ -35,9 +34,6 @@ from .errors import (
     UncountedReference,
     Unreachable,
 )
-
-_sources.note_loads()
-_changes.note_imports()
 
 __all__ = [
     "AllbackError",

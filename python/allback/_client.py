@@ -10,8 +10,7 @@ import time
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterator
-from concurrent import futures
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -19,11 +18,12 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar
 
-from . import _changes, _modules, _native, _output, _pickling, _shipping, _sources
+from . import _modules, _native, _output, _pickling, _shipping, _unshipped
+from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
-from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed, NameTaken, Refused
+from ._task import Call, GoalKey, P, Task, checked, goal_key
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed, Refused
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
@@ -33,10 +33,6 @@ T = TypeVar("T")
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], Future[Job]] = {}
 
-HOW_TO_SHIP = (
-    ", so it waits for one that does. To send the code along, use Client(ship=True) and "
-    "`allback worker --allow-programs`"
-)
 # How often a wait looks whether its job has a task that no worker can run.
 LOOK_EVERY = 5.0
 # That of a first task in JSON, which a worker has for each of its types.
@@ -50,11 +46,8 @@ class Client(Tables):
     Jobs and pins outlive it. Its own table references do not.
     """
 
-    _ship: bool | StrPath | None = None
-    # So many of this process's reloads came before the workers started.
-    _edits = 0
-    # So many times it has had no worker to tell it whether to ship.
-    _guesses = 0
+    _ship: bool | StrPath = True
+    _data: Sequence[StrPath] = ()
 
     def __init__(
         self,
@@ -62,14 +55,15 @@ class Client(Tables):
         *,
         credentials: StrPath | None = None,
         timeout: float = 15,
-        ship: bool | StrPath | None = None,
+        ship: bool | StrPath | None = True,
+        data: StrPath | Sequence[StrPath] = (),
     ) -> None:
         """`join` is `HOST:PORT,...`. It defaults to ALLBACK_JOIN, and `credentials` to
         ALLBACK_CREDENTIALS. After `timeout` seconds without an answer, it raises `Unreachable`.
 
-        `ship` says whether a job's code travels with it, for workers with `--allow-programs`. By
-        default it does if no worker has that very code, and some allow it. A folder is shipped whole,
-        beside the code.
+        A job takes your files and variables along, to workers with `--allow-programs`. `data` names more
+        files or folders that are to travel. If `ship` is a folder, what is in it is put beside the task's
+        code, where the job then runs. With `ship=False`, jobs run on workers with `--python` instead.
         """
         check_not_loading()
         join = join or os.environ.get("ALLBACK_JOIN")
@@ -77,7 +71,7 @@ class Client(Tables):
             raise ValueError("name the cluster's addresses, or set ALLBACK_JOIN")
         credentials = credentials or os.environ.get("ALLBACK_CREDENTIALS")
         self._connect(join, credentials, timeout)
-        self._ship = ship
+        self._choose(ship, data)
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it, as does any other exception."""
@@ -85,26 +79,16 @@ class Client(Tables):
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
         key = os.getpid(), self, threading.get_ident()
-        # Its first task, if that went without its code since there was no worker.
-        unshipped: Call | None = None
         status: JobStatus | None = None
-        guesses = self._guesses
 
         def submit(first: Call, number: int) -> Job:
-            nonlocal submission, unshipped
-            is_guess = self._guesses > guesses and task._is_defined
-            unshipped = first if is_guess and first[0] == task._newest()._type else None
+            nonlocal submission
             submission = _runs[key] = Future()
             _settle(submission, lambda: self._submit(name, first, number))
             return submission.result()
 
         try:
             job = self._start(submit, task, args, kwargs, may_repeat=False)
-            if unshipped and self._turns_out_to_need_shipping(job, unshipped):
-                # Nobody else knows of the job, so another may take its place.
-                _discard(submission)
-                name += "-shipped"
-                job = self._start(submit, task, args, kwargs, may_repeat=False)
             status = job.wait()
             # A fence voids the references that have been read, and only the job still has their tables.
             fences = None
@@ -130,8 +114,8 @@ class Client(Tables):
         """Starts a job with `task` as its first task. When this returns, the job is saved.
 
         Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
-        if it began with a different task. Tables are compared by their bytes and by what they
-        contain, so a program that starts again may put its own anew.
+        if it began with another task, other code or other variables. Tables are compared by their bytes
+        and by what they contain, so a program that starts again may put its own anew.
         """
         return self._start(partial(self._submit, name), task, args, kwargs)
 
@@ -198,24 +182,10 @@ class Client(Tables):
     ) -> Job:
         # By this the bank knows a later try, and starts no second job.
         number = int.from_bytes(os.urandom(8))
-        guesses = self._guesses
         while True:
-            forms = self._forms(task, args, kwargs, may_repeat)
-            first = next(forms)
+            first = self._call(task, args, kwargs, may_repeat=may_repeat)
             try:
-                try:
-                    job = submit(first, number)
-                    if may_repeat and self._guesses > guesses and first[0] == task._newest()._type:
-                        job._is_stranded = partial(
-                            self._is_stranded, Job(self, job._job, job.name), first[0]
-                        )
-                    return job
-                except NameTaken:
-                    # Whether the job was shipped may have depended on the workers of that time.
-                    for first in forms:
-                        with suppress(NameTaken):
-                            return submit(first, number)
-                    raise
+                return submit(first, number)
             except Fenced:
                 # A fence has voided its tables. A program can be put anew, but the caller's cannot.
                 if not first[2] or _pickling.dumps((args, kwargs))[1]:
@@ -224,161 +194,56 @@ class Client(Tables):
     def _submit(self, name: str, first: Call, number: int, *, keeps_lemmas: bool = False) -> Job:
         return Job(self, self._native.submit(name, first, keeps_lemmas, number), name)
 
-    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
-        return next(self._forms(task, args, kwargs, may_repeat=False))
+    def _call(
+        self,
+        task: Task[...],
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        *,
+        may_repeat: bool = False,
+    ) -> Call:
+        task, named = checked(task)._newest(), list[object]()
+        hashes = self._hashes()
 
-    def _forms(
-        self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], may_repeat: bool
-    ) -> Iterator[Call]:
-        """A task for the workers' own code, or else with its program. Then any that mean the same."""
-        task = checked(task)._newest()
-        # A module that it imports may have been reloaded.
-        task._type = task._type_now()
-        likeness = self._native.likeness if may_repeat else None
-        arguments, tables, needs = pickle_arguments(task, args, kwargs, likeness)
-        priority, key = task._priority, task._key
-        first = task._type, arguments, tables, priority, key
-        used = [task._module, *(name for kind, name in needs if kind == "module")]
-        used += (TASKS[name]._module for kind, name in needs if kind == "task" and name in TASKS)
-        # One that only stands for a task of the workers has no code to ship.
-        is_in_file = task._is_defined and not _shipping.is_in_notebook(task._module)
-        changes = _changes.since_settled(used) if is_in_file else []
-        decides = self._ship is None and task._is_defined
-        # First, since workers that are away for a moment would seem to have no other code.
-        is_alone = decides and (is_in_file or bool(_others(task))) and self._is_alone(first)
-        others = self._neighbours(task) if decides else []
-        differs = bool(changes) or not all(self._runs_beside(task, it) for it in others)
-        folder = None if isinstance(self._ship, bool) else self._ship
+        def note(it: object) -> None:
+            hashes.check(it)
+            if callable(it):
+                named.append(it)
 
-        def shipped(others: list[Task[...]]) -> Call:
-            modules, files = _shipping.gather(task, (args, kwargs, others))
-            if changes and decides and _shipping.SETTINGS in files:
-                files[_shipping.AT_HOME] = b""
-            name = _pickling.word(task.name)
-            type, with_program = self._native.ship(modules, files, folder, name, list(tables))
-            return type, arguments, with_program, priority, key
-
-        if self._ship is None:
-            must_ship = differs and self._native.allows_programs()
-            must_ship = must_ship or self._must_ship(task, first, needs, is_alone)
-        else:
-            must_ship = bool(self._ship)
-        if changes and not must_ship and (lost := _changes.since_settled(used, in_any_order=True)):
-            _changes.refuse(lost, "that is not shipped")
-        yield shipped(others) if must_ship else first
-
-        if differs or folder or _shipping.is_in_notebook(task._module):
-            return
-        if must_ship:
-            yield first
-        # Without workers, a program could not be put.
-        if self._native.allows_programs():
-            with suppress(AllbackError):
-                yield shipped([])
-                yield from [shipped(known)] if (known := self._neighbours(task)) else []
-
-    def _must_ship(self, task: Task[...], first: Call, needs: Needs, is_alone: bool) -> bool:
-        if not task._is_defined:
-            return False
-        if _shipping.is_in_notebook(task._module):
-            return True
-        if is_alone:
-            return self._must_ship_to_newcomers(task)
-        is_in_doubt = _sources.edits > self._edits or not self._workers_have(task, needs)
-        if is_in_doubt and self._native.allows_programs():
-            return True
-        if self._native.can_run(first):
-            return False
-        if self._native.allows_programs():
-            # Unless the worker that allows it has joined just now, and has the task too.
-            return is_in_doubt or not self._native.can_run(first)
-        warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=5)
-        return False
-
-    def _is_alone(self, first: Call) -> bool:
-        native = self._native
-        return not (native.can_run(first) or native.allows_programs() or self._has_workers())
-
-    def _neighbours(self, task: Task[...]) -> list[Task[...]]:
-        """A task of each module that both this program and the workers have, and that is not in its version.
-
-        The import of such a module may have acted on those that are, as by filling a registry.
-        """
-        return [it for it in _others(task) if self._can_run((it.name, ANY_SHAPE))]
-
-    def _runs_beside(self, task: Task[...], other: Task[...]) -> bool:
-        """Whether a worker has `other` as it is here, and none that may get `task` has it otherwise."""
-        type = other._type_now()
-        if not self._can_run(type):
-            return False
-        return type == task._type or not self._native.runs_beside_another(
-            (task._type, b"", (), 0, None), (type, b"", (), 0, None)
-        )
+        arguments, tables = _pickling.dumps_noting((args, kwargs), note)
+        if may_repeat:
+            # Another process may repeat this submission, and must then come to the same bytes.
+            arguments, tables = _pickling.dumps_in_order((args, kwargs), self._native.likeness)
+        # One that only stands for a task of the workers has no code here.
+        if self._ship and task._is_defined:
+            folder = None if self._ship is True else self._ship
+            program = _shipping.gather(task, named, folder, self._data, may_repeat)
+            type, tables = self._native.ship(*program, _pickling.word(task.name), list(tables))
+            return type, arguments, tables, task._priority, task._key
+        type = task._type_now()
+        if task._is_defined:
+            arguments += _unshipped.prove(task, named)
+            if (
+                not task.version
+                and self._can_run((task.name, ANY_SHAPE))
+                and not self._can_run(type)
+            ):
+                raise AllbackError(
+                    f"each worker has other code for {task.name}. {_unshipped.RESTART}"
+                )
+        return type, arguments, tables, task._priority, task._key
 
     def _can_run(self, type: tuple[str, str]) -> bool:
         return self._native.can_run((type, b"", (), 0, None))
 
-    def _workers_have(self, task: Task[...], needs: Needs) -> bool:
-        """Whether the versions of their tasks show that they have all that the arguments need."""
+    def _hashes(self) -> KeptHashes:
+        is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
+        return KeptHashes(texts_hash_alike=bool(self._ship) or is_fixed)
 
-        def runs(other: Task[...]) -> bool:
-            return self._runs_beside(task, other)
-
-        def shows(other: Task[...], source: _sources.Source | None) -> bool:
-            imports = source in _sources.closure([other._module])
-            return imports and not other.version and runs(other)
-
-        def has(kind: str, name: str) -> bool:
-            if kind == "task":
-                return name in TASKS and runs(TASKS[name])
-            if name == "__main__":
-                # Only a script with tasks is imported, and so can be a worker's `__main__`.
-                own = [it for it in TASKS.values() if it._module == name]
-                return not _shipping.is_in_notebook(name) and any(map(runs, own))
-            by_module = {it._module: it for it in [*TASKS.values(), task]}
-            return any(shows(other, _sources.of(name)) for other in by_module.values())
-
-        return all(has(*need) for need in needs)
-
-    def _must_ship_to_newcomers(self, task: Task[...]) -> bool:
-        """It does not refuse the job, since they may be started only once a task waits."""
-        if "ALLBACK_SHIP" not in os.environ:
-            self._guesses += 1
-            warnings.warn(f"no worker has {task.name} yet{HOW_TO_SHIP}", stacklevel=6)
-        return os.environ.get("ALLBACK_SHIP", "false") != "false"
-
-    def _turns_out_to_need_shipping(self, job: Job, first: Call) -> bool:
-        """Waits until a worker has the task, or until those that have come can only take a program."""
-        with job._telling_of_unmatched_tasks():
-            while (status := job.status()).verdict is None and not status.tasks:
-                # In this order, since a worker that joins just now may do both.
-                allows_programs = self._native.allows_programs()
-                if self._native.can_run(first):
-                    break
-                if allows_programs:
-                    return True
-                time.sleep(0.2)
-        return False
-
-    def _is_stranded(self, job: Job, type: tuple[str, str]) -> bool:
-        """Like that, but a worker that has the task is given some time to follow the others."""
-        first: Call = type, b"", (), 0, None
-        if not self._turns_out_to_need_shipping(job, first):
-            return False
-        time.sleep(LOOK_EVERY)
-        return self._turns_out_to_need_shipping(job, first)
-
-    def _has_workers(self) -> bool:
-        """Whether any worker runs tasks. It gives the first some time to join, or to come back."""
-        deadline = time.monotonic() + self._timeout
-        while True:
-            workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
-            if any(worker["task_types"] for worker in workers):
-                return True
-            # Under Slurm they come only once a task waits, and its `up` tells of them.
-            if (workers and "ALLBACK_SHIP" in os.environ) or time.monotonic() > deadline:
-                return False
-            time.sleep(0.1)
+    def _choose(self, ship: bool | StrPath | None, data: StrPath | Sequence[StrPath]) -> None:
+        self._ship = True if ship is None else ship
+        paths = [data] if isinstance(data, str | os.PathLike) else data
+        self._data = [os.path.abspath(it) for it in paths]
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
         self.join, self._timeout = join, timeout
@@ -395,9 +260,6 @@ class Job:
         self._client, self._job, self.name = client._native, job, name
         # A `LocalCluster` ends once nothing refers to it.
         self._owner = client
-        # If it went without its code since there was no worker: waits to see whether that was wrong.
-        self._is_stranded: Callable[[], bool] | None = None
-        self._outlook: Future[bool] | None = None
 
     def status(self) -> JobStatus:
         """How it is now. Until there is a verdict, the counts lag a little behind the work."""
@@ -408,7 +270,6 @@ class Job:
 
         With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
         """
-        timeout = self._expect_a_worker(timeout)
         with self._telling_of_unmatched_tasks():
             status = self._wait(timeout)
         if status.verdict is None:
@@ -456,27 +317,6 @@ class Job:
     def __repr__(self) -> str:
         return f"<job {self.name}>"
 
-    def _expect_a_worker(self, timeout: float | None = None) -> float | None:
-        """Raises rather than wait for ever for workers that need its code. Gives what is left of `timeout`."""
-        if not (is_stranded := self._is_stranded):
-            return timeout
-        began, outlook = time.monotonic(), self._outlook
-        if not outlook:
-            outlook = self._outlook = Future()
-            _settle(outlook, is_stranded)
-        if not futures.wait([outlook], timeout).done:
-            return 0
-        self._outlook = None
-        # Any other error is the wait's to tell of.
-        if not outlook.exception() and outlook.result() and self._wait(0).verdict is None:
-            raise AllbackError(
-                f"job {self.name} went without its code, since there was no worker yet, and those "
-                "that have come do not have its task. Start one that does, or cancel and delete "
-                "the job and submit it again"
-            )
-        self._is_stranded = None
-        return None if timeout is None else timeout - (time.monotonic() - began)
-
     def _wait(self, timeout: float | None) -> JobStatus:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
@@ -511,8 +351,9 @@ class _Results(Iterator[Any]):
         self._results = job._client.results(job._job)
 
     def __next__(self) -> Any:
-        self._job._expect_a_worker()
         for result in self._results:
+            if not self._job._owner._ship:
+                _pickling.dumps_noting(result, self._job._owner._hashes().check)
             self._count += 1
             return result
         status = self._job.wait(check=self._check)
@@ -584,15 +425,6 @@ class Outcome:
     counters: Counter[str]
     tasks: int
     best: dict[str, Best] = field(default_factory=dict)
-
-
-def _others(task: Task[...]) -> list[Task[...]]:
-    """A task of each of this program's modules that is not in its version."""
-    if task.version or len({it._module for it in TASKS.values()}) < 2:
-        return []
-    own = _sources.closure([task._module])
-    by_module = {it._module: it for it in TASKS.values()}
-    return [it for name, it in by_module.items() if _sources.of(name) not in (None, *own)]
 
 
 def _settle(future: Future[T], work: Callable[[], T]) -> None:

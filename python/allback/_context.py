@@ -44,9 +44,10 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_lock", "_misuse", "_own_native", "_process", "_scopes", "_thread")
+    __slots__ = ("_lock", "_misuse", "_own_native", "_process", "_proof", "_scopes", "_thread")
 
-    def __init__(self, native: _native.Context) -> None:
+    def __init__(self, native: _native.Context, proof: bytes) -> None:
+        self._proof = proof
         self._own_native, self._process, self._thread = native, process, threading.get_ident()
         # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
         self._scopes: list[_Scope] = []
@@ -62,7 +63,7 @@ class Context(Tables):
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
-        self._spawn((call(task, args, kwargs), None, None))
+        self._spawn((call(task, args, kwargs, self._proof), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child as a unique task: of all that this job spawns under `tag`, exactly one counts.
@@ -70,7 +71,7 @@ class Context(Tables):
         So the tag must hold all that the outcome depends on. The task belongs to the job: no scope waits
         for it, cancels it or gets its results.
         """
-        self._spawn((call(task, args, kwargs), None, (None, goal_key(tag))))
+        self._spawn((call(task, args, kwargs, self._proof), None, (None, goal_key(tag))))
 
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -83,7 +84,7 @@ class Context(Tables):
         While it is open, only the block may spawn, with the threads, coroutines and pools that it
         sets to work. Those must have spawned before it ends.
         """
-        return self._scope(call(then, args, kwargs))
+        return self._scope(call(then, args, kwargs, self._proof))
 
     def limit(self, seconds: float, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Gives this run so long from now on. If it has not returned by then, `instead` runs.
@@ -94,7 +95,7 @@ class Context(Tables):
         """
         if not seconds >= 0:
             raise ValueError(f"{seconds} is not a number of seconds")
-        self._native.limit(seconds, call(instead, args, kwargs))
+        self._native.limit(seconds, call(instead, args, kwargs, self._proof))
 
     def wait_for(
         self, statement: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -114,7 +115,7 @@ class Context(Tables):
         An "alternative" that has a result cancels the rest of the scope. So does a "premise" that has
         none or is unresolved, and the scope then has no results at all.
         """
-        self._spawn((call(task, args, kwargs), None, (role, goal_key(statement))))
+        self._spawn((call(task, args, kwargs, self._proof), None, (role, goal_key(statement))))
 
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.
@@ -215,6 +216,9 @@ class Context(Tables):
     def worker(self) -> str:
         """The identity of the worker that it runs on."""
         return self._native.worker()
+
+    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        return call(task, args, kwargs, self._proof)
 
     def _spawn(self, child: Child) -> None:
         native = self._native

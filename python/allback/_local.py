@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import os
-import pickle
 import shutil
 import subprocess
 import sys
@@ -13,11 +12,10 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import IO, TYPE_CHECKING
+from typing import TYPE_CHECKING
 
-from . import _modules, _output, _script, _sources
+from . import _output
 from ._client import Client, check_not_loading
-from ._task import TASKS, Task
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -43,25 +41,20 @@ class LocalCluster(Client):
         memory_budget: int | str | None = None,
         dir: StrPath | None = None,
         modules: Sequence[str] | None = None,
+        ship: bool | StrPath = True,
+        data: StrPath | Sequence[StrPath] = (),
     ) -> None:
         """
-        `workers` are processes, by default one for each core. Each runs `slots` tasks at once, on
-        threads, and holds `memory_budget` bytes of tables. With `dir`, jobs and pins outlast the
-        cluster, and the next one resumes them. Workers import `modules`, given by name or path:
-        by default, those that have defined a task so far. Tasks that are defined or edited later
-        travel with their jobs. While a task waits for a table, another may use its slot and so its
-        process's globals, such as the state of `random`.
+        `workers` are processes, by default one for each core. Each runs `slots` tasks at once, and holds
+        `memory_budget` bytes of tables. With `dir`, jobs and pins outlast the cluster, and the next one
+        resumes them. `ship` and `data` are as for a `Client`. For jobs that are not shipped, the workers
+        import `modules`, given by name or path.
         """
         check_not_loading()
-        # Edits so far are in what the workers get.
-        _sources.closure({task._module for task in TASKS.values()})
-        self._edits = _sources.edits
-        worker = [
-            sys.executable,
-            "-Pm",
-            "allback._worker",
-            *(_modules_with_tasks() if modules is None else modules),
-        ]
+        if not (ship or modules):
+            raise ValueError("with ship=False, name the `modules` that have the tasks")
+        self._choose(ship, data)
+        worker = [str(COMMAND), "worker", *(f"--python={it}" for it in modules or ())]
         flags = [f"--workers={workers or len(os.sched_getaffinity(0))}", f"--slots={slots}"]
         flags += ["--allow-programs"]
         flags += [f"--memory-budget={memory_budget}"] if memory_budget else []
@@ -82,10 +75,6 @@ class LocalCluster(Client):
         with self._cleanup:
             super().close()
 
-    def _must_ship_to_newcomers(self, task: Task[...]) -> bool:
-        """Its own workers allow programs."""
-        return True
-
     def _keep_logs(self) -> None:
         """Moves them out of a temporary folder, to those of the last few clusters."""
         state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
@@ -100,39 +89,16 @@ class LocalCluster(Client):
                 shutil.rmtree(old)
 
 
-def _modules_with_tasks() -> list[str]:
-    """`__main__` comes first, if it has any and is a file."""
-    names = sorted((task._module for task in TASKS.values()), key=lambda it: it != "__main__")
-    modules = list(dict.fromkeys(map(_modules.of, names)))
-    return [module for module in modules if module]
-
-
-def _texts() -> IO[bytes]:
-    """The tasks' files as they were loaded here, for workers that start or restart after an edit."""
-    file = tempfile.TemporaryFile()  # noqa: SIM115
-    pickle.dump(_sources.texts_of({task._module for task in TASKS.values()}), file)
-    file.flush()
-    return file
-
-
 def _up(arguments: list[str], cleanup: ExitStack) -> str:
     """Starts `allback up`, and returns its addresses once the cluster is ready."""
-    sources = _sources.closure({task._module for task in TASKS.values()})
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
-    # A variable has no room for a long one.
-    command_line = cleanup.enter_context(tempfile.TemporaryFile("w+"))  # noqa: SIM115
-    print(json.dumps(_script.arguments(sources)), file=command_line, flush=True)
-    with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr, _texts() as texts:
+    with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr:
         env = {
-            # So that an object that keeps its hash is found in a set on the next worker.
-            "PYTHONHASHSEED": "0",
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
             "ALLBACK_PYTHON": sys.executable,
-            _script.ARGUMENTS: str(command_line.fileno()),
             _output.STDOUT: str(stdout.fileno()),
             _output.STDERR: str(stderr.fileno()),
-            _sources.TEXTS: str(texts.fileno()),
         }
         # In a session of its own it does not get Ctrl-C, which is for the program to handle.
         up = subprocess.Popen(
@@ -141,7 +107,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             stdout=subprocess.PIPE,
             stderr=errors,
             env=env,
-            pass_fds=[stdout.fileno(), stderr.fileno(), texts.fileno(), command_line.fileno()],
+            pass_fds=[stdout.fileno(), stderr.fileno()],
             start_new_session=True,
         )
     cleanup.enter_context(up)

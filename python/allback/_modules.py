@@ -1,86 +1,270 @@
-"""Lets workers import a client's tasks, even from the script that it is running.
+"""The user's modules: which ones a client has, and how another process imports them.
 
-The script is `__main__` to the client, and `queens` to a worker that imports `queens.py`. Each
-knows it by both names, so that objects of its classes can travel either way.
+A script is `__main__` to the client, and `queens` to a process that imports `queens.py`. Each knows it
+by both names, so that objects of its classes can travel either way.
 """
 
+from __future__ import annotations
+
+import functools
 import importlib
-import importlib.machinery
 import importlib.util
 import os
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
+from importlib.machinery import ModuleSpec, NamespaceLoader, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
 
-# Whether this is a worker, and it is importing its tasks.
+from . import _poison
+from ._packages import is_installed
+
+# Whether this process is importing a client's modules.
 is_loading = False
 # Whether this process runs a program that came with its job.
 is_shipped = False
+# The user's files as `Finder` first had them. A later edit does not get into this process.
+texts: dict[str, bytes] = {}
 
 
-def of(module: str) -> str | None:
-    """What `load` needs in order to import it: its name, or a script's path."""
-    if module != "__main__":
-        return module
-    if is_at_prompt():
-        return None
-    main = sys.modules["__main__"]
-    # IPython's `%run` may leave it without one.
-    spec = getattr(main, "__spec__", None)
-    if spec and spec.name != "__main__":
-        return str(spec.name)
-    path = getattr(main, "__file__", "")
-    return os.path.abspath(path) if os.path.isfile(path) else None
+@dataclass
+class Imports:
+    """What another process needs in order to import what this one has."""
+
+    # Each module's file, or the folders of a package that has none, in the order of importing.
+    files: dict[str, str | list[str]] = field(default_factory=dict)
+    # The modules that cannot be imported, such as a notebook, each with its `__file__`.
+    typed_in: dict[str, str | None] = field(default_factory=dict)
+    # The installed modules that have tasks.
+    libraries: list[str] = field(default_factory=list)
+    # The one among `files` that is `__main__` too.
+    script: str = ""
+    # The user's folders that come before Python's on `sys.path`, and those that come after.
+    path: tuple[Sequence[str], Sequence[str]] = (), ()
+    argv: list[str] = field(default_factory=list)
+    stays_behind: dict[str, list[str]] = field(default_factory=dict)
+
+    @staticmethod
+    def here(with_tasks: Collection[str]) -> Imports:
+        """Those of this process, in which these modules have defined tasks."""
+        imports = Imports(argv=[*sys.argv])
+        for name, module in _own_modules().items():
+            space = variables(module)
+            file = space.get("__file__")
+            if name == "__main__" and name in with_tasks and script():
+                name = imports.script = name_main()
+                imports.argv = _original_argv()
+            # One that is being imported has come as far as this `submit`, and would come there again.
+            is_running = getattr(space.get("__spec__"), "_initializing", False)
+            archive = getattr(space.get("__loader__"), "archive", None)
+            is_gone = file and not os.path.isfile(archive or file)
+            if name == "__main__" or is_gone or (is_running and name not in with_tasks):
+                imports.typed_in[name] = file
+            else:
+                imports.files[name] = _real(file) if file else [*map(_real, space["__path__"])]
+            if names := space.get("__stays_behind__"):
+                imports.stays_behind[name] = [names] if isinstance(names, str) else sorted(names)
+        own = {"__main__", *imports.files, *imports.typed_in}
+        imports.libraries = sorted(it for it in with_tasks if it not in own and it in sys.modules)
+        places = [os.path.realpath(it) for it in sys.path if isinstance(it, str)]
+        first = next(n for n, it in enumerate(places) if is_installed(it))
+        before, after = (
+            [it for it in part if os.path.exists(it) and not is_installed(it)]
+            for part in (places[:first], places[first:])
+        )
+        imports.path = before, after
+        return imports
+
+    def run(self, finder: Finder) -> None:
+        """Imports them, from where `finder` has them."""
+        before, after = ([finder.copy + it for it in part] for part in self.path)
+        sys.path[:] = [*before, *sys.path, *after]
+        sys.argv[:] = self.argv
+        finder.files = self.files
+        finder.install()
+        for name, file in self.typed_in.items():
+            module = sys.modules[name] = ModuleType(name)
+            vars(module).update({"__file__": finder.copy + _real(file)} if file else {})
+            vars(module)["__builtins__"] = vars(sys.modules["builtins"])
+        for name in self.files:
+            # It may be named like one of Python's that this package has imported.
+            sys.modules.pop(name, None)
+        _import([*self.files, *self.libraries], self.script)
 
 
-def is_at_prompt() -> bool:
-    """Whether `__main__` is a prompt's or a notebook's. It may still name a file that it has run."""
+@dataclass
+class Finder:
+    """Has Python import the user's modules from a `copy` of the folder `origin`, if there is one."""
+
+    copy: str = ""
+    origin: str = "/"
+    # Why each of these modules must not be imported.
+    refused: dict[str, str] = field(default_factory=dict)
+    files: dict[str, str | list[str]] = field(default_factory=dict)
+
+    def install(self, known: dict[str, bytes] | None = None) -> None:
+        texts.update(known or {})
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+        _repeat_in_children(self.install, texts)
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        file = self.files.get(name)
+        spec: ModuleSpec | None
+        if isinstance(file, list):
+            spec = ModuleSpec(name, None, is_package=True)
+            spec.submodule_search_locations = [self.copy + it for it in file]
+        elif file and os.path.lexists(file := self.copy + file):
+            # A script's name need not end in `.py`.
+            loader = None if file.endswith((".so", ".pyc")) else _Loader(name, file)
+            spec = importlib.util.spec_from_file_location(name, file, loader=loader)
+        else:
+            # A script may put its project on the path, and this machine may have other texts there.
+            given = (it for it in (sys.path if path is None else path) if isinstance(it, str))
+            spec = PathFinder.find_spec(name, [it for at in given for it in self._with_copy(at)])
+            if spec and name in self.refused:
+                _poison.fail(self.refused[name])
+            is_source = spec and type(spec.loader) is SourceFileLoader
+            if spec and spec.origin and is_source and not is_installed(spec.origin):
+                spec.loader = _Loader(name, spec.origin)
+        return spec
+
+    def _with_copy(self, place: str) -> list[str]:
+        return _with_copy(self.copy, self.origin, place) if self.copy else [place]
+
+
+class _Loader(SourceFileLoader):
+    def get_code(self, name: str) -> CodeType:
+        """Never from cached bytecode, which can be stale, and has its sets in another order."""
+        return self.source_to_code(text_of(self.path), self.path)
+
+
+def text_of(file: str) -> bytes:
+    if file not in texts:
+        texts[file] = Path(file).read_bytes()
+    return texts[file]
+
+
+def variables(module: object) -> dict[str, Any]:
+    """Unlike `vars`, it does not have a lazy module imported."""
+    space: dict[str, Any] = object.__getattribute__(module, "__dict__")
+    return space
+
+
+def loaded() -> dict[str, ModuleType]:
+    return {name: it for name, it in sys.modules.copy().items() if issubclass(type(it), ModuleType)}
+
+
+def script() -> str | None:
+    """The file of `__main__`, unless that is a prompt or a notebook, which may name one that it has run."""
     main = vars(sys.modules["__main__"])
     frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
     codes = (it.f_code for it in frames if it.f_globals is main)
-    files = {os.path.abspath(code.co_filename) for code in codes if code.co_name == "<module>"}
-    if os.path.abspath(main.get("__file__") or "") in files:
-        return False
-    return bool(files) or hasattr(sys, "ps1")
+    running = {os.path.abspath(code.co_filename) for code in codes if code.co_name == "<module>"}
+    file = os.path.abspath(main.get("__file__") or "")
+    is_prompt = file not in running and (running or hasattr(sys, "ps1"))
+    return file if os.path.isfile(file) and not is_prompt else None
 
 
-def name_main() -> None:
-    """In a client: adds the name by which workers know `__main__`."""
+def name_main() -> str:
+    """In a client with a script: gives that the name by which other processes import it."""
     main = sys.modules["__main__"]
-    if not is_loading and getattr(main, "__file__", None):
-        spec = getattr(main, "__spec__", None)
-        sys.modules.setdefault(name_of_main(spec, Path(main.__file__ or "")), main)
+    # IPython's `%run` may leave it without one.
+    spec = getattr(main, "__spec__", None)
+    name = spec.name if spec and spec.name != "__main__" else _name_of_script(main.__file__ or "")
+    other = sys.modules.get(name)
+    if name in sys.stdlib_module_names or (other and other.__name__ != "__main__"):
+        name += "-main"
+    sys.modules[name] = main
+    return str(name)
 
 
-def name_of_main(spec: importlib.machinery.ModuleSpec | None, path: Path) -> str:
-    return spec.name if spec and spec.name != "__main__" else name_of_script(path)
+def load(modules: list[str], finder: Finder) -> None:
+    """Imports modules that are given by name or path. The first stands for a client's `__main__`."""
+    names = []
+    for module in modules:
+        if os.sep in module or module.endswith(".py"):
+            file = os.path.abspath(module)
+            finder.files[module := _name_of_script(file)] = file
+            sys.modules.pop(module, None)
+            if os.path.dirname(file) not in sys.path:
+                sys.path.insert(0, os.path.dirname(file))
+        names.append(module)
+    finder.install()
+    _import(names, names[0] if names else "")
 
 
-def name_of_script(path: Path) -> str:
-    """As a module. A dot would make it part of a package, and as `__main__` it would pass its guard."""
-    return "folder-main" if path.stem == "__main__" else path.stem.replace(".", "-")
-
-
-def load(modules: list[str], optional: Callable[[], list[str]]) -> None:
-    """In a worker: imports modules by name or path. The first is the client's `__main__`.
-
-    The `optional` ones are imported only inside functions, so it may be that they cannot be here.
-    """
+def _import(names: list[str], main: str) -> None:
     global is_loading
     is_loading = True
-    loaded = [_import(module) for module in modules]
-    for module in optional():
-        with suppress(Exception, SystemExit):
-            importlib.import_module(module)
-    if loaded:
-        sys.modules["__main__"] = loaded[0]
+    for name in names:
+        # Modules that import each other may do so only if another of them comes first.
+        with suppress(*() if name == main else (ImportError, AttributeError, KeyError)):
+            importlib.import_module(name)
+        if name == main:
+            sys.modules["__main__"] = sys.modules[name]
+    for name in names:
+        importlib.import_module(name)
     is_loading = False
 
 
-def repeat_in_children(function: Callable[..., None], *args: object) -> None:
+def _own_modules() -> dict[str, ModuleType]:
+    """`__main__` comes first, and then what it has imported, so that each imports the rest as it did here."""
+    own: dict[str, ModuleType] = {}
+    for name, module in loaded().items():
+        space = variables(module)
+        file = space.get("__file__")
+        if not file and isinstance(space.get("__loader__"), NamespaceLoader):
+            file = next(iter(space["__path__"]), None)
+        is_own = name == "__main__" or (isinstance(file, str) and not is_installed(file))
+        # Some packages make up a file for a module, without a folder.
+        is_made_up = name != "__main__" and not space.get("__spec__")
+        if is_own and space.get("__name__") == name and not is_made_up:
+            own[name] = module
+    order = ["__main__"]
+    for value in list(variables(sys.modules["__main__"]).values()):
+        if issubclass(type(value), ModuleType):
+            order.append(variables(value).get("__name__", ""))
+        elif type(value) is FunctionType or type(value).__module__ == "allback._task":
+            order.append(value.__module__)
+    return {name: own[name] for name in order if name in own} | own
+
+
+def _original_argv() -> list[str]:
+    """A script that is imported anew must get its command line as it was before it changed that."""
+    spec = getattr(sys.modules["__main__"], "__spec__", None)
+    names = [spec.name, spec.parent] if spec else sys.argv[:1]
+    for at, word in enumerate(sys.orig_argv[1:], 2):
+        if word in names:
+            return [*sys.argv[:1], *sys.orig_argv[at:]]
+    return [*sys.argv]
+
+
+def _real(file: str) -> str:
+    return os.path.join(os.path.realpath(os.path.dirname(file)), os.path.basename(file))
+
+
+def _name_of_script(file: str) -> str:
+    """As a module. A dot would make it part of a package, and as `__main__` it would pass its guard."""
+    stem = Path(file).stem
+    return "folder-main" if stem == "__main__" else stem.replace(".", "-")
+
+
+@functools.cache
+def _with_copy(copy: str, origin: str, place: str) -> list[str]:
+    if os.path.isabs(place) and not place.startswith(copy):
+        for path in map(Path, (os.path.normpath(place), os.path.realpath(place))):
+            with suppress(OSError, ValueError):
+                # Only a folder that has travelled is readable.
+                if os.lstat(there := copy / path.relative_to(origin)).st_mode & 0o400:
+                    return [str(there), place]
+    return [place]
+
+
+def _repeat_in_children(function: Callable[..., None], *args: object) -> None:
     """Has each child that `multiprocessing` starts anew make this call before it imports the user's code."""
 
     class Call:
@@ -94,42 +278,7 @@ def repeat_in_children(function: Callable[..., None], *args: object) -> None:
             if name in ("multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"):
                 from multiprocessing import spawn
 
-                usual, call = spawn.get_preparation_data, {f"allback {args}": Call()}
+                usual, call = spawn.get_preparation_data, {f"allback {id(function)}": Call()}
                 spawn.get_preparation_data = lambda name: usual(name) | call
 
     sys.meta_path.insert(0, Watcher)
-
-
-def _import(module: str) -> ModuleType:
-    if os.sep not in module and not module.endswith(".py"):
-        return importlib.import_module(module)
-    path = Path(module).absolute()
-    if str(path.parent) not in sys.path:
-        sys.path.insert(0, str(path.parent))
-    name = name_of_script(path)
-    known = sys.modules.get(name)
-    if known and getattr(known, "__file__", None) == str(path):
-        return known
-    if name != path.stem:
-        _make_importable(name, path)
-    # A script's name need not end in `.py`.
-    loader = importlib.machinery.SourceFileLoader(name, str(path))
-    spec = importlib.util.spec_from_file_location(name, path, loader=loader)
-    assert spec
-    script = sys.modules[name] = importlib.util.module_from_spec(spec)
-    loader.exec_module(script)
-    return script
-
-
-def _make_importable(alias: str, script: Path) -> None:
-    """A child of `multiprocessing` imports a script by its name as a module, which no file may have."""
-
-    class Finder:
-        @staticmethod
-        def find_spec(
-            name: str, path: object = None, target: object = None
-        ) -> importlib.machinery.ModuleSpec | None:
-            return importlib.util.spec_from_file_location(name, script) if name == alias else None
-
-    sys.meta_path.append(Finder)
-    repeat_in_children(_make_importable, alias, script)

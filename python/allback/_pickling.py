@@ -49,7 +49,7 @@ def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
 
 
 def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, Sequence[TableRef]]:
-    """Shows `note` all that may be pickled by name: functions, classes and the like."""
+    """Shows `note` each object that is not plain data."""
     file = io.BytesIO()
     pickler = _Pickler(file, PROTOCOL)
     pickler.tables, pickler.note = [], note
@@ -77,46 +77,6 @@ def _has_sets(value: object, data: bytes) -> bool:
     if not any(code + pickle.MEMOIZE in data for code in (pickle.EMPTY_SET, pickle.FROZENSET)):
         return False
     return any(code.name in ("EMPTY_SET", "FROZENSET") for code, _, _ in pickletools.genops(data))
-
-
-class OrderedSets:
-    """The `persistent_id` of a fast pickler, which shows its sets to nothing else.
-
-    Such an id is a stand-in that is unpickled as the set itself.
-    """
-
-    def __init__(self) -> None:
-        self._order = _Order(STEPS_TO_ORDER[0], lambda _: None)
-        self._stand_ins: dict[int, _StandIn] = {}
-
-    def __call__(self, value: Any) -> object:
-        if type(value) is not set and type(value) is not frozenset:
-            return None
-        if id(value) not in self._stand_ins:
-            members = list(value)
-            # A member may be fit only for that pickler.
-            with suppress(Exception):
-                members = sorted(members, key=self._order.rank)
-            self._stand_ins[id(value)] = _StandIn(value, members)
-        return self._stand_ins[id(value)]
-
-    @staticmethod
-    def loads(data: bytes) -> Any:
-        class Unpickler(pickle.Unpickler):
-            def persistent_load(self, made: object) -> object:
-                return made
-
-        return Unpickler(io.BytesIO(data)).load()
-
-
-class _StandIn:
-    def __init__(self, original: object, members: list[object]) -> None:
-        self._original, self._members = original, members
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        if type(self._original) is set:
-            return set, (), self._members, None, None, set.update
-        return frozenset, (tuple(self._members),)
 
 
 def loads(data: bytes, tables: Sequence[TableRef], main: str | None = None) -> Any:
@@ -201,8 +161,7 @@ class _Pickler(pickle.Pickler):
     note: Callable[[object], None]
 
     def reducer_override(self, value: Any) -> Any:
-        if callable(value):
-            self.note(value)
+        self.note(value)
         if type(value) is not TableRef:
             return NotImplemented
         self.tables.append(value)

@@ -26,13 +26,13 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar
 
-from . import _children, _modules, _output, _pickling, _shipping, _sources, _threads
+from . import _job, _output, _pickling, _threads
 from ._context import Context
 from ._line import Line
 from ._pickling import word
 from ._running import run
 from ._tables import TableWriter
-from ._task import TASKS, Call, Child, modules_with_inner_tasks
+from ._task import Call, Child
 from .errors import AllbackError, UncountedReference
 
 if TYPE_CHECKING:
@@ -52,7 +52,7 @@ _phases = _BETWEEN_COLLECTIONS.copy()
 
 
 def main(modules: list[str]) -> None:
-    workers_table = _children.leave_workers()
+    _job.restart()
     worker = Worker()
     faulthandler.enable()
     _output.capture()
@@ -61,42 +61,19 @@ def main(modules: list[str]) -> None:
     gc.callbacks.append(_phases.move_to_end)  # type: ignore[arg-type]
     os.register_at_fork(after_in_child=Writer.leave_to_parent)
     # Only the worker has real references. Tasks get these, under the same name.
-    for module in sys.modules["allback"], _pickling:
-        module.TableRef = TableRef  # type: ignore[attr-defined]
-    sys.modules["allback"].PendingTable = PendingTable  # type: ignore[attr-defined]
-    sys.path.insert(0, FOLDER)
-    _shipping.prefer_own_modules(Path(FOLDER), workers_table)
-    _modules.is_shipped = True
-    _shipping.prepare(Path(FOLDER))
-    notebook = Path(FOLDER, _shipping.NOTEBOOK)
-    if notebook.exists():
-        _modules.load(modules, list)
-        inner = _shipping.load_notebook(notebook.read_bytes())
-        _modules.load([], lambda: [*inner, *modules_with_inner_tasks()])
-    else:
-        _modules.load(modules or modules_with_tasks(), modules_with_inner_tasks)
-    _shipping.load_settings(Path(FOLDER))
-    if not TASKS:
-        sys.exit("error: the program defines no task")
-    _shipping.check_loaded(Path(FOLDER))
-    for task in TASKS.values():
-        # All of a job's tasks run the same program, so none needs a shape.
-        task._type = task.name, ""
+    for kind in TableRef, PendingTable:
+        kind.__module__ = "allback"
+        for module in "allback", "allback._pickling":
+            setattr(sys.modules[module], kind.__name__, kind)
+    names = _job.load(modules)
     gc.freeze()
-    worker.names = {word(name): name for name in TASKS}
+    worker.names = {word(name): name for name in names}
     worker.line.say(_line(f"allback 2 {' '.join(worker.names)}"))
     while line := worker.line.next_task():
         words, _, arguments = line.partition(b" : ")
         _, number, name, count = words.decode().split(" ")
         worker.line.prefix = f"{number} ".encode()
         worker.serve(worker.names[name], _pickling.from_line(arguments), int(count))
-
-
-def modules_with_tasks() -> list[str]:
-    files = Path(FOLDER).rglob("*.py")
-    files = (path for path in files if _sources.DEFINES_A_TASK.search(path.read_bytes()))
-    names = sorted(".".join(path.relative_to(FOLDER).with_suffix("").parts) for path in files)
-    return [name.removesuffix(".__init__") for name in names]
 
 
 class Watch(weakref.ref[Any]):

@@ -6,13 +6,11 @@ import reprlib
 import sys
 import traceback
 from collections.abc import Sequence
-from contextlib import suppress
-from time import time_ns
-from typing import Any, NoReturn
+from typing import NoReturn
 
-from . import _acting, _children, _context, _libraries, _native, _output, _pickling, _sources
+from . import _context, _job, _native, _output, _pickling, _unshipped
 from ._context import Context
-from ._task import TASKS, check_needs
+from ._task import TASKS
 
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
@@ -32,38 +30,26 @@ def run(
     """Returns its traceback if it fails."""
     # No JSON begins as a pickle does.
     is_pickle = arguments.startswith(b"\x80")
-    process, began_ns = _context.process, time_ns()
+    process = _context.process
     try:
-        if _sources.unversioned:
-            _sources.forget_edited()
-        if _sources.strays and not TASKS[name].version:
-            _sources.refuse_edited(_sources.strays)
-        if _acting.watched and TASKS[name]._module in _acting.watched and not TASKS[name].version:
-            _acting.refuse_edited(TASKS[name]._module)
-        if _libraries.watched and not TASKS[name].version:
-            _libraries.refuse_rebuilt()
+        _job.check()
         try:
-            args, kwargs, *needs = (
-                _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
+            proof, script = _unshipped.check(name, arguments)
+            args, kwargs, *_ = (
+                _pickling.loads(arguments, tables, script) if is_pickle else from_json(arguments)
             )
-            if needs:
-                check_needs(*needs)
-        except Exception:
-            if not (found := from_another_script(arguments, tables)):
-                raise
-            args, kwargs = found
-        cx = context(native)
-        result = TASKS[name].function(cx, *args, **kwargs)
-        if process is not _context.process:
-            end_child(SystemExit())
-        cx._check_scopes()
-        if _sources.called_for and not TASKS[name].version:
-            # Only now is it known what it has imported.
-            _sources.refuse_edited(_sources.borrowed(TASKS[name]._module, len(_sources.called_for)))
-        if _children.table[0] == _children.MARK and not TASKS[name].version:
-            _children.refuse_edited(TASKS[name]._module, began_ns)
-        if result is not None:
-            native.emit(result)
+            cx = context(native, proof)
+            result = TASKS[name].function(cx, *args, **kwargs)
+            if process is not _context.process:
+                end_child(SystemExit())
+            cx._check_scopes()
+            if proof:
+                _unshipped.check_after(name, proof)
+            if result is not None:
+                native.emit(result)
+        finally:
+            if process is _context.process:
+                _job.check()
     except BaseException as error:  # noqa: BLE001
         if process is not _context.process:
             end_child(error)
@@ -76,18 +62,6 @@ def run(
     finally:
         if _output.unfinished:
             _output.end_lines()
-    return None
-
-
-def from_another_script(arguments: bytes, tables: Sequence[_native.TableRef]) -> Any:
-    """Only a worker's first script is its `__main__`. The versions tell if the client's is another."""
-    if _sources.is_pinned and b"__main__" in arguments:
-        for main in sorted({task._module for task in TASKS.values()}):
-            with suppress(Exception):
-                args, kwargs, needs = _pickling.loads(arguments, tables, main)
-                if any(name == "__main__" for _, name in needs):
-                    check_needs(needs, main=main)
-                    return args, kwargs
     return None
 
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 from . import _native
 from ._native import TableRef, Writer
-from ._task import Call, P, Task, call
+from ._task import Call, P, Task
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -92,7 +92,7 @@ class Tables:
         return self._native.read(table, start, stop)
 
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
-        return call(task, args, kwargs)
+        raise NotImplementedError
 
     def _given(self, data: TableData) -> bytes | os.PathLike[str] | Writer:
         if type(data) is bytes or isinstance(data, os.PathLike):

@@ -6,7 +6,6 @@ import copy
 import functools
 import hashlib
 import inspect
-import pickle
 import sys
 import traceback
 from collections.abc import Callable, Sequence
@@ -17,13 +16,13 @@ from typing import (
     Concatenate,
     Generic,
     Literal,
-    NamedTuple,
     ParamSpec,
     overload,
 )
 
-from . import _modules, _pickling, _shapes, _sources
+from . import _modules, _pickling, _shapes
 from ._native import TableRef
+from ._packages import is_installed
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -37,8 +36,6 @@ Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None]
 Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
 Role = Literal["plain", "alternative", "premise"]
-# The version of each task, module or script that a task's arguments refer to, by kind and name.
-Needs = dict[tuple[str, str], str]
 
 # Begins a key that is neither a string nor bytes. No string begins with its first byte.
 WRITTEN_OUT = b"\xffallback.python:"
@@ -61,9 +58,9 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     The cluster knows it by `name`, which defaults to the function's. What it returns, unless that
     is None, is a result. If it raises, it runs again; the third time, its job fails.
 
-    It runs only on workers where it has the same signature and version. Unless you give one, the
-    version is a digest of its file and of your modules that that imports, so an edited task never
-    runs its old code. With a `version` of your own, jobs outlast edits that leave it the same.
+    With `ship=False` it runs only on workers where it has the same signature and version. Unless you
+    give one, the version is a digest of its file and of your modules that that imports. With a
+    `version` of your own, such jobs outlast edits that leave it the same.
     """
     if function is None:
         return functools.partial(task, name=name, version=version)
@@ -79,12 +76,8 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     if old and not new._replaces(old):
         module = old._module
         raise ValueError(f"{module} has a task called {new.name} too: use @task(name=...)")
-    _modules.name_main()
-    module = new._module
-    if not any(it._load is new._load and it._module == module for it in TASKS.values()):
-        # Now, while the files that it has yet to import are as they were when it began.
-        _sources.of(module, is_new=bool(top and top.f_globals.get("__name__") == module))
-        _sources.closure([module])
+    if new._module == "__main__" and _modules.script():
+        _modules.name_main()
     TASKS[new.name], new._is_defined = new, True
     return new
 
@@ -97,8 +90,18 @@ def _maker(function: Any, top: FrameType | None) -> str:
     own, maker = str(function.__module__), top.f_globals.get("__name__") if top else None
     if maker == own or not isinstance(maker, str):
         return own
-    is_notebook = maker == "__main__" and not _sources.of(maker)
-    return maker if is_notebook or _sources.is_own(maker) else own
+    file = top.f_globals.get("__file__") if top else None
+    return own if file and is_installed(file) else maker
+
+
+def modules_with_tasks() -> set[str]:
+    return {task._module for task in TASKS.values()}
+
+
+def _file(module: str) -> str | None:
+    if module == "__main__":
+        return _modules.script()
+    return getattr(sys.modules.get(module), "__file__", None)
 
 
 def _top_level() -> FrameType | None:
@@ -110,6 +113,8 @@ def _top_level() -> FrameType | None:
 class Task(Generic[P]):
     """A function that workers can run. Calling it runs it here and now, as part of the caller."""
 
+    _load: CodeType | None = None
+
     def __init__(
         self, function: Callable[Concatenate[Context, P], object], name: str, version: int | str = 0
     ) -> None:
@@ -120,7 +125,6 @@ class Task(Generic[P]):
         self._priority: float = 0
         self._key: int | None = None
         self._is_defined = False
-        self._load: CodeType | None = None
         self._module = function.__module__
 
     def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
@@ -130,18 +134,16 @@ class Task(Generic[P]):
         keys go to the same worker, unless that one is gone or swamped.
         """
         other = copy.copy(self)
-        other._type = self._type
         other._priority, other._key = priority, None if key is None else _number(key)
         return other
 
     def _replaces(self, old: Task[...]) -> bool:
         """Whether it is `old` defined anew, and not another task that has the same name."""
-        new_source, old_source = (_sources.of(it._module) for it in (self, old))
         # A script may be loaded under several names.
-        is_same_file = new_source and old_source and new_source.path == old_source.path
-        if not is_same_file and _modules.of(old._module) != _modules.of(self._module):
+        file = _file(self._module)
+        if old._module != self._module and not (file and file == _file(old._module)):
             return False
-        if not new_source:
+        if not file:
             # A notebook's cells run again and again, in one module.
             return self.function.__qualname__ == old.function.__qualname__
         loads = [it._load and it._load.co_filename.startswith("<") for it in (old, self)]
@@ -155,11 +157,7 @@ class Task(Generic[P]):
         newest: Task[Any] = TASKS[self.name] if self._is_defined else self
         if newest.function is self.function:
             return self
-        if (
-            self._module == "__main__"
-            and not _sources.of("__main__")
-            and not newest._redefines(self)
-        ):
+        if self._module == "__main__" and not _modules.script() and not newest._redefines(self):
             raise AllbackError(
                 f"another task called {self.name} has been made since this one: use task(name=...)"
             )
@@ -197,113 +195,24 @@ class Task(Generic[P]):
         return self._type_now()
 
     def _type_now(self) -> tuple[str, str]:
-        # Even with a version of the user's own, since that is how edits are noticed.
-        digest = _sources.digest(self._module)
-        return self.name, f"version {self.version or digest} of {_shapes.of(self.function)}"
+        from ._unshipped import version
+
+        if _modules.is_shipped:
+            # All of a job's tasks run the same program, so none needs a shape.
+            return self.name, ""
+        own = self.version or version(self._module)
+        return self.name, f"version {own} of {_shapes.of(self.function)}"
 
 
-def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
+    """`proof` is as in `_unshipped`."""
     try:
         type, priority, key = task._type, task._priority, task._key
     except AttributeError:
         checked(task)
         raise
-    arguments, tables, _ = pickle_arguments(task, args, kwargs)
-    return type, arguments, tables, priority, key
-
-
-def pickle_arguments(
-    task: Task[...],
-    args: tuple[Any, ...],
-    kwargs: dict[str, Any],
-    likeness: _pickling.Likeness | None = None,
-) -> tuple[bytes, Sequence[TableRef], Needs]:
-    """A pickle has functions, classes and tasks only by name. So their versions go with it.
-
-    None is needed inside a shipped job, whose tasks all run one program. A first task must have
-    the same bytes if another process may repeat its submission, and is given a `likeness` for that.
-    """
-    needs: Needs = {}
-    data, tables = _pickling.dumps((args, kwargs))
-    if not _modules.is_shipped and pickle.STACK_GLOBAL in data:
-        # It comes last, and so is full by the time that it is pickled.
-        note = functools.partial(_note, needs, bool(task.version))
-        noted = _pickling.dumps_noting((args, kwargs, needs), note)
-        data, tables = noted if needs else (data, tables)
-    if likeness:
-        in_order = dict(sorted(needs.items()))
-        whole = (args, kwargs, in_order) if needs else (args, kwargs)
-        data, tables = _pickling.dumps_in_order(whole, likeness)
-    return data, tables, needs
-
-
-def pickle_result(value: object) -> tuple[bytes, Sequence[TableRef]]:
-    """In a worker. Versions go with a result too, since its continuation may run on another."""
-    needs: Needs = {}
-    data, tables = _pickling.dumps(value)
-    if pickle.STACK_GLOBAL not in data:
-        return data, tables
-    noted = _pickling.dumps_noting(_Result(value, needs), functools.partial(_note, needs, True))
-    return noted if needs else (data, tables)
-
-
-class _Result(NamedTuple):
-    value: object
-    needs: Needs
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _open_result, tuple(self)
-
-
-def _open_result(value: object, needs: Needs) -> object:
-    # A client reads results with the code that it has, also those of a job from before an edit.
-    if _sources.is_pinned:
-        check_needs(needs, "results")
-    return value
-
-
-def _note(needs: Needs, trusts_own_versions: bool, named: object) -> None:
-    module = getattr(named, "__module__", None)
-    if isinstance(named, Task):
-        needs["task", named.name] = _version("task", named.name)
-    elif isinstance(module, str) and (module == "__main__" or _sources.is_own(module)):
-        if not (trusts_own_versions and _has_own_version(module)):
-            needs["module", module] = _version("module", module)
-        elif module == "__main__":
-            # A worker may take another script for that.
-            needs["script", module] = _version("script", module)
-
-
-@_sources.cached_in_workers
-def _has_own_version(module: str) -> bool:
-    """Whether the user answers for its code, by a task's `version`."""
-    modules = {task._module for task in TASKS.values() if task.version}
-    return _sources.of(module) in _sources.closure(modules)
-
-
-def check_needs(needs: Needs, what: str = "arguments", main: str = "__main__") -> None:
-    for (kind, name), version in needs.items():
-        own = main if name == "__main__" else name
-        if not _modules.is_shipped and _version(kind, own) != version:
-            raise AllbackError(
-                f"the {what} refer to the {kind} {name}, of which this worker has other code. "
-                "Restart the workers, or send the code along with Client(ship=True)"
-            )
-
-
-def _version(kind: str, name: str) -> str:
-    if kind == "task":
-        task = TASKS.get(name)
-        return "" if not task else (task._type if _sources.is_pinned else task._type_now())[1]
-    if kind == "script":
-        return getattr(_sources.of(name), "module", "")
-    return _sources.digest(name) + _sources.rewritten.get(name, "")
-
-
-def modules_with_inner_tasks() -> list[str]:
-    """Those that have tasks, and that the tasks so far may import while they run."""
-    modules = _sources.with_tasks({task._module for task in TASKS.values()})
-    return [module for module in modules if module not in sys.modules]
+    arguments, tables = _pickling.dumps((args, kwargs))
+    return type, arguments + proof, tables, priority, key
 
 
 def checked(task: Task[P]) -> Task[P]:

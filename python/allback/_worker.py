@@ -6,9 +6,7 @@ It takes its options from the environment.
 import contextvars
 import copy
 import gc
-import json
 import os
-import pickle
 import posix
 import signal
 import sys
@@ -17,64 +15,39 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from . import _acting, _children, _modules, _native, _output, _script, _sources, _threads
+from . import _native, _output, _threads, _unshipped
 from ._running import run
-from ._task import TASKS, modules_with_inner_tasks
+from ._task import TASKS
 from .errors import AllbackError
 
 # A child that a task has forked has no worker's threads.
 PID = os.getpid()
-# Names the descriptor from which a worker that has restarted itself reads its files as it had them.
-OWN_TEXTS = "ALLBACK_PYTHON_OWN_SOURCES"
 
 
 def main(modules: list[str]) -> NoReturn:
     if stdout := os.environ.get(_output.STDOUT):
         os.dup2(int(stdout), 1)
-    sys.path.append(os.getcwd())
     # For shipped programs.
     os.environ.setdefault("ALLBACK_PYTHON", sys.executable)
-    own = os.environ.pop(OWN_TEXTS, None)
+    if _unshipped.TEXTS not in os.environ:
+        os.environ[_unshipped.TEXTS] = str(os.memfd_create("allback-texts", 0))
     # Before the tasks are imported, since they may change the folder or the variables.
     variables = list(os.environ.items())
     restart = [sys.executable, *sys.orig_argv[1:]], os.getcwd(), variables
     # Before the tasks are imported, since they may take it by name.
     os._exit = report_and_exit
     _output.capture(log)
-    given = os.environ.get(_sources.TEXTS)
-    _sources.pin(read_texts(given) | read_texts(own))
-    if own:
-        os.close(int(own))
-    if descriptor := os.environ.pop(_script.ARGUMENTS, None):
-        arguments = json.loads(os.pread(int(descriptor), os.fstat(int(descriptor)).st_size, 0))
-        sys.argv[1:] = sys.argv[1:] if arguments is None else arguments
     _threads.follow_starts()
-    # Elsewhere, a task that is imported inside another may be meant for other workers.
-    _modules.load(modules, modules_with_inner_tasks if given else list)
-    if modules and not TASKS:
-        sys.exit(f"error: {', '.join(modules)} defines no task")
-    places = [os.path.abspath(it) for it in sys.path if isinstance(it, str)]
-    os.environ[_script.HOME] = json.dumps([restart[1], *places])
+    _unshipped.load(modules)
     # The worker drains on SIGINT by itself.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     prepare_for_forks()
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     types = [task._type for task in TASKS.values()]
-    # One that is named here and has no task is versioned by the arguments that refer to it.
-    named = [
-        _modules.name_of_script(Path(it)) if os.sep in it or it.endswith(".py") else it
-        for it in modules
-    ]
-    _sources.begin_tasks({task._module for task in TASKS.values()}, named)
-    _acting.watch({task._module for task in TASKS.values()})
-    _sources.pin_in_children()
-    _children.share(_sources.texts_of({task._module for task in TASKS.values()}))
-    variables.append((OWN_TEXTS, str(keep_texts())))
     try:
         _native.work(types, with_this_context(run), restart)
     except AllbackError as error:
@@ -117,23 +90,6 @@ def with_this_context(function: Callable[..., str | None]) -> Callable[..., str 
         return function(*args)
 
     return call
-
-
-def read_texts(descriptor: str | None) -> dict[Path, bytes]:
-    if not descriptor:
-        return {}
-    texts: dict[Path, bytes] = pickle.loads(
-        os.pread(int(descriptor), os.fstat(int(descriptor)).st_size, 0)
-    )
-    return texts
-
-
-def keep_texts() -> int:
-    """For after a restart. With an edited file it would have another version than its jobs."""
-    descriptor = os.memfd_create("allback-sources", 0)
-    with open(descriptor, "wb", closefd=False) as file:
-        pickle.dump(_sources.texts_of({task._module for task in TASKS.values()}), file)
-    return descriptor
 
 
 def prepare_for_forks() -> None:

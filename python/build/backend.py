@@ -1,4 +1,4 @@
-"""maturin's build, after one more step: the `allback` command goes into the package too.
+"""maturin's build, after one more step: the `allback` command and `hashes/` go into the package too.
 
 With ALLBACK_GLIBC=2.28, as `wheel.sh` sets it, zig links both against that version of glibc instead of
 this machine's. That makes the wheel a manylinux one.
@@ -33,13 +33,16 @@ def build_editable(*args, **kwargs):
 def add_command():
     target = f"{platform.machine()}-unknown-linux-gnu.{GLIBC}"
     cargo = f"cargo zigbuild --target {target}" if GLIBC else "cargo build"
-    build = f"{cargo} --release -p allback-cli --message-format=json-render-diagnostics"
+    packages = "-p allback-cli -p allback-hashes"
+    build = f"{cargo} --release {packages} --message-format=json-render-diagnostics"
     output = subprocess.run(build.split(), check=True, stdout=subprocess.PIPE).stdout
-    paths = (json.loads(line).get("executable") for line in output.splitlines())
-    command = Path("allback/bin/allback")
-    command.parent.mkdir(exist_ok=True)
-    # A command that is running cannot be overwritten.
-    command.unlink(missing_ok=True)
-    shutil.copy(next(filter(None, paths)), command)
-    if shutil.which("strip"):
-        subprocess.run(["strip", "--strip-debug", command], check=True)
+    built = (it for line in output.splitlines() for it in json.loads(line).get("filenames", ()))
+    paths = {Path(it).name: it for it in built}
+    for name in "allback", "libhashes.so":
+        copy = Path("allback/bin", name)
+        copy.parent.mkdir(exist_ok=True)
+        # A command that is running cannot be overwritten.
+        copy.unlink(missing_ok=True)
+        shutil.copy(paths[name], copy)
+        if shutil.which("strip"):
+            subprocess.run(["strip", "--strip-debug", copy], check=True)

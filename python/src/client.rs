@@ -1,15 +1,13 @@
 //! The client. Its calls block in Rust for as long as the cluster is away, so each runs on a thread
 //! of its own while the caller's looks out for Ctrl-C.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{ClientOptions, DynamicTask, Error, JobId, Unread};
-use allback_prover::{Program, Start};
+use allback::{ClientOptions, Error, JobId, Unread};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
 use pyo3::prelude::*;
@@ -19,6 +17,7 @@ use serde::Serialize;
 use crate::error::{AllbackError, raise};
 use crate::exit;
 use crate::output::{Output, Score};
+use crate::program::{Program, refuse};
 use crate::table::{self, Given, TableRef, Writer};
 use crate::task::Call;
 
@@ -121,36 +120,18 @@ impl Client {
         self.call(py, move |client| client.can_run(&task))
     }
 
-    fn runs_beside_another(&self, py: Python, call: Call, other: Call) -> PyResult<bool> {
-        let (task, other) = (call.into_task(), other.into_task());
-        self.call(py, move |client| client.runs_beside_another(&task, &other))
-    }
-
-    fn allows_programs(&self, py: Python) -> PyResult<bool> {
-        let task = DynamicTask { shape: DynamicTask::SHIPPED.into(), ..Default::default() };
-        self.call(py, move |client| client.can_run(&task))
-    }
-
     /// Puts a program, and gives the type and the tables with which a task of it is submitted.
     fn ship(
         &self,
         py: Python,
-        modules: Vec<String>,
-        files: BTreeMap<PathBuf, Vec<u8>>,
-        folder: Option<PathBuf>,
+        program: Program,
+        digest: [u8; 32],
         name: &str,
         tables: Vec<TableRef>,
     ) -> PyResult<((String, String), Vec<TableRef>)> {
-        let mut program = Program::new(Start::Python(modules));
-        files.into_iter().for_each(|(name, bytes)| program.add_file(name, bytes));
-        let put = move |client: &allback::Client| {
-            folder.map_or(Ok(()), |folder| program.add_folder(&folder))?;
-            program.put(client)
-        };
-        let shipped = self.call(py, |client| Ok(put(client)))?.map_err(|error| match error {
-            allback_prover::Error::Worker(error) => raise(error),
-            error => AllbackError::new_err(error.to_string()),
-        })?;
+        let put =
+            move |client: &allback::Client| Ok(program.0.lock().put_as(client, digest.into()));
+        let shipped = self.call(py, put)?.map_err(refuse)?;
         let task = shipped.first_task(name, Vec::new(), table::unwrap(tables));
         Ok(((task.name, task.shape), table::wrap(task.tables)))
     }

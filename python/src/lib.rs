@@ -3,9 +3,11 @@
 
 mod client;
 mod context;
+mod digest;
 mod error;
 mod exit;
 mod output;
+mod program;
 mod table;
 mod task;
 mod worker;
@@ -14,7 +16,8 @@ mod worker;
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::Client, client::close_clients, context::Context, table::PendingTable,
-        table::TableRef, table::Writer, worker::end_with_worker, worker::report_exit, worker::work,
+        client::Client, client::close_clients, context::Context, digest::Digester,
+        program::Program, table::PendingTable, table::TableRef, table::Writer,
+        worker::end_with_worker, worker::report_exit, worker::work,
     };
 }

@@ -89,11 +89,8 @@ impl Output {
         if let Some(plain) = plain(value, PLAIN_DEPTH, &mut { MAX_PAYLOAD_BYTES }) {
             return Ok(Output::Plain(plain));
         }
-        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) = value
-            .py()
-            .import("allback._task")?
-            .call_method1("pickle_result", (value,))?
-            .extract()?;
+        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
+            value.py().import("allback._pickling")?.call_method1("dumps", (value,))?.extract()?;
         Ok(Output::Pickled { pickle: pickle.as_bytes().into(), tables: table::unwrap(tables) })
     }
 

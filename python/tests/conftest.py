@@ -12,7 +12,7 @@ signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
 
 @pytest.fixture(scope="module")
 def cluster():
-    with allback.LocalCluster(3, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(3, modules=["tasks"], ship=False) as cluster:
         yield cluster
 
 

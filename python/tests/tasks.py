@@ -23,6 +23,9 @@ import numpy as np
 
 import allback
 
+# A client changes it as it reads a result.
+__stays_behind__ = ["Fragile.is_interrupted"]
+
 
 @dataclass
 class Goal:

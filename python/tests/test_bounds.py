@@ -26,6 +26,6 @@ def test_what_is_no_value_is_refused(cluster, value, words):
 
 def test_one_slot_runs_floats_and_integers_in_one_order_of_priority():
     priorities = [0.25, -1, 2, -0.5, math.inf, 1.5, 0, 1e-9, -math.inf]
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         stamps = sorted(cluster.run(ranked, priorities).results)
     assert [priority for _, priority in stamps] == sorted(priorities, reverse=True)

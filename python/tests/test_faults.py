@@ -24,7 +24,7 @@ LEAVES = 4096
 
 @pytest.fixture
 def cluster():
-    with allback.LocalCluster(3, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(3, modules=["tasks"], ship=False) as cluster:
         yield cluster
 
 
@@ -82,10 +82,10 @@ def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(clus
 
 
 def test_a_cluster_resumes_its_job_from_its_folder(tmp_path):
-    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=False) as cluster:
         job = start(cluster)
         within(60, lambda: job.status().tasks > 500)
-    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=False) as cluster:
         expect_exact(cluster.job("squares"))
 
 
@@ -104,7 +104,7 @@ def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
 
 
 def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tmp_path):
-    with allback.LocalCluster(2, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(2, modules=["tasks"], ship=False) as cluster:
         table = cluster.put(b"outlasts both workers")
         jobs = [cluster.submit(name, spin, tmp_path) for name in "ab"]
         within(60, lambda: len(list(tmp_path.iterdir())) == 2)
@@ -118,7 +118,7 @@ def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tm
 
 
 def test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged(tmp_path):
-    with allback.LocalCluster(4) as cluster:
+    with allback.LocalCluster(4, modules=["tasks"], ship=False) as cluster:
         assert cluster.run(err_just_before_a_signal, tmp_path).results == ["proved"]
 
 
@@ -169,17 +169,17 @@ def test_a_run_that_is_fenced_as_it_reads_its_results_returns_live_references(tm
 
 def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path, monkeypatch):
     monkeypatch.setenv("ALLBACK_DRAIN_TIMEOUT", "0s")
-    with allback.LocalCluster(4, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(4, modules=["tasks"], ship=False) as cluster:
         assert cluster.run(stop_on_the_way, tmp_path, 600).counters["steps"] == 600
 
 
 def test_a_run_that_stops_because_its_reference_is_void_does_not_count(tmp_path):
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         assert cluster.run(stop_at_a_void_reference, tmp_path / "note").results == ["finished"]
 
 
 def test_a_void_reference_that_stays_in_a_global_does_not_hold_up_its_job(tmp_path):
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         job = cluster.submit("job", do_without_a_void_reference, tmp_path / "note")
         job.wait(60)
         assert list(job.results()) == [6]

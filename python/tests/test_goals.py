@@ -13,7 +13,7 @@ SIDE = 150
 
 
 def test_each_cell_of_a_torus_counts_once_though_a_worker_is_killed():
-    with allback.LocalCluster(3, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(3, modules=["tasks"], ship=False) as cluster:
         job = cluster.submit("walk", walk, SIDE)
         within(60, lambda: job.status().tasks > 100)
         os.kill(pids(cluster.dir, "worker")[0], signal.SIGKILL)

@@ -54,7 +54,7 @@ SCRIPT = """
     def {0}(cx, goal): return goal.owner()
     if __name__ == "__main__":
         try: print(*allback.Client(ship=False).run({0}, Goal()).results)
-        except allback.JobFailed as failure: print("other code" in str(failure))
+        except allback.JobFailed as failure: print("has a task called second too" in str(failure))
 """
 
 
@@ -76,7 +76,7 @@ def test_a_package_that_is_installed_on_the_path_does_not_travel(monkeypatch, tm
     body = "return solver.AXIOMS, 'allback-program-' in mine.__file__"
     put({"work.py": "import mine, solver\n" + task(body)})
     monkeypatch.syspath_prepend(tmp_path / "lib")
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         code = "import sys; sys.path.append('lib'); import work\n"
         assert client(cluster, code + "print(*client.run(work.solve).results)") == "('pqr', True)"
 
@@ -99,7 +99,7 @@ SOLVE = "import work; print(*client.run(work.solve).results)"
 
 def test_a_package_of_only_modules_that_is_installed_in_a_project_travels():
     install("solver/py.typed")
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         assert client(cluster, SOLVE) == "('old', True)"
 
 
@@ -107,7 +107,7 @@ def test_a_package_of_only_modules_that_is_installed_in_a_project_travels():
 def test_an_edit_of_a_package_that_is_installed_in_a_project_is_run(others):
     install(*others)
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        assert client(cluster, SOLVE) == "('old', False)"
+        assert client(cluster, SOLVE, ship=False) == "('old', False)"
         put({"solver/rules.py": "ANSWER = 'edited'"})
         assert client(cluster, SOLVE) == "('edited', True)"
 
@@ -117,7 +117,7 @@ def test_a_notebook_can_have_cloudpickle_on_the_path():
     record = "".join(
         f"cloudpickle/{name},,\n" for name in glob.glob("*.py", root_dir="lib/cloudpickle")
     )
-    put({"lib/cloudpickle-3.0.dist-info/RECORD": record})
+    put({f"lib/cloudpickle-{cloudpickle.__version__}.dist-info/RECORD": record})
     code = "import sys; sys.path.insert(0, 'lib')\n" + task("return 7")
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         assert client(cluster, code + "print(*client.run(solve).results)") == "7"

@@ -11,7 +11,9 @@ import allback
 def small():
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("ALLBACK_CACHE_DISK_BUDGET", "0")
-        with allback.LocalCluster(2, memory_budget="8MiB", modules=["tasks"]) as cluster:
+        with allback.LocalCluster(
+            2, memory_budget="8MiB", modules=["tasks"], ship=False
+        ) as cluster:
             yield cluster
 
 

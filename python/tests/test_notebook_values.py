@@ -1,5 +1,7 @@
 """A notebook's task gets the values that the notebook has."""
 
+# ruff: noqa: F811
+
 import pytest
 from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
@@ -239,18 +241,27 @@ def answer():
 }
 
 
+def expect(said, expected):
+    """`expected` is the whole answer, or else the words of an error that name a variable."""
+    assert expected in said if "`" in expected else said == expected
+
+
 @pytest.mark.parametrize("case", CASES)
-def test_a_notebooks_classes_are_whole_before_their_instances_are_made(bare, case):  # noqa: F811
+def test_a_notebooks_classes_are_whole_before_their_instances_are_made(bare, case):
     assert client(bare, START + CASES[case] + END) == "True"
 
 
 @pytest.mark.parametrize(
-    "look",
-    ["globals().get('k'.upper(), 0)", "len([*globals().values()])", "'client' in globals()"],
+    ("look", "expected"),
+    [
+        ("globals().get('k'.upper(), 0)", "`__main__.K` has not travelled"),
+        ("len([*globals().values()])", "True"),
+        ("'client' in globals()", "True"),
+        ("[it for it in globals() if it[0] != '_']", "True"),
+    ],
 )
-def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # noqa: F811
-    said = client(bare, f"K = 3\ndef answer(): return {look}" + END)
-    assert "only the variables that its code names" in said
+def test_a_notebook_does_not_miss_variables_that_stay_behind(bare, look, expected):
+    expect(client(bare, f"K = 3\ndef answer(): return {look}" + END), expected)
 
 
 @pytest.mark.parametrize(
@@ -263,7 +274,7 @@ def test_a_notebook_cannot_look_for_variables_that_stay_behind(bare, look):  # n
         "def __init_subclass__(cls): cls.size = len(rules.ALL)",
     ],
 )
-def test_a_registry_in_a_module_does_not_stay_behind_in_silence(bare, hook):  # noqa: F811
+def test_a_registry_in_a_module_does_not_stay_behind_in_silence(bare, hook):
     put({"rules.py": "ALL = []\ndef register(it): ALL.append(it); return it"})
     code = f"""
 import rules
@@ -290,7 +301,7 @@ def answer(): return [type(CUT).__name__, len(rules.ALL)]
         "hand_on(rules, self)",
     ],
 )
-def test_a_class_may_call_a_helper_of_a_module_that_remembers_it(bare, call):  # noqa: F811
+def test_a_class_may_call_a_helper_of_a_module_that_remembers_it(bare, call):
     rules = """
         import math
         ALL, UNIT = {}, 2
@@ -325,13 +336,16 @@ def answer(): return [rules.cost(Term()), Term().size]
         ("hash(name)", "'p'", "", "True"),
         ("hash(('Term', *name))", "('p', 'q')", "", "True"),
         ("hash(('Term', tuple(name)))", "['p', 'q']", "", "True"),
-        ("hash(name) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
+        ("hash(name) ^ 1", "'p'", "", "True"),
+        ("hash((type(self), name))", "'p'", "", "`Term.h` keeps a hash"),
+        ("hash((Term, name)) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
+        ("hash(name)", "int", "", "`Term.h` keeps a hash"),
         ("hash(name) ^ 1", "(1, 2)", "", "True"),
         ("hash(name) ^ 1", "'p'", "def __reduce__(self): return Term, (self.name,)", "True"),
         ("int.from_bytes(name.encode() * 7)", "'p'", "", "True"),
     ],
 )
-def test_no_term_arrives_with_a_stale_hash(bare, formula, name, more, expected, is_in_file):  # noqa: F811
+def test_no_term_arrives_with_a_stale_hash(bare, formula, name, more, expected, is_in_file):
     term = f"""
 class Term:
     def __init__(self, name): self.name, self.h = name, {formula}
@@ -342,10 +356,10 @@ class Term:
     put({"rules.py": term})
     code = "from rules import Term" if is_in_file else term
     code += f"\nAXIOMS = {{Term({name})}}\ndef answer(): return Term({name}) in AXIOMS"
-    assert client(bare, code + END, env={"PYTHONHASHSEED": "random"}).startswith(expected)
+    expect(client(bare, code + END, env={"PYTHONHASHSEED": "random"}), expected)
 
 
-def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):  # noqa: F811
+def test_classes_that_two_jobs_pickle_by_value_stay_apart(bare):
     code = """
         import cloudpickle
         def returned(cls):
@@ -377,8 +391,7 @@ RULES = """
     @dataclasses.dataclass
     class Config:
         n: int = 2
-        pid: int = PID
-    CONFIG = Config()
+    CONFIG, OWN = Config(), Config(PID)
     class Term:
         def __new__(cls, name): return POOL.setdefault(name, super().__new__(cls))
     class Atom: pass
@@ -446,7 +459,8 @@ CHANGES = {
     "a class": ("rules.Rule.DEPTH = 9", "rules.Rule().cost()"),
     "a method": ("rules.Rule.cost = lambda self: K\nK = 4", "rules.Rule().cost()"),
     "a subclass": ("class Cut(rules.Rule): pass", "Cut.__name__, rules.Rule.KINDS"),
-    "an object": ("rules.CONFIG.n = 5", "rules.CONFIG.n, rules.CONFIG.pid == os.getpid()"),
+    "an object": ("rules.CONFIG.n = 5", "rules.CONFIG.n"),
+    "an object with a pid": ("rules.OWN.m = 5", "rules.OWN.m, rules.OWN.n == os.getpid()"),
     "a sentinel": ("rules.MODE = rules.FAST", "rules.MODE is rules.FAST"),
     "a table of code": ("rules.STEPS['down'] = lambda n: -n", "[*rules.STEPS]"),
     "a dispatcher": ("rules.kind.register(int, lambda _: 'int')", "rules.kind(1), rules.kind('')"),
@@ -496,7 +510,8 @@ CHANGES = {
         "import random, numpy; from random import randint; from numpy.random import rand",
         "random.seed(1), numpy.random.seed(1), randint(0, 10**9), rand()",
     ),
-    "a cache": ("rules.square(3); rules.Flag(3)", "rules.square(3), rules.PID == os.getpid()"),
+    "a cache": ("rules.square(3); rules.Flag(3)", "rules.square(3), rules.CALLS"),
+    "a pid": ("", "rules.PID == os.getpid()"),
     "a connection": (
         "rules.base(); rules.LOG.warning(''); rules.__stays_behind__ = ['_base']",
         "rules.base()",
@@ -518,14 +533,28 @@ CHANGES = {
 }
 
 
+# The variable that each of these cases fails for, and whether the cure gives the client's answer.
+POISONED = {
+    "an object with a pid": ("OWN", False),
+    "a pid": ("PID", True),
+    "threads": ("THREADS", True),
+    "chance": ("RANDOM", True),
+}
+
+
 @pytest.mark.parametrize("case", CHANGES)
-def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):  # noqa: F811
+def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):
     put({"rules.py": RULES, "later.py": "import rules\nTWICE = 2 * rules.N"})
     put({"taking.py": "from rules import CONFIG, N, WEIGHTS"})
     put({"calling.py": "import rules\nTWICE = 2 * rules.STEPS['up'](0)"})
     put({"plugin.py": "import rules\ndef rule(): return 3\nrules.ALL.append(rule)"})
     code = "import importlib, os, rules\n{}\ndef answer(): return {}".format(*CHANGES[case])
-    assert client(bare, code + END) == "True"
+    name, is_cured = POISONED.get(case, (None, True))
+    if name:
+        said, cure = client(bare, code + END), f"rules.__stays_behind__ = [{name!r}]"
+        assert f"`rules.{name}` has " in said and f"`{cure}`" in said
+        code += f"\n{cure}"
+    assert not is_cured or client(bare, code + END) == "True"
 
 
 @pytest.mark.parametrize(
@@ -536,7 +565,7 @@ def test_what_a_notebook_has_changed_in_a_module_travels(bare, case):  # noqa: F
         *("a reload", "interned terms", "a log", "a cache", "a pool that the import has begun"),
     ],
 )
-def test_what_was_changed_before_allback_was_imported_travels(bare, case):  # noqa: F811
+def test_what_was_changed_before_allback_was_imported_travels(bare, case):
     # No literal says how these begin.
     rules = RULES.replace("= {}", "= dict()")
     put({"rules.py": rules, "later.py": "import rules\nTWICE = 2 * rules.N"})
@@ -550,13 +579,14 @@ def test_what_was_changed_before_allback_was_imported_travels(bare, case):  # no
 
 @pytest.mark.parametrize(
     "first",
-    ["import work", "import both", "import both, rules; rules.LOG.warning(''); ~rules.Flag.A"],
+    ["import work", "import both", "import both, rules; rules.LOG.warning('')"],
 )
-def test_what_imports_have_done_before_allback_ships_no_job(first):
+def test_what_imports_have_done_before_allback_needs_no_shipping(first):
     put({"tools/__init__.py": "", "tools/part.py": ""})
     first = f"import tools; import tools.part; {first}"
     plugin = "import rules\nrules.add(1)\nrules.Rule.DEPTH = 3"
-    put({"rules.py": RULES, "plugin.py": plugin, "both.py": "import rules, plugin"})
+    staying = "    __stays_behind__ = 'PID', 'OWN', 'RANDOM', 'THREADS'"
+    put({"rules.py": RULES + staying, "plugin.py": plugin, "both.py": "import rules, plugin"})
     put({"work.py": "import rules, both, tools\n" + task("return len(rules.ALL)")})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         code = f"{first}\nimport allback, work\n"
@@ -567,7 +597,7 @@ def test_what_imports_have_done_before_allback_ships_no_job(first):
 @pytest.mark.parametrize(
     "first", ["import rules; rules.N = 1000", "import work; rules = work.rules"]
 )
-def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F811
+def test_a_change_travels_whatever_was_imported_first(bare, first):
     put({"rules.py": "N = 2", "work.py": "import rules\n" + task("pass", "other")})
     code = f"{first}\nimport allback\nrules.N = 1000\n{task('return rules.N')}"
     assert (
@@ -583,7 +613,7 @@ def test_a_change_travels_whatever_was_imported_first(bare, first):  # noqa: F81
         "import allback, importlib, rules; rules.OWN = rules.Engine(); importlib.reload(rules)",
     ],
 )
-def test_an_object_that_no_import_has_made_travels_whole(bare, start):  # noqa: F811
+def test_an_object_that_no_import_has_made_travels_whole(bare, start):
     rules = """
         class Engine: n = 2
         _engine = None
@@ -598,30 +628,30 @@ def test_an_object_that_no_import_has_made_travels_whole(bare, start):  # noqa: 
     assert output("-c", code, env=join_env(bare)) == "1000"
 
 
-def test_a_change_travels_from_a_program_that_is_read_from_a_pipe(bare):  # noqa: F811
+def test_a_change_travels_from_a_program_that_is_read_from_a_pipe(bare):
     put({"rules.py": "N = 2"})
     code = f"import allback, rules\nrules.N = 1000\n{task('return rules.N')}"
     code += "print(*allback.Client().run(solve).results)"
     assert output("-", input=code, env=join_env(bare)) == "1000"
 
 
-def test_a_change_that_cannot_travel_is_refused(bare):  # noqa: F811
+def test_a_change_that_cannot_travel_is_refused(bare):
     put({"rules.py": "N = 2"})
     code = "import rules\nrules.N = (n for n in [1])\ndef answer(): return type(rules.N).__name__"
-    assert "`rules.N` has changed" in client(bare, code + END)
+    assert "`rules.N` has a generator" in client(bare, code + END)
 
 
-def test_a_copy_does_not_travel_without_the_pool_that_has_its_original(bare):  # noqa: F811
+def test_a_copy_does_not_travel_without_the_pool_that_has_its_original(bare):
     put({"rules.py": "class Term: pass\nPOOL = [Term(), (n for n in ())]"})
     code = "import rules\nP = rules.POOL[0]\ndef answer(): return P in rules.POOL"
-    assert "`rules.POOL` shares an object" in client(bare, code + END)
+    assert client(bare, code + END) == "True"
 
 
 @pytest.mark.parametrize("is_in_file", [True, False])
 @pytest.mark.parametrize(
-    ("call", "name"), [("use('')", "BASE"), ("ENGINE.use('')", "ENGINE.base"), ("keep()", "keep")]
+    ("call", "name"), [("use('')", "BASE"), ("ENGINE.use('')", "ENGINE"), ("keep()", "keep")]
 )
-def test_a_change_that_cannot_travel_is_refused_whoever_has_made_it(call, name, is_in_file, bare):  # noqa: F811
+def test_a_change_that_cannot_travel_is_refused_whoever_has_made_it(call, name, is_in_file, bare):
     rules = """
         import sqlite3
         BASE = None
@@ -633,7 +663,8 @@ def test_a_change_that_cannot_travel_is_refused_whoever_has_made_it(call, name, 
         ENGINE = Engine()
         keep = (lambda kept: lambda: kept.append(sqlite3.connect("")))([])
     """
-    solve = task("return rules.BASE is None")
+    kept = "rules.keep.__closure__[0].cell_contents"
+    solve = task(f"return not any([rules.BASE, *vars(rules.ENGINE).values(), *{kept}])")
     put({"rules.py": rules, "work.py": "import rules\n" + solve})
     code = f"""
 import rules
@@ -641,29 +672,35 @@ import rules
 rules.{call}
 try: print(*client.run(solve).results)
 except allback.AllbackError as error:
-    print(advice := str(error).split("`")[3])
+    print(advice := str(error).split("`")[-2])
     exec(advice)
     print(*client.run(solve).results)
 """
     assert client(bare, code) == f"rules.__stays_behind__ = [{name!r}]\nTrue"
 
 
-def test_a_task_in_a_file_is_shipped_if_a_notebook_has_changed_its_modules():
-    body = "return K + len(rules.ALL), 'allback-program-' in __file__"
-    put({"rules.py": RULES, "work.py": "import rules\nrules.add(1)\nK = 2\n" + task(body)})
+def test_a_task_in_a_file_gets_a_notebooks_changes_or_is_refused():
+    body = "return K + len(rules.ALL)"
+    staying = ["PID", "OWN", "RANDOM", "THREADS"]
+    put(
+        {
+            "rules.py": f"{RULES}    __stays_behind__ = {staying}",
+            "work.py": "import rules\nrules.add(1)\nK = 2\n" + task(body),
+        }
+    )
     code = """
         import work
         for change in "pass", "work.rules.square(2)", "work.K = 1000":
             exec(change)
-            try: print(*client.run(work.solve).results[0])
-            except allback.AllbackError as error: print("has changed" in str(error))
+            try: print(*client.run(work.solve).results)
+            except allback.AllbackError as error: print("differs from" in str(error))
     """
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        assert client(cluster, code).split("\n") == ["3 False", "3 True", "1001 True"]
-        assert client(cluster, code, ship=False).split("\n") == ["3 False", "True", "True"]
-        code = code.replace("import work", "import work; work.rules.__stays_behind__ = %s")
-        code %= ["CALLS", "MEMO"]
-        assert client(cluster, code, ship=False).split("\n") == ["3 False", "3 False", "True"]
+        assert client(cluster, code).split("\n") == ["3", "3", "1001"]
+        assert client(cluster, code, ship=False).split("\n") == ["3", "True", "True"]
+    put({"rules.py": f"{RULES}    __stays_behind__ = {[*staying, 'CALLS', 'MEMO']}"})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, code, ship=False).split("\n") == ["3", "3", "True"]
 
 
 @pytest.mark.parametrize(
@@ -683,7 +720,7 @@ def test_a_job_need_not_be_shipped_for_what_its_own_imports_do(imports, expected
     put({"work.py": "import plugin\n" + adds + task("return len(rules.ALL)")})
     code = f"""{imports}
 try: print(*allback.Client(ship=False).run(work.solve).results)
-except allback.AllbackError as error: print("refused" if "has changed" in str(error) else error)
+except allback.AllbackError as error: print("refused" if " differ" in str(error) else error)
 """
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         assert output("-c", code, env=join_env(cluster)) == expected
@@ -698,7 +735,7 @@ except allback.AllbackError as error: print("refused" if "has changed" in str(er
     ],
     ids=["dataclass", "slots", "nested"],
 )
-def test_a_notebook_can_read_results_of_its_own_classes(bare, proof):  # noqa: F811
+def test_a_notebook_can_read_results_of_its_own_classes(bare, proof):
     code = f"{START}{proof}\nONE = Proof(1)\n{task('return Proof(6 + ONE.steps)')}"
     assert client(bare, code + "print(client.run(solve).results[0].steps)") == "7"
 
@@ -711,7 +748,7 @@ def test_a_notebook_can_read_results_of_its_own_classes(bare, proof):  # noqa: F
     ],
     ids=["deep", "metaclass"],
 )
-def test_no_value_harms_the_import_of_its_module(bare, rules):  # noqa: F811
+def test_no_value_harms_the_import_of_its_module(bare, rules):
     put({"rules.py": f"import sys\nN = 2\n{rules}\nLIMIT = sys.getrecursionlimit()"})
     code = "import rules, sys\nrules.N = 3\nassert sys.getrecursionlimit() == rules.LIMIT\n"
     assert client(bare, code + "def answer(): return rules.N" + END) == "True"
@@ -803,21 +840,19 @@ MEMOS = """
 
 @pytest.mark.parametrize("setting", ["", "rules.N = 3"])
 @pytest.mark.parametrize("is_in_file", [True, False])
-def test_a_memo_that_stays_behind_neither_ships_a_job_nor_makes_it_another(is_in_file, setting):
-    solve = task("return all(rules.memos(3)), 'allback-program-' in __file__")
+def test_a_memo_that_stays_behind_does_not_make_a_job_another(bare, is_in_file, setting):
+    solve = task("return all(rules.memos(3))")
     put({"rules.py": MEMOS, "work.py": "import rules\n" + solve})
     code = f"""
 import rules
-{"from work import solve" if is_in_file else task("return all(rules.memos(3)), None")}
+{"from work import solve" if is_in_file else solve}
 {setting}
 rules.__stays_behind__ = "A", "B", "c", "d", "_pid"
 for n in 5, 50:
     rules.memos(n)
-    print(*client.submit("job", solve).results())
+    print(*client.submit("memo {is_in_file} {setting}", solve).results())
 """
-    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        expected = f"(True, {bool(setting) if is_in_file else None})"
-        assert client(cluster, code).split("\n") == [expected] * 2
+    assert client(bare, code).split() == ["True"] * 2
 
 
 @pytest.mark.parametrize(
@@ -844,7 +879,7 @@ for n in 5, 50:
         ("memos(50)", "memos(60)[:-1]"),
     ],
 )
-def test_what_only_looks_like_a_memo_travels(bare, change, answer):  # noqa: F811
+def test_what_only_looks_like_a_memo_travels(bare, change, answer):
     put({"rules.py": MEMOS})
     code = f"import rules\nrules.{change}\ndef answer(): return rules.{answer}"
     assert client(bare, code + END) == "True"
@@ -909,11 +944,11 @@ SEEDED = [
         ),
     ],
 )
-def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generator, change):  # noqa: F811
+def test_a_seeded_generator_that_the_notebook_has_changed_is_named(bare, generator, change):
     put({"rules.py": GENERATORS % (generator, generator)})
     answer = "rules.G.random(), rules.draw(), G.random(), rules.KEPT[0].random()"
     code = f"import rules\nfrom rules import G\n{change}\ndef answer(): return {answer}"
-    assert client(bare, code + END) == "True"
+    assert "`rules.G` has " in client(bare, code + END)
 
 
 @pytest.mark.parametrize(
@@ -944,7 +979,7 @@ def test_a_seeded_generator_goes_on_where_the_notebook_has_left_it(bare, generat
     ],
 )
 def test_workers_do_not_draw_alike_from_a_generator_that_nobody_has_seeded(
-    bare,  # noqa: F811
+    bare,
     start,
     generator,
     change,
@@ -955,17 +990,20 @@ import allback, rules
 {change}
 rules.draw(), rules.KEPT[0].random()
 {task("return rules.G.random(), rules.KEPT[0].random()")}
+try: allback.Client().run(solve)
+except allback.JobFailed as error: print("__stays_behind__" in str(error))
+rules.__stays_behind__ = "G", "KEPT"
 [drawn], here = allback.Client().run(solve).results, (rules.G.random(), rules.KEPT[0].random())
 print(len({{*drawn, *here}}))
 """
-    assert output("-c", code, env=join_env(bare)) == "4"
+    assert output("-c", code, env=join_env(bare)) == "True\n4"
 
 
 @pytest.mark.parametrize("seed", ["3**70", "int.from_bytes(b'a long text' * 3)"])
-def test_draws_from_a_long_seed_that_no_text_has_go_on(bare, seed):  # noqa: F811
+def test_draws_from_a_long_seed_that_no_text_has_do_not_stay_behind(bare, seed):
     put({"rules.py": GENERATORS % (f"np.random.default_rng({seed})", "")})
     code = "import rules\nrules.draw()\ndef answer(): return rules.G.random(), rules.draw()"
-    assert client(bare, code + END) == "True"
+    assert "`rules.G` has a numpy.Generator" in client(bare, code + END)
 
 
 def test_a_prompt_makes_no_copies_of_much_data_from_the_system():
@@ -978,10 +1016,11 @@ print(tracemalloc.get_traced_memory()[1] // 10**7)
     assert output("-c", code) == "1"
 
 
-def test_draws_from_an_unseeded_generator_do_not_make_a_job_another(bare):  # noqa: F811
+def test_draws_from_an_unseeded_generator_do_not_make_a_job_another(bare):
     put({"rules.py": GENERATORS % ("np.random.default_rng()", "random.Random()")})
     code = f"""
 import rules
+rules.__stays_behind__ = "G"
 {task("return rules.draw()")}
 for _ in range(2):
     rules.draw(), rules.KEPT[0].random(), rules.random.random()
@@ -990,49 +1029,62 @@ for _ in range(2):
     assert client(bare, code) == "done\ndone"
 
 
-def test_a_seed_that_cannot_be_told_from_draws_fails_the_job(bare):  # noqa: F811
+def test_a_seed_that_cannot_be_told_from_draws_fails_the_job(bare):
     put({"rules.py": GENERATORS % ("np.random.RandomState(os.getpid())", "")})
     code = "import rules\nrules.G.seed(5)\ndef answer(): return rules.draw()"
-    assert "each import seeds `rules.G` in another way" in client(bare, code + END)
+    assert "`rules.G` has another value at each import" in client(bare, code + END)
 
 
 @pytest.mark.parametrize(
     ("start", "answer", "expected"),
     [
-        ("import allback, rules", "rules.ask()", "True"),
-        ("import allback, base, rules", "rules.ask()", "True"),
-        ("import allback, rules, later", "later.rules.ask()", "True"),
-        ("import rules, allback", "rules.ask()", "True"),
-        ("import allback, rules, base", "base.BASE is None", "`base.BASE` has changed"),
-        ("import allback, base, rules", "base.BASE is None", "`base.BASE` has changed"),
-        ("import rules, base, allback", "base.BASE is None", "`base.BASE` has changed"),
+        ("import allback, rules", "rules.ask()", "`base.BASE` has"),
+        ("import allback, base, rules", "rules.ask()", "`base.BASE` has"),
+        ("import allback, rules, later", "later.rules.ask()", "`base.BASE` has"),
+        ("import rules, allback", "rules.ask()", "`base.BASE` has"),
+        ("import allback, rules, base", "base.BASE is None", "True"),
+        ("import allback, base, rules", "base.BASE is None", "True"),
+        ("import rules, base, allback", "base.BASE is None", "True"),
         ("import allback, base, rules; base.use(); base.use()", "rules.ask()", "`base.BASE` has"),
     ],
 )
-def test_a_connection_that_the_jobs_own_imports_open_need_not_travel(bare, start, answer, expected):  # noqa: F811
+def test_a_connection_that_the_jobs_own_imports_open_fails_only_those_that_use_it(
+    bare, start, answer, expected
+):
     base = "import sqlite3\nBASE = None\ndef use():\n global BASE\n BASE = sqlite3.connect('')"
     rules = "import base\nbase.use()\ndef ask(): return base.BASE.execute('select 7').fetchone()"
     put({"base.py": base, "rules.py": rules, "later.py": "import rules"})
     code = f"{start}\nclient = allback.Client()\ndef answer(): return {answer}{END}"
-    assert output("-c", code, env=join_env(bare)).startswith(expected)
+    expect(output("-c", code, env=join_env(bare)), expected)
+    code = code.replace("client =", "rules.base.__stays_behind__ = 'BASE'; client =")
+    assert output("-c", code, env=join_env(bare)) == "True"
 
 
 @pytest.mark.parametrize("answer", ["G.random()", "G.random(), rules.draw()"])
 @pytest.mark.parametrize("later", ["", "G.random()"])
 @pytest.mark.parametrize("generator", SEEDED)
-def test_a_generator_that_was_drawn_from_before_allback_goes_on(bare, generator, later, answer):  # noqa: F811
+def test_a_generator_that_was_drawn_from_before_allback_is_named(bare, generator, later, answer):
     put({"rules.py": GENERATORS % (generator, "")})
     code = (
         "import rules\nfrom rules import G\nG.random()\nimport allback\nclient = allback.Client()"
     )
     code += f"\n{later}\ndef answer(): return {answer}{END}"
-    assert output("-c", code, env=join_env(bare)) == "True"
+    assert "`rules.G` has a " in output("-c", code, env=join_env(bare))
 
 
-def test_a_generator_of_the_users_own_class_goes_on(bare):  # noqa: F811
+def test_a_generator_of_the_users_own_class_is_named(bare):
     dice = "import random\nclass Dice(random.Random):\n def __init__(self, n): super().__init__(n)"
     put({"rules.py": dice + "\nG = Dice(1)"})
     code = "import rules\nrules.G.random()\ndef answer(): return rules.G.random()"
+    assert "`rules.G` has a rules.Dice" in client(bare, code + END)
+
+
+@pytest.mark.parametrize("generator", SEEDED)
+def test_a_generator_that_is_as_its_import_has_seeded_it_is_kept(bare, generator):
+    put({"rules.py": GENERATORS % (generator, generator)})
+    code = (
+        "import rules\ndef answer(): return rules.G.random(), rules.draw(), rules.KEPT[0].random()"
+    )
     assert client(bare, code + END) == "True"
 
 

@@ -77,7 +77,7 @@ def test_closing_a_client_cancels_a_run_on_another_thread(cluster, tmp_path):
         with pytest.raises(allback.AllbackError):
             other.run(tasks.until_cancelled, tmp_path / "note")
 
-    with allback.Client(cluster.join, credentials=cluster.dir / "credentials") as other:
+    with allback.Client(cluster.join, credentials=cluster.dir / "credentials", ship=False) as other:
         thread = threading.Thread(target=run)
         thread.start()
         within(30, (tmp_path / "note").exists)
@@ -149,25 +149,6 @@ def test_an_oversized_spawn_in_a_scope_raises_at_the_call(bare):  # noqa: F811
     """
     put({"work.py": work})
     assert client(bare, "import work; print(*client.run(work.solve).results)") == "caught"
-
-
-@pytest.mark.parametrize(
-    "code",
-    [
-        "with mock.patch('builtins.open', mock.mock_open(read_data='text')): import rules",
-        "r, w = os.pipe(); os.write(w, b'N = 1'); os.close(w); load(f'/dev/fd/{r}').N",
-        "loader = weakref.ref(load('rules.py').__loader__); del sys.modules['it']; assert not loader()",
-        "import _allback_early; importlib.reload(_allback_early); import rules",
-    ],
-    ids=["mock", "pipe", "leak", "reload"],
-)
-def test_the_hook_harms_no_program_that_does_without_allback(code):
-    put({"rules.py": "N = 1"})
-    start = "import importlib.machinery, os, sys, weakref; from unittest import mock\n"
-    start += (
-        "def load(path): return importlib.machinery.SourceFileLoader('it', path).load_module()\n"
-    )
-    output("-Bc", start + code)
 
 
 def test_a_run_that_any_exception_ends_leaves_no_job(bare):  # noqa: F811

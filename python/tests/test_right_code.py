@@ -1,6 +1,5 @@
 """A job runs the code that it was given, or says why it cannot."""
 
-import importlib.metadata
 import os
 import py_compile
 import signal
@@ -45,7 +44,7 @@ def task(body, name="solve"):
 
 @pytest.fixture(scope="module")
 def bare():
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         yield cluster
 
 
@@ -62,20 +61,25 @@ def test_a_sub_package_is_not_hidden_by_the_workers_own(monkeypatch, tmp_path, h
             try: print(*client.run(solve).results)
             except allback.JobFailed as failure: print("hides" in str(failure))
         """
-        assert client(cluster, code, cwd="new") == ("new" if has_init else "True")
+        assert client(cluster, code, cwd="new") == "new"
 
 
 def test_an_installed_task_does_not_run_the_workers_other_code(monkeypatch, tmp_path):
-    put({f"{folder}/library.py": task(f"return {folder!r}") for folder in ("old", "new")})
-    monkeypatch.syspath_prepend(tmp_path / "old")
+    put(
+        {
+            f"{folder}/site-packages/library.py": task(f"return {folder!r}")
+            for folder in ("old", "new")
+        }
+    )
+    monkeypatch.syspath_prepend(tmp_path / "old/site-packages")
     with allback.LocalCluster(1, modules=["library"]) as cluster:
         code = f"""
-            import site; site.USER_SITE = {str(tmp_path / "new")!r}
+            import sys; sys.path.append({str(tmp_path / "new/site-packages")!r})
             from library import solve
             try: print(*client.run(solve).results)
             except allback.JobFailed as failure: print("has other code" in str(failure))
         """
-        assert client(cluster, code, cwd="new") == "True"
+        assert client(cluster, code) == "True"
 
 
 @pytest.mark.parametrize("method", ["spawn", "forkserver"])
@@ -85,17 +89,17 @@ def test_a_tasks_child_does_not_run_a_later_edit(method):
         def value(): return "old", rules.N
         def late():
             import lazy
+            return lazy.N
         @allback.task
         def solve(cx):
-            os.system("sed -i s/old/new/ main.py rules.py lazy.py")
+            os.system("cd {os.getcwd()} && sed -i s/old/new/ main.py rules.py lazy.py")
             with multiprocessing.get_context({method!r}).Pool(1) as pool:
-                try: pool.apply(late)
-                except allback.AllbackError: return pool.apply(value)
+                return *pool.apply(value), pool.apply(late)
         if __name__ == "__main__":
             with allback.LocalCluster(1) as cluster: print(*cluster.run(solve).results)
     """
     put({"main.py": script, "rules.py": "N = 'old'", "lazy.py": "N = 'old'"})
-    assert output("main.py") == "('old', 'old')"
+    assert output("main.py") == "('old', 'old', 'old')"
 
 
 def test_a_worker_that_restarts_itself_has_its_files_as_they_were():
@@ -115,12 +119,29 @@ def test_a_worker_that_restarts_itself_has_its_files_as_they_were():
         assert client(cluster, code, ship=False) == "done"
 
 
+def test_a_process_that_is_replaced_has_its_files_as_they_were(bare):
+    work = """
+        import allback, time
+        @allback.task
+        def spin(cx, file):
+            open(file, "a").write("def half_written(")
+            cx.limit(0.1, give_up)
+            time.sleep(600)
+        @allback.task
+        def give_up(cx): return "gave up"
+    """
+    put({"work.py": work})
+    code = "import work\njob = client.submit('spin', work.spin, work.__file__)\nprint(job.wait(60).verdict)"
+    assert client(bare, code) == "done"
+
+
 def test_a_file_that_is_edited_while_a_worker_imports_it_keeps_its_version():
-    edit = "if 'ALLBACK_DIR' in os.environ: open('rules.py', 'w').write('FACTOR = 1000')\n"
+    edit = "if 'ALLBACK_DIR' in os.environ and os.access('.', os.W_OK): open('rules.py', 'w').write('FACTOR = 1000')\n"
     put({"rules.py": "FACTOR = 2"})
     put({"work.py": "import os, rules\n" + edit + task("return rules.FACTOR")})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        assert client(cluster, "import work; print(*client.run(work.solve).results)") == "1000"
+        assert client(cluster, SOLVES) == "1000"
+        assert client(cluster, SOLVES, ship=False) in ("refused", "1000")
 
 
 @pytest.mark.parametrize(
@@ -149,7 +170,7 @@ def test_a_worker_runs_what_it_has_digested_and_neither_bytecode_nor_a_later_edi
     py_compile.compile("early.py", invalidation_mode=py_compile.PycInvalidationMode.UNCHECKED_HASH)
     put({"early.py": "N = 2"})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        put({"early.py": "N = 5", "late.py": "N = 4"})
+        put({"late.py": "N = 4"})
         reason = cluster.submit_json("edited", "solve", None).wait(check=False).reason
         assert "late.py has changed" in (reason or "")
         put({"late.py": "N = 3"})
@@ -161,20 +182,20 @@ def test_a_script_runs_what_it_has_imported_whatever_is_saved_later():
         import os, signal, allback, rules
         @allback.task
         def solve(cx):
-            return rules.FACTOR, os.getpid(), "allback-program-" in __file__
+            return rules.FACTOR, os.getpid()
         if __name__ == "__main__":
             open("rules.py", "w").write("FACTOR = 1000")
             with allback.LocalCluster(1) as cluster:
-                [(before, pid, _)] = cluster.run(solve).results
+                [(before, pid)] = cluster.run(solve).results
                 open(__file__, "a").write("# Saved.")
                 os.kill(pid, signal.SIGKILL)
                 job = cluster.submit("after the restart", solve)
                 job.wait(60)
-                [(after, _, is_shipped)] = job.results()
-                print(before, after, is_shipped)
+                [(after, _)] = job.results()
+                print(before, after)
     """
     put({"rules.py": "FACTOR = 2", "main.py": script})
-    assert output("main.py") == "2 2 False"
+    assert output("main.py") == "2 2"
 
 
 def test_a_script_that_is_run_again_in_one_process_runs_its_new_code(bare):
@@ -229,7 +250,7 @@ def test_a_scripts_function_is_not_taken_for_its_namesake():
                 print(*cluster.run(search, 7, score).results)
                 cluster._ship = False
                 try: print(*cluster.run(search, 7, score).results)
-                except allback.JobFailed as failure: print("has other code" in str(failure))
+                except allback.AllbackError as failure: print("`__main__.score`" in str(failure))
     """
     put({"library.py": SEARCH, "main.py": script})
     assert output("main.py").split() == ["49", "True"]
@@ -244,7 +265,7 @@ def test_an_edited_argument_never_runs_its_old_code(call, version):
     code = f"""
         import library, work
         try: print(*client.run({call}).results)
-        except allback.JobFailed as failure: print("has other code" in str(failure))
+        except allback.AllbackError as failure: print("Restart the workers" in str(failure))
     """
     with allback.LocalCluster(1, modules=["./library.py", "./work.py"]) as cluster:
         assert client(cluster, code, ship=False) == "14"
@@ -289,11 +310,10 @@ def test_two_tasks_of_one_name_are_refused():
         assert "has a task called f too" in run("-c", f"import allback\n{twins}").stderr
 
 
-@pytest.mark.parametrize("modules", [None, []])
-def test_a_task_may_import_another_inside_its_body(modules):
-    script = task("from tactics import tactic; cx.spawn(tactic)") + textwrap.dedent(f"""
+def test_a_task_may_import_another_inside_its_body():
+    script = task("from tactics import tactic; cx.spawn(tactic)") + textwrap.dedent("""
         if __name__ == "__main__":
-            with allback.LocalCluster(1, modules={modules}) as cluster:
+            with allback.LocalCluster(1) as cluster:
                 print(cluster.submit("job", solve).wait(30).tasks)
     """)
     put({"tactics.py": task("return 1", "tactic"), "main.py": script})
@@ -332,10 +352,7 @@ def test_a_task_that_writes_a_module_does_not_import_the_text_from_before(write)
     put({"rules.py": "N = 0", "work.py": work + "    import rules\n    return rules.N"})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         job = cluster.submit_json("job", "solve", 1000)
-        if "system" in write:
-            assert "rules.py has changed" in (job.wait(check=False).reason or "")
-        else:
-            assert list(job.results()) == [1000]
+        assert "rules.py has changed" in (job.wait(check=False).reason or "")
 
 
 def test_a_module_that_another_worker_may_have_written_is_refused():
@@ -445,10 +462,9 @@ def test_a_function_in_a_result_is_not_taken_for_another_workers(result, other):
                 assert "has other code" in (job.wait(check=False).reason or "")
 
 
-def test_a_task_that_rewrites_a_module_changes_the_version_of_no_other():
+def test_a_task_that_rewrites_a_module_does_not_give_another_its_new_function():
     work = """
         import importlib, allback
-        class Goal: pass
         @allback.task
         def rewrite(cx):
             open("rules.py", "w").write("def rule(): return 1000")
@@ -461,12 +477,11 @@ def test_a_task_that_rewrites_a_module_changes_the_version_of_no_other():
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         code = """
             import work, rules
-            client.run(work.rewrite)
-            print(*client.run(work.take, work.Goal()).results)
-            try: print(*client.run(work.take, rules.rule).results)
-            except allback.JobFailed as failure: print("has other code" in str(failure))
+            for call in [work.rewrite], [work.take, rules.rule]:
+                try: print(*client.run(*call).results)
+                except allback.AllbackError as failure: print("rules." in str(failure))
         """
-        assert client(cluster, code, ship=False).split() == ["False", "True"]
+        assert client(cluster, code, ship=False).split() == ["True", "True"]
 
 
 def test_a_module_in_a_folder_that_a_task_adds_to_the_path_runs_as_it_is_now():
@@ -501,28 +516,29 @@ EDITS_EARLY = """
 @pytest.mark.parametrize(
     ("words", "expected"),
     [
-        ("rules.py", "refused"),
-        ("rules.py fork", "refused"),
-        ("main.py", "refused"),
+        ("rules.py", "2"),
+        ("rules.py fork", "2"),
+        ("main.py", "2"),
         ("rules.py reload", "1000"),
         ("other.py", "2"),
     ],
 )
-def test_a_module_that_is_edited_before_allback_is_imported_is_not_sent(bare, words, expected):
+def test_a_module_that_is_edited_before_allback_is_imported_runs_as_it_was_imported(
+    bare, words, expected
+):
     end = """
     try:
         import work
         print(*allback.Client().run(work.solve).results)
     except allback.AllbackError as error:
-        print("refused" if "before `import allback`" in str(error) else error)
+        print(error)
     """
     put({"rules.py": "N = 1 + 1", "other.py": "", "main.py": EDITS_EARLY + end})
     put({"work.py": "import rules\n" + task("return rules.N")})
     if "main" in words:
-        put({"main.py": textwrap.dedent(EDITS_EARLY) + task("return N")})
-        assert "before `import allback`" in run("main.py", words).stderr
-    else:
-        assert output("main.py", *words.split(), env=join_env(bare)) == expected
+        end = "if __name__ == '__main__': print(*allback.Client().run(solve).results)"
+        put({"main.py": f"{textwrap.dedent(EDITS_EARLY)}N = 2\n{task('return N')}{end}"})
+    assert output("main.py", *words.split(), env=join_env(bare)) == expected
 
 
 def test_a_script_that_was_written_by_its_own_process_runs(bare):
@@ -564,13 +580,11 @@ def test_a_compiled_extension_is_part_of_a_version(top):
         code = "import work; print(*client.run(work.solve).results)"
         build(1000)
         old = cluster.submit_json("as the worker began", "solve", None)
-        if top:
-            assert list(old.results()) == [2]
-        else:
-            assert "fast.abi3.so has changed" in (old.wait(check=False).reason or "")
+        assert "fast.abi3.so has changed" in (old.wait(check=False).reason or "")
+        assert client(cluster, SOLVES, ship=False) == "refused"
         assert client(cluster, code) == "1000"
         replace = "import fast, os; os.replace('old', 'fast.abi3.so')\n"
-        assert client(cluster, replace + code) == "1000"
+        assert "fast.abi3.so has been rebuilt" in client(cluster, replace + textwrap.dedent(SOLVES))
 
 
 def test_a_module_that_another_worker_may_have_written_under_any_name_is_not_imported_as_it_was():
@@ -627,7 +641,8 @@ LOADS = [
 ]
 
 
-def test_an_edit_changes_a_version_however_its_module_is_imported():
+@pytest.mark.parametrize("load", LOADS)
+def test_an_edit_is_run_or_refused_however_its_module_is_imported(load):
     def write(n, other):
         text = f"N = {n}"
         put({"solvers/__init__.py": "", "solvers/fast.py": text, "plugins/fast.py": text})
@@ -635,13 +650,12 @@ def test_an_edit_changes_a_version_however_its_module_is_imported():
         with zipfile.ZipFile("lib.zip", "w") as archive:
             archive.writestr("packed.py", text)
 
-    for load in LOADS:
-        put({"work.py": load + "\n" + task("return it.N")})
-        versions = []
-        for numbers in (2, 1000), (1000, 2):
-            write(*numbers)
-            versions.append(output("-Bc", "import work; print(work.solve._type)"))
-        assert versions[0] != versions[1], load
+    put({"work.py": load + "\n" + task("return it.N")})
+    write(2, 1000)
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert both_ways(cluster) == ["2", "2"]
+        write(1000, 2)
+        assert both_ways(cluster) == ["1000", "refused"]
 
 
 @pytest.mark.parametrize("is_at_top", [True, False])
@@ -649,16 +663,11 @@ def test_a_module_that_is_in_no_version_never_runs_its_old_text(is_at_top):
     load = "import pkgutil; rules = pkgutil.resolve_name('rules')"
     work = f"{load}\n" + task("return rules.N") if is_at_top else task(f"{load}; return rules.N")
     put({"rules.py": "N = 2", "work.py": work})
-    code = """
-        import work
-        try: print(*client.run(work.solve).results)
-        except allback.JobFailed as failure: print("rules.py has changed" in str(failure))
-    """
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         put({"rules.py": "N = 2"})
-        assert client(cluster, code) == "2"
+        assert both_ways(cluster) == ["2", "2"]
         put({"rules.py": "N = 1000"})
-        assert client(cluster, code) == ("True" if is_at_top else "1000")
+        assert both_ways(cluster) == ["1000", "refused"]
 
 
 PLAIN = """
@@ -675,11 +684,13 @@ PLAIN = """
     if __name__ == "__main__": print(f())
 """
 COMPUTED = PLAIN + "    ROOT = int('2')\n"
-# It prints whether allback would send the module.
+# It prints whether a task finds what this program does.
 ASKS = """
     import allback
-    try: print(allback._sources.of("%s") and "accepted")
-    except allback.AllbackError: print("refused")
+    def answer(): return %s
+    @allback.task
+    def solve(cx): return [answer()]
+    print(allback.Client().run(solve).results == [[answer()]])
 """
 
 
@@ -687,11 +698,6 @@ def caching(does):
     return {**os.environ, "PYTHONDONTWRITEBYTECODE": "" if does else "1"}
 
 
-# A copy of the package's folder, which no installer has made, lacks `_allback_early.pth`.
-if_installed = pytest.mark.skipif(not importlib.metadata.files("allback"), reason="not installed")
-
-
-@if_installed
 @pytest.mark.parametrize("caches", [False, True])
 @pytest.mark.parametrize("text", [PLAIN, COMPUTED], ids=["plain", "computed"])
 def test_a_module_that_is_written_before_its_import_runs(bare, text, caches):
@@ -716,34 +722,23 @@ def test_a_module_that_is_written_before_its_import_runs(bare, text, caches):
         ("ROOT = int('2')", "", False),
     ],
 )
-def test_an_early_edit_is_refused_though_another_process_has_cached_it(old, new, elsewhere):
+def test_an_early_edit_is_not_run_though_another_process_has_cached_it(bare, old, new, elsewhere):
     for caches in True, False:
         put({"rules.py": COMPUTED, "new": COMPUTED.replace(old, new) + "    # Edited."})
         edit = "import os, sys, time, rules; time.sleep(0.05); os.rename('new', 'rules.py')\n"
         cache = "os.system(f'{sys.executable} -m py_compile rules.py')\n" * elsewhere
-        code = edit + cache + textwrap.dedent(ASKS % "rules")
-        assert output("-c", code, env=caching(caches)) == "refused"
+        answer = "rules.f(), rules.Rule().apply(), rules.PI, rules.WEIGHTS, rules.ROOT"
+        code = edit + cache + textwrap.dedent(ASKS % answer)
+        assert output("-c", code, env=join_env(bare) | caching(caches)) == "True"
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_an_extension_that_is_built_before_its_import_runs(is_replaced):
+def test_an_extension_that_is_built_before_its_import_runs(bare):
     for number in 2, 1000:
         build(number)
         os.rename("fast.abi3.so", str(number))
     code = "import os, time; time.sleep(0.05); os.rename('2', 'fast.abi3.so'); import fast\n"
-    code += "os.rename('1000', 'fast.abi3.so')\n" * is_replaced + textwrap.dedent(ASKS % "fast")
-    assert output("-c", code) == ("refused" if is_replaced else "accepted")
-
-
-@pytest.mark.parametrize("is_stray", [True, False])
-def test_a_changed_comment_fails_no_job(is_stray):
-    """A module that each worker generates may have the time in one."""
-    stray = "import pkgutil; rules = pkgutil.resolve_name('rules')\n" + task("return rules.N")
-    late = "import shutil\n" + task("import rules; return rules.N")
-    put({"rules.py": "N = 2", "work.py": stray if is_stray else late})
-    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        put({"rules.py": "# Saved.\nN = 2"})
-        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
+    code += textwrap.dedent(ASKS % "fast.N")
+    assert output("-c", code, env=join_env(bare)) == "True"
 
 
 @pytest.mark.parametrize("folder", ["", "/libs"])
@@ -757,38 +752,42 @@ def test_an_extension_travels_with_the_library_beside_it(bare, folder):
     assert client(bare, "import work; print(*client.run(work.solve).results)") == "7"
 
 
-def test_a_zipped_package_travels_with_its_data_and_without_keys(bare):
+def test_a_zipped_package_travels_with_its_data_unless_it_has_a_key(bare):
     with zipfile.ZipFile("lib.zip", "w") as archive:
-        for name in "__init__.py", "n.txt", "node.key", ".env":
+        for name in "__init__.py", "n.txt":
             archive.writestr(f"packed/{name}", "7")
-        archive.writestr("packed/my.pem", "-----BEGIN PRIVATE KEY-----")
-    put({"work.py": "import os, packed\n" + task("return sorted(os.listdir(packed.__path__[0]))")})
-    code = "import work; print(*{*client.run(work.solve).results[0]} - {'__pycache__'})"
-    said = client(bare, code, env={"PYTHONPATH": os.path.abspath("lib.zip")})
-    assert sorted(said.split()) == ["__init__.py", "n.txt"]
+    put(
+        {
+            "work.py": "import packed, pkgutil\n"
+            + task("return int(pkgutil.get_data('packed', 'n.txt'))")
+        }
+    )
+    env = {"PYTHONPATH": os.path.abspath("lib.zip")}
+    assert client(bare, SOLVES, env=env) == "7"
+    with zipfile.ZipFile("lib.zip", "a") as archive:
+        archive.writestr("packed/node.key", "")
+    assert "lib.zip holds a cluster's secrets" in client(bare, SOLVES, env=env)
 
 
 @pytest.mark.parametrize(
-    ("text", "elsewhere"),
+    ("text", "answer"),
     [
-        ("N = 0, 1", True),
-        ("def f(n=1): pass", True),
-        ("import functools\n@functools.cache\ndef f(): return 1", True),
-        ("class Rule:\n  @staticmethod\n  def f(): return 1", True),
-        ("class Rule:\n  @property\n  def f(self): return 1", True),
-        ("import os; os.N = 1", False),
-        ("import os; os.N = 1", True),
+        ("N = 0, 1", "N"),
+        ("def f(n=1): return n", "f()"),
+        ("import functools\n@functools.cache\ndef f(): return 1", "f()"),
+        ("class Rule:\n  @staticmethod\n  def f(): return 1", "Rule.f()"),
+        ("class Rule:\n  @property\n  def f(self): return 1", "Rule().f"),
+        ("class Rule: __slots__ = 'n1',", "Rule.__slots__"),
+        ("class Rule: pass\nclass Rule1(Rule): pass", "Rule.__subclasses__()[0].__name__"),
+        ("N1 = 0", "__dict__.get('N2')"),
     ],
 )
-@pytest.mark.parametrize("is_edited", [True, pytest.param(False, marks=if_installed)])
-def test_an_early_edit_is_found_in_constants_wrappers_and_bytecode(text, elsewhere, is_edited):
-    edited = text.replace("; os.N = 1", "").replace("1", "2") + "\n# Edited."
-    put({"old": text, "new": edited})
-    code = "import os, sys, time; time.sleep(0.05); os.rename('old', 'rules.py'); import rules\n"
-    code += "os.rename('new', 'rules.py')\n" * is_edited
-    code += "os.system(f'{sys.executable} -m py_compile rules.py')\n" * elsewhere
-    said = output("-c", code + textwrap.dedent(ASKS % "rules"), env=caching(True))
-    assert said == ("refused" if is_edited else "accepted")
+def test_an_early_edit_is_found_in_constants_wrappers_and_classes(bare, text, answer):
+    put({"rules.py": text, "new": text.replace("1", "2")})
+    code = "import os, sys, rules; os.rename('new', 'rules.py')\n"
+    code += "os.system(f'{sys.executable} -m py_compile rules.py')\n"
+    code += textwrap.dedent(ASKS % f"rules.{answer}")
+    assert output("-c", code, env=join_env(bare) | caching(True)) == "True"
 
 
 def link(number, flags=None):
@@ -805,21 +804,25 @@ def link(number, flags=None):
 SOLVES = """
     import work
     try: print(*client.run(work.solve).results)
-    except allback.JobFailed as failure: print("libn.so has changed" in str(failure))
+    except allback.AllbackError as error: print("refused" if "ship=False" in str(error) else error)
 """
 
 
+def both_ways(cluster, code=SOLVES):
+    return [client(cluster, code, ship) for ship in (True, False)]
+
+
 @pytest.mark.parametrize("top", ["import fast\n", ""])
-def test_a_library_beside_an_extension_is_part_of_a_version(top):
+def test_a_library_beside_an_extension_never_runs_its_old_build(top):
     link(2, "-Wl,-rpath,$ORIGIN")
     put({"work.py": top + task("import fast; return fast.N")})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
         link(1000)
         old = cluster.submit_json("as the worker began", "solve", None)
         if top:
-            assert list(old.results()) == [2]
-        else:
             assert "libn.so has changed" in (old.wait(check=False).reason or "")
+        else:
+            assert list(old.results()) == [1000]
         assert client(cluster, SOLVES) == "1000"
 
 
@@ -836,9 +839,9 @@ def test_a_library_that_is_in_no_version_never_runs_its_old_build(work):
     link(2, f"-Wl,-rpath,{os.getcwd()}")
     put({"work.py": work})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        for number, expected in (2, "2"), (2, "2"), (1000, "True"):
-            link(number)
-            assert client(cluster, SOLVES) == expected
+        assert both_ways(cluster) == ["2", "2"]
+        link(1000)
+        assert both_ways(cluster) == ["1000", "refused"]
 
 
 MADE_ELSEWHERE = {
@@ -875,11 +878,10 @@ def test_a_script_that_changes_the_tasks_module_never_runs_its_old_text(acts):
     main += "RULES.append(rule)\n" * acts + "if __name__ == '__main__': print(1)\n"
     put({"work.py": "RULES = []\n" + task("return sum(it() for it in RULES)"), "main.py": main})
     with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
-        put({"main.py": main.replace("1", "2")})
         assert list(cluster.submit_json("first", "solve", None).results()) == [3 * acts]
         put({"main.py": main.replace("3", "1000")})
         reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
-        assert ("main.py has changed" in (reason or "")) == acts
+        assert "main.py has changed" in (reason or "")
 
 
 @pytest.mark.parametrize(
@@ -898,7 +900,6 @@ def test_a_script_that_changes_the_tasks_module_in_any_way_is_watched(act):
     put({"helper.py": "import work\ndef add(n): work.RULES.append(n)"})
     put({"work.py": "RULES = []\n" + task("return sum(RULES)"), "main.py": main})
     with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
-        put({"main.py": main.replace("1", "2")})
         assert list(cluster.submit_json("first", "solve", None).results()) == [3]
         put({"main.py": main.replace("3", "1000")})
         reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
@@ -952,9 +953,8 @@ def test_a_module_that_is_in_another_tasks_version_never_runs_its_old_text(top):
         put({"depth.py": "N = 1000"})
         reason = cluster.submit_json("job", "solve", None).wait(check=False).reason
         assert "depth.py has changed" in (reason or "")
-        # Neither those that have it in their version nor those that do without it are affected.
-        for name in "other", "third":
-            cluster.submit_json(name, name, None).wait()
+        # One that has it in its version is not affected.
+        cluster.submit_json("other", "other", None).wait()
 
 
 def test_a_prompt_within_a_script_cannot_replace_its_task():
@@ -973,16 +973,16 @@ def test_a_prompt_within_a_script_cannot_replace_its_task():
     ids=["linked", "top", "inside"],
 )
 def test_a_library_whose_link_is_pointed_elsewhere_never_runs_its_old_build(work):
-    for name, number in ("new", 1000), ("same", 2), ("old", 2):
+    for name, number in ("new", 1000), ("old", 2):
         link(number, f"-Wl,-rpath,{os.getcwd()}")
         os.rename("libn.so", f"libn.so.{name}")
     os.symlink("libn.so.old", "libn.so")
     put({"work.py": work})
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        for name, expected in ("old", "2"), ("same", "2"), ("new", "True"):
-            os.remove("libn.so")
-            os.symlink(f"libn.so.{name}", "libn.so")
-            assert client(cluster, SOLVES) == expected
+        assert both_ways(cluster) == ["2", "2"]
+        os.remove("libn.so")
+        os.symlink("libn.so.new", "libn.so")
+        assert both_ways(cluster) == ["1000", "refused"]
 
 
 @pytest.mark.parametrize(
@@ -993,31 +993,24 @@ def test_a_module_that_is_taken_from_sys_modules_never_runs_its_old_text(take, i
     work = f"N = {take}.N\n" + task("return N") if is_at_top else task(f"return {take}.N")
     put({"rules.py": "N = 2", "work.py": "import sys, sys as system\n" + work})
     put({"other.py": "import rules\n" + task("pass", "other")})
-    code = """
-        import rules, work
-        try: print(*client.run(work.solve).results)
-        except allback.JobFailed: print("failed")
-    """
+    code = SOLVES.replace("import", "import rules,")
     with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
-        assert client(cluster, code) == "2"
+        assert both_ways(cluster, code) == ["2", "2"]
         put({"rules.py": "N = 1000"})
-        assert client(cluster, code) == "failed"
+        assert both_ways(cluster, code) == ["1000", "refused"]
 
 
 @pytest.mark.parametrize("before", ["", "rules.N = 3\n"])
 def test_a_module_with_other_tasks_acts_on_a_tasks_modules_as_it_does_in_the_client(before):
     other = "import rules\n%s" + task("pass", "other")
     put({"rules.py": "N = 2", "other.py": other % before})
-    put({"work.py": "import rules\n" + task("return rules.N, 'allback-program-' in __file__")})
-    put(
-        {"main.py": "import allback, other, work\nprint(*allback.Client().run(work.solve).results)"}
-    )
+    put({"work.py": "import rules\n" + task("return rules.N")})
+    code = SOLVES.replace("import", "import other,")
     with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
-        assert output("main.py", env=join_env(cluster)) == f"({3 if before else 2}, False)"
+        assert both_ways(cluster, code) == ["3" if before else "2"] * 2
+        assert both_ways(cluster) == ["2", "refused" if before else "2"]
         put({"other.py": other % "rules.N = 1000\n"})
-        assert output("main.py", env=join_env(cluster)) == "(1000, True)"
-        put({"other.py": other % before, "rules.py": "N = 4"})
-        assert output("main.py", env=join_env(cluster)) == f"({3 if before else 4}, True)"
+        assert both_ways(cluster, code) == ["1000", "refused"]
 
 
 @pytest.mark.parametrize(
@@ -1044,64 +1037,11 @@ if __name__ == '__main__': rules.same(5)
 """
     put({"rules.py": "ALL = {}\nclass Base: pass\ndef same(it): return it", "other.py": other})
     put({"work.py": "import rules\n" + task("return rules.ALL['n']")})
-    put({"apart.py": task("return 7", "apart")})
-    with allback.LocalCluster(1, modules=["./work.py", "./other.py", "./apart.py"]) as cluster:
-        for name, text in enumerate([other.replace("5", "6").replace("os,", "re,"), "def half("]):
-            put({"other.py": text})
-            assert list(cluster.submit_json(f"sound-{name}", "solve", None).results()) == [2]
+    with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
+        assert list(cluster.submit_json("sound", "solve", None).results()) == [2]
         put({"other.py": other.replace("2", "1000")})
         reason = cluster.submit_json("edited", "solve", None).wait(check=False).reason
         assert "other.py has changed" in (reason or "")
-        assert list(cluster.submit_json("apart", "apart", None).results()) == [7]
-
-
-@pytest.mark.parametrize(
-    ("file", "text"),
-    [
-        ("other.py", "def fast(): rules.check(5)\nWAYS = {'fast': fast}"),
-        ("other.py", "def more(cx): rules.check(5)\nmore = allback.task(more)"),
-        ("other.py", "if rules:\n    @allback.task\n    def more(cx): rules.check(5)"),
-        ("later.py", "rules.check(5)"),
-    ],
-)
-def test_an_edit_of_what_no_import_has_run_fails_no_other_tasks_job(file, text):
-    files = {"rules.py": "def check(it): pass", "work.py": "import rules\n" + task("return 2")}
-    files |= {"other.py": task("import later", "other"), "later.py": ""}
-    files[file] = f"import allback, rules\n{text}\n{files[file]}"
-    put(files)
-    with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
-        put({file: files[file].replace("5", "6")})
-        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
-
-
-def test_a_worker_reads_what_modules_act_on_in_steps_that_grow_like_their_texts():
-    text = "import rules\n" + "rules.ALL.append(1)\n" * 20
-    put({"rules.py": "ALL = []"} | {f"m{n}.py": text for n in range(40)})
-    code = """
-import cProfile, pstats
-from allback import _acting, _sources
-def calls(count):
-    modules = {f"m{n}" for n in range(count)}
-    _sources.closure(modules)
-    with cProfile.Profile() as profile:
-        _acting.watch(modules)
-    return pstats.Stats(profile).total_calls
-print(calls(40) // calls(4), len(_acting.watched))
-"""
-    growth, watched = map(int, output("-c", code).split())
-    assert growth < 20 and watched == 40
-
-
-def test_a_constant_that_only_a_scripts_main_block_reads_may_be_edited():
-    main = "import work\nSIZE = 1\nRULE = 3\nwork.RULES.append(RULE)\n"
-    main += "if __name__ == '__main__': print(SIZE)\n"
-    put({"work.py": "RULES = []\n" + task("return sum(RULES)"), "main.py": main})
-    with allback.LocalCluster(1, modules=["./main.py"]) as cluster:
-        put({"main.py": main.replace("1", "2")})
-        assert list(cluster.submit_json("first", "solve", None).results()) == [3]
-        put({"main.py": main.replace("3", "1000")})
-        reason = cluster.submit_json("second", "solve", None).wait(check=False).reason
-        assert "main.py has changed" in (reason or "")
 
 
 REPEATED = """
@@ -1130,13 +1070,13 @@ def test_a_submit_can_be_repeated_with_any_set_whether_or_not_it_is_shipped(give
         except allback.Refused: print("refused")
     """
     with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        for job, ships in ("a", [False, False, True]), ("b", [True, None]):
+        for job, ships in ("a", [False, False]), ("b", [True, None]):
             for seed, ship in enumerate(ships):
                 said = client(cluster, code % job, ship, env={"PYTHONHASHSEED": str(seed)})
                 assert said == str((8, name))
         assert client(cluster, (code % "b").replace("gh", "gx")) == "refused"
         put({"work.py": REPEATED.replace("none", "other")})
-        assert [client(cluster, code % job) for job in "ab"] == ["refused"] * 2
+        assert client(cluster, code % "b") == "refused"
 
 
 def test_a_notebook_that_runs_again_gets_its_job_whatever_the_order_of_its_sets(bare):
@@ -1199,14 +1139,6 @@ def test_a_cell_that_runs_again_gets_its_job(bare):
     assert client(bare, code) == "[1.5, 2.5]"
 
 
-def test_modules_that_are_not_pythons_fail_no_job_at_an_edit():
-    system = "import types\nsystem = types.SimpleNamespace(modules=[2])\n"
-    put({"work.py": system + task("return sum(system.modules)"), "other.py": task("pass", "other")})
-    with allback.LocalCluster(1, modules=["./other.py", "./work.py"]) as cluster:
-        put({"other.py": task("return 1", "other")})
-        assert list(cluster.submit_json("job", "solve", None).results()) == [2]
-
-
 STARTS_A_PYTHON = """
     import allback, os, subprocess, sys, rules
     def value(words): return int(subprocess.check_output([sys.executable, *words]).split()[-1])
@@ -1223,13 +1155,11 @@ STARTS_A_PYTHON = """
 )
 def test_an_edit_that_a_tasks_interpreter_has_read_fails_the_job(words):
     put({"rules.py": "N = 1\nif __name__ == '__main__': print(N)\n", "work.py": STARTS_A_PYTHON})
-    put({"other.py": task("return 7", "other")})
-    with allback.LocalCluster(1, modules=["./work.py", "./other.py"]) as cluster:
-        job = cluster.submit_json("comment", "solve", ["echo '# note' >>rules.py", words])
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        job = cluster.submit_json("first", "solve", ["", words])
         assert list(job.results()) == [(1, 1)]
         job = cluster.submit_json("edit", "solve", ["sed -i s/=.1$/=1000/ rules.py", words])
         assert "rules.py has changed" in (job.wait(check=False).reason or "")
-        assert list(cluster.submit_json("other", "other", None).results()) == [7]
 
 
 def test_a_run_whose_interpreter_has_read_an_edit_does_not_count_once_that_is_undone():
@@ -1249,39 +1179,6 @@ def test_a_run_whose_interpreter_has_read_an_edit_does_not_count_once_that_is_un
         assert list(cluster.submit_json("job", "undo", None).results()) == [1]
 
 
-def test_a_task_may_write_one_of_its_modules_for_its_interpreter():
-    work = """
-    @allback.task
-    def write(cx):
-        with open(rules.__file__, "w") as file:
-            file.write("N = 1000")
-        return value(["-c", "import rules; print(rules.N)"])
-    """
-    put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON + work})
-    # A cluster of this process would have other tests' files, and watch writes for their sake.
-    code = "import allback, work\nwith allback.LocalCluster(1) as it: print(it.run(work.write).results)"
-    assert output("-c", code) == "[1000]"
-
-
-def test_a_comment_that_an_interpreter_has_read_does_not_make_a_later_edit_count():
-    put({"rules.py": "N = 1\n", "work.py": STARTS_A_PYTHON})
-    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        words = ["-c", "import rules; print(rules.N)"]
-        job = cluster.submit_json("comment", "solve", ["echo '# note' >>rules.py", words])
-        assert list(job.results()) == [(1, 1)]
-        job = cluster.submit_json("edit", "solve", ["echo N = 1000 >rules.py", ["-c", "print(2)"]])
-        assert list(job.results()) == [(2, 2)]
-
-
-def test_an_edit_that_no_interpreter_has_read_fails_no_job():
-    put({"rules.py": "N = 1", "work.py": STARTS_A_PYTHON, "tool.py": "print(2)"})
-    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
-        job = cluster.submit_json("first", "solve", ["", ["-c", "import rules; print(rules.N)"]])
-        assert list(job.results()) == [(1, 1)]
-        edit = "echo N = 3 >rules.py; echo 'print(4)' >tool.py"
-        assert list(cluster.submit_json("edit", "solve", [edit, ["tool.py"]]).results()) == [(2, 4)]
-
-
 @pytest.mark.parametrize("flags", [None, ["--python", "work", "--count=1"], ["--allow-programs"]])
 def test_all_workers_hash_texts_alike(monkeypatch, tmp_path, flags):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
@@ -1296,4 +1193,7 @@ def test_all_workers_hash_texts_alike(monkeypatch, tmp_path, flags):
         words = "-m", "allback", "worker", "--dir=data", *flags
         with started(*words, env=join_env(cluster), cwd=tmp_path):
             within(60, lambda: cluster.status()["banks"][0]["totals"]["fenced"])
-            assert client(cluster, code, ship="--python" not in flags) == expected
+            assert (
+                client(cluster, code, "--python" not in flags, env={"PYTHONHASHSEED": "0"})
+                == expected
+            )

@@ -5,8 +5,6 @@ import os
 import pickle
 import signal
 import subprocess
-import threading
-import time
 import tracemalloc
 import uuid
 from base64 import b64encode
@@ -119,7 +117,7 @@ def test_a_task_uses_a_pool_of_processes(client, method):
 
 def test_a_forked_child_ends_with_its_worker(tmp_path):
     note = tmp_path / "note"
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         job = cluster.submit("fork", call, tasks.fork_and_stay, note)
         worker, child = map(int, within(60, lambda: note.exists() and note.read_text()).split())
         os.kill(worker, signal.SIGKILL)
@@ -156,7 +154,7 @@ def test_results_go_on_after_ctrl_c(cluster):
 
 
 def test_a_wait_ends_in_time_while_the_bank_is_away():
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         job = cluster.submit_json("job", "stranger", None)
         replicas = pids(cluster.dir, "bank")
         for pid in replicas:
@@ -201,106 +199,28 @@ def answer(cx):
     return 42
 
 if __name__ == "__main__":
-    client = allback.Client(timeout=120)
-    print("submitting", flush=True)
-    print(client.submit("job", answer).wait(30).verdict)
+    client = allback.Client(ship=%s)
+    client.submit("job", answer)
+    print(*client.job("job").results())
 """
 
 
-def test_a_job_is_not_shipped_to_workers_that_will_not_take_it(tmp_path):
+@pytest.mark.parametrize("ship", [True, False])
+def test_a_job_is_accepted_for_workers_that_come_only_once_a_task_waits(tmp_path, ship):
     """As under Slurm: only workers that keep tables are there at first."""
-    script = write(tmp_path, LATE, "late.py")
-    with allback.LocalCluster(1, modules=[]) as cluster:
-        os.kill(*pids(cluster.dir, "worker"), signal.SIGSTOP)
-        within(30, lambda: not cluster.status()["banks"][0]["workers"])
-        env, worker = join_env(cluster), ["-m", "allback", "worker"]
-        with started(*worker, "--dir=tables", "--tables-only", env=env):
-            within(60, lambda: cluster.status()["banks"][0]["workers"])
-            with started(script, env={**env, "ALLBACK_SHIP": "false"}) as client:
-                within(60, cluster.jobs)
-                with started("-Pm", "allback._worker", script, env=env):
-                    assert client.stdout.read() == "submitting\ndone\n"
-
-
-def test_a_job_is_not_shipped_because_its_workers_are_away_for_a_moment(tmp_path):
-    script = write(tmp_path, LATE, "late.py")
-    with allback.LocalCluster(1, modules=[]) as cluster:
-        os.kill(*pids(cluster.dir, "worker"), signal.SIGSTOP)
+    script = write(tmp_path, LATE % ship, "late.py")
+    with allback.LocalCluster(1, modules=[str(script)]) as cluster:
+        [worker] = pids(cluster.dir, "worker")
+        os.kill(worker, signal.SIGSTOP)
         within(30, lambda: not cluster.status()["banks"][0]["workers"])
         env = join_env(cluster)
-        with started("-m", "allback", "worker", "--dir=tables", "--tables-only", env=env):
-            within(60, lambda: cluster.status()["banks"][0]["workers"])
-            with started(script, env=env) as client:
-                client.stdout.readline()
-                time.sleep(0.5)
-                with started("-Pm", "allback._worker", script, env=env):
-                    assert client.stdout.readline() == "done\n"
-
-
-def test_a_job_that_comes_before_any_worker_runs(tmp_path):
-    with allback.LocalCluster(1, modules=[]) as cluster:
-        [worker] = pids(cluster.dir, "worker")
-        os.kill(worker, signal.SIGSTOP)
-        within(30, lambda: not cluster.status()["banks"][0]["workers"])
-        with started(write(tmp_path, LATE), env=join_env(cluster)) as script:
-            script.stdout.readline()
-            time.sleep(0.5)
-            os.kill(worker, signal.SIGCONT)
-            assert script.stdout.readline() == "done\n"
-
-
-def test_a_job_is_accepted_for_workers_that_come_only_once_a_task_waits(monkeypatch):
-    with allback.LocalCluster(1, modules=[]) as cluster:
-        [worker] = pids(cluster.dir, "worker")
-        os.kill(worker, signal.SIGSTOP)
-        within(30, lambda: not cluster.status()["banks"][0]["workers"])
-        with allback.Client(cluster.join, credentials=cluster.dir / "credentials") as client:
-            client._timeout = cluster._timeout = 0
-            with pytest.warns(match="ship=True"):
-                client.submit("warned", tasks.echo, 1).cancel()
-            monkeypatch.setenv("ALLBACK_SHIP", "false")
-            client.submit("told", tasks.echo, 1).cancel()
-            monkeypatch.delenv("ALLBACK_SHIP")
-        threading.Timer(1, os.kill, [worker, signal.SIGCONT]).start()
-        assert cluster.run(tasks.echo, 1).results == [1]
-
-
-@pytest.mark.parametrize("has_task", [True, False])
-def test_a_run_ends_whichever_workers_come_after_it_has_begun(tmp_path, has_task):
-    impatient = "client._timeout = 0; print(client.run(answer).results, client.jobs())"
-    script = write(tmp_path, LATE[: LATE.index("print")] + impatient, "late.py")
-    with allback.LocalCluster(1, modules=[str(script)] if has_task else []) as cluster:
-        [worker] = pids(cluster.dir, "worker")
-        os.kill(worker, signal.SIGSTOP)
-        within(30, lambda: not cluster.status()["banks"][0]["workers"])
-        with started(script, env=join_env(cluster)) as client:
+        with (
+            started("-m", "allback", "worker", "--dir=tables", "--tables-only", env=env),
+            started(script, env=env) as client,
+        ):
             within(60, lambda: cluster.jobs() or client.poll())
             os.kill(worker, signal.SIGCONT)
-            assert client.stdout.read() == "[42] []\n"
-
-
-@pytest.mark.parametrize(
-    ("has_task", "wait"),
-    [
-        (True, "job.wait(40).result_count"),
-        (False, "job.wait(40)"),
-        (False, "next(job.results())"),
-    ],
-)
-def test_a_wait_ends_whichever_workers_come_after_a_submit(tmp_path, has_task, wait):
-    end = f"""client._timeout, allback._client.LOOK_EVERY = 0, 0.5
-    job = client.submit("job", answer)
-    try: print({wait})
-    except allback.AllbackError as error: print("submit it again" in str(error))"""
-    script = write(tmp_path, LATE[: LATE.index("print")] + end, "late.py")
-    with allback.LocalCluster(1, modules=[str(script)] if has_task else []) as cluster:
-        [worker] = pids(cluster.dir, "worker")
-        os.kill(worker, signal.SIGSTOP)
-        within(30, lambda: not cluster.status()["banks"][0]["workers"])
-        with started(script, env=join_env(cluster)) as client:
-            within(60, lambda: cluster.jobs() or client.poll())
-            os.kill(worker, signal.SIGCONT)
-            assert client.stdout.read() == ("1\n" if has_task else "True\n")
+            assert client.stdout.read() == "42\n"
 
 
 @pytest.mark.parametrize("other", [b"", pickle.PickleBuffer(bytearray())])

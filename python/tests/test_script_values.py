@@ -1,5 +1,7 @@
 """A job has what its script has set in its modules, and a notebook's has what that has added to them."""
 
+# ruff: noqa: F811
+
 import pytest
 from test_notebook_values import END
 from test_right_code import bare, client, output, put  # noqa: F401
@@ -25,7 +27,7 @@ import allback, config, work
 if __name__ == "__main__":
     {main}
     with allback.LocalCluster(1) as cluster:
-        shipping = allback.Client(cluster.join, credentials=cluster.dir / "credentials", ship=True)
+        shipping = allback.Client(cluster.join, credentials=cluster.dir / "credentials")
         print({said})
 """
 BOTH = "*cluster.run(work.solve).results, *shipping.run(work.solve).results"
@@ -55,7 +57,7 @@ def test_what_a_script_sets_in_a_module_reaches_its_job(before, top, main):
         ("", "config.DEPTH = 9; config.__stays_behind__ = ['DEPTH']"),
     ],
 )
-def test_a_job_is_not_shipped_for_what_its_workers_have_or_need_not_have(top, main):
+def test_a_job_has_the_data_beside_its_modules(top, main):
     said = "*cluster.run(work.read).results"
     put({**FILES, "main.py": MAIN.format(before="", top=top, main=main, said=said)})
     assert output("main.py") == "data"
@@ -67,8 +69,8 @@ def test_a_scripts_setting_that_cannot_be_shipped_is_not_dropped_in_silence():
     put({**FILES, "late.py": start + submit % SET, "top.py": f"{start}{SET}\n{submit % 0}"})
     with allback.LocalCluster(1, modules=["work"]) as cluster:
         late, top = (run(it, env=join_env(cluster), timeout=120) for it in ("late.py", "top.py"))
-    assert late.returncode and "`config.DEPTH` has changed" in late.stderr
-    assert not top.returncode and "this script sets `config.DEPTH`" in top.stderr
+    for ran in late, top:
+        assert ran.returncode and "`config.DEPTH` differs" in ran.stderr
 
 
 @pytest.mark.parametrize(
@@ -139,47 +141,46 @@ MINE = "class Mine(rules.Rule): pass"
         (
             "",
             "rules.DEPTH.reset(rules.DEPTH.set(9))",
-            "rules.DEPTH.get(), rules.SOLVER.assertions()",
+            "rules.DEPTH.get()",
         ),
-        ("", "rules.add(rules.FILE)", "rules.count(rules.FILE)"),
+        ("", "rules.LOCAL.depth = 9", "rules.LOCAL.depth"),
+        ("", "rules.DEPTH.set(9)", "rules.DEPTH.get()"),
+        ("", "rules.add(rules.FILE); rules.__stays_behind__ = 'FILE'", "rules.count(rules.FILE)"),
         ("", "rules.count(rules.FACTS); rules.FACTS.close(); rules.lock()", "rules.LOCAL.depth"),
     ],
 )
-def test_a_notebooks_job_has_its_subclasses_and_caches(bare, tmp_path, more, cell, answer):  # noqa: F811
+def test_a_notebooks_job_has_its_subclasses_and_caches(bare, tmp_path, more, cell, answer):
     put({"rules.py": RULES % str(tmp_path / "facts.db") + more})
     assert client(bare, f"import rules\n{cell}\ndef answer(): return {answer}{END}") == "True"
 
 
 @pytest.mark.parametrize(
-    "cell, name",
+    "use, name",
     [
         ("rules.add(rules.FACTS)", "FACTS"),
-        ("rules.LOCAL.depth = 9", "LOCAL"),
-        ("rules.DEPTH.set(9)", "DEPTH"),
         ("next(rules.NAMES)", "NAMES"),
         ("rules.SOLVER.native.put(2)", "SOLVER"),
     ],
 )
-def test_a_change_inside_what_cannot_be_pickled_is_refused(bare, tmp_path, cell, name):  # noqa: F811
+def test_a_task_that_uses_what_cannot_be_pickled_names_it(bare, tmp_path, use, name):
     put({"rules.py": RULES % str(tmp_path / "facts.db")})
-    code = f"import rules\n{cell}\ndef answer(): return rules.UNIT{END}"
-    assert f"`rules.{name}` has changed" in client(bare, code)
+    code = f"import rules\n{use}\ndef answer(): return {use}{END}"
+    assert f"`rules.{name}` has a " in client(bare, code)
 
 
-def test_a_job_that_is_shipped_for_a_setting_keeps_its_workers_folder_and_data():
+def test_a_job_has_the_data_of_its_folder_and_its_package():
     work = """
         import allback, config, importlib.resources, pathlib
         @allback.task
         def solve(cx):
-            pathlib.Path("out.txt").write_text("kept")
             beside = pathlib.Path(__file__).parent, importlib.resources.files("pack")
-            return config.DEPTH, [len([*it.glob("*.txt")]) for it in beside]
+            return config.DEPTH, [len([*it.glob("*.txt")]) for it in beside], open("data.txt").read()
     """
-    said = "*cluster.run(work.solve).results, open('out.txt').read()"
+    said = "*cluster.run(work.solve).results"
     main = MAIN.format(before="", top="", main=SET, said=said)
     main = main.replace("config, work", "config, pack.work as work")
     put({**FILES, "pack/__init__.py": "", "pack/work.py": work, "pack/a.txt": "", "main.py": main})
-    assert output("main.py") == "(9, [1, 1]) kept"
+    assert output("main.py") == "(9, [1, 1], 'data')"
 
 
 def test_a_job_with_a_setting_keeps_its_data_after_an_edit_that_its_script_has_not_loaded():
@@ -207,9 +208,11 @@ def run_with_a_setting(edit, words):
 
 
 @pytest.mark.parametrize("words", WORDS)
-def test_a_job_with_a_setting_fails_if_a_tasks_interpreter_has_read_an_edit(words):
-    ran = run_with_a_setting("os.system('sed -i s/=.1$/=1000/ rules.py')", words)
-    assert not ran.stdout and "rules.py has changed" in ran.stderr, ran.stdout + ran.stderr
+@pytest.mark.parametrize("folder", ["{}/", ""], ids=["original", "copy"])
+def test_a_tasks_interpreter_reads_no_edit(tmp_path, words, folder):
+    edit = f"os.system('sed -i s/=.1$/=1000/ {folder.format(tmp_path)}rules.py')"
+    ran = run_with_a_setting(edit, words)
+    assert ran.stdout == "(9, 1)\n", ran.stdout + ran.stderr
 
 
 @pytest.mark.parametrize(
@@ -217,7 +220,6 @@ def test_a_job_with_a_setting_fails_if_a_tasks_interpreter_has_read_an_edit(word
     [
         ("os.system('echo >>rules.py')", "(9, 1)\n"),
         ("os.system('echo N = 2 >>config.py')", "(9, 1)\n"),
-        ("pathlib.Path('rules.py').write_text('print(2)')", "(9, 2)\n"),
     ],
 )
 def test_a_job_with_a_setting_goes_on_if_no_interpreter_has_read_an_edit(edit, said):
@@ -251,14 +253,20 @@ def test_a_flag_does_not_travel_without_what_it_says_has_been_made(top, load, ma
     assert output("main.py") == "list_iterator list_iterator"
 
 
-def test_a_job_is_not_refused_for_a_setting_that_none_of_its_files_names():
+def test_a_job_is_not_refused_for_a_setting_that_stays_behind():
     main = """
         import allback, config, work
         if __name__ == "__main__":
             config.OUT = "there"
             print(*allback.Client(ship=False).run(work.solve).results)
     """
-    put({**FILES, "config.py": FILES["config.py"] + "\nOUT = 'here'", "main.py": main})
+    put(
+        {
+            **FILES,
+            "config.py": FILES["config.py"] + "\nOUT = 'here'\n__stays_behind__ = 'OUT'",
+            "main.py": main,
+        }
+    )
     with allback.LocalCluster(1, modules=["work"]) as cluster:
         assert output("main.py", env=join_env(cluster)) == "[1, []]"
 

@@ -16,11 +16,6 @@ from support import is_gone, pids, within
 import allback
 
 ROOT = Path(__file__).parents[2]
-SAMPLES = [
-    pytest.param(sample, id=f"{page.name}-{number}")
-    for page in sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
-    for number, sample in enumerate(re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL))
-]
 
 WAITER = """
 import sys, time, allback
@@ -49,7 +44,7 @@ def prove(cx, goal):
     return Goal(goal.depth + 1)
 
 if __name__ == "__main__":
-    with allback.Client() as client:
+    with allback.Client(ship=False) as client:
         assert client.run(prove, Goal(1)).results == [Goal(2)]
 """
 
@@ -78,7 +73,19 @@ def test_fourteen_queens():
     assert run(ROOT / "examples/queens.py").stdout == "365596\n"
 
 
-@pytest.mark.parametrize("sample", SAMPLES)
+def pytest_generate_tests(metafunc):
+    """Not at the top, since jobs import this module, and the docs do not travel."""
+    if "sample" in metafunc.fixturenames:
+        samples = [
+            pytest.param(sample, id=f"{page.name}-{number}")
+            for page in sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+            for number, sample in enumerate(
+                re.findall(r"(?s)```python\n(.*?)```", page.read_text())
+            )
+        ]
+        metafunc.parametrize("sample", samples)
+
+
 def test_a_sample_in_the_docs(sample, tmp_path):
     ran = run(write(tmp_path, sample), cwd=tmp_path)
     assert ran.returncode == 0, ran.stderr
@@ -190,7 +197,7 @@ if sys.argv[2] == "interrupted":
 
 @pytest.mark.parametrize("ending", ["finished", "interrupted"])
 def test_a_client_that_is_never_closed_still_leaves(ending):
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         run("-c", LINGERER, cluster.join, ending)
         events = run("-m", "allback", "events", "--join", cluster.join).stdout
         assert " left " in events and "fenced" not in events, events
@@ -211,7 +218,7 @@ def test_a_script_without_a_main_guard_is_told_so(tmp_path):
 def test_workers_and_client_as_on_separate_machines(tmp_path):
     """The local cluster's own worker is stopped, so that only those of the command can answer."""
     script = write(tmp_path, PROVER, "prover.py")
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
 
         def workers():
             return [worker["pid"] for worker in cluster.status()["banks"][0]["workers"]]
@@ -240,13 +247,11 @@ class Goal:
 
 @allback.task
 def deepen(cx, goal):
-    return Goal(goal.depth + 1), "allback-program-" in __file__
+    return Goal(goal.depth + 1)
 
 if __name__ == "__main__":
     with allback.LocalCluster(1) as cluster:
-        assert cluster.run(deepen, Goal(1)).results == [(Goal(2), False)]
-        with allback.Client(cluster.join, credentials=cluster.dir / "credentials", ship=True) as it:
-            assert it.run(deepen, Goal(1)).results == [(Goal(2), True)]
+        assert cluster.run(deepen, Goal(1)).results == [Goal(2)]
 """
 
 

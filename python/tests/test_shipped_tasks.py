@@ -38,7 +38,7 @@ import allback
 
 @pytest.fixture(scope="module")
 def shared_cluster():
-    with allback.LocalCluster(3, modules=[]) as cluster:
+    with allback.LocalCluster(3) as cluster:
         yield cluster
 
 

@@ -28,15 +28,11 @@ def edit(module, old, new):
     importlib.reload(module)
 
 with allback.LocalCluster(1) as cluster:
-    def expect(result, is_shipped):
-        outcome = cluster.run(answer)
-        assert (outcome.results, outcome.counters["was shipped"]) == ([result], is_shipped)
-
-    expect("first of one", False)
+    assert cluster.run(answer).results == ["first of one"]
     edit(work, "first", "second")
-    expect("second of one", True)
+    assert cluster.run(answer).results == ["second of one"]
     edit(helper, "one", "two")
-    expect("second of two", True)
+    assert cluster.run(answer).results == ["second of two"]
 """
 
 WORK = """
@@ -44,7 +40,6 @@ import allback, helper
 
 @allback.task%s
 def answer(cx):
-    cx.add("was shipped", "allback-program-" in __file__)
     cx.spawn(child)
 
 @allback.task%s
@@ -105,7 +100,7 @@ def talk(cx, n):
     return 1 / n
 
 if __name__ == "__main__":
-    with allback.LocalCluster(1, modules=%s) as cluster:
+    with allback.LocalCluster(1, modules=[__file__], ship=%s) as cluster:
         job = cluster.submit("talk", talk, 0)
         status = job.wait(check=False)
         print(status.reason)
@@ -118,7 +113,7 @@ if __name__ == "__main__":
 
 @pytest.fixture
 def bare():
-    with allback.LocalCluster(3, modules=[]) as cluster:
+    with allback.LocalCluster(3) as cluster:
         yield cluster
 
 
@@ -138,9 +133,9 @@ def test_an_edited_task_never_runs_its_old_code(tmp_path, helper, version):
     assert ran.returncode == 0, ran.stderr
 
 
-def test_an_edited_task_waits_for_its_code_where_programs_are_not_allowed(tmp_path, helper):
+def test_an_edited_task_is_refused_where_programs_are_not_allowed(tmp_path, helper):
     write(tmp_path, WORK % ("", ""), "work.py")
-    submit = "import allback, work; print(allback.Client().submit(%r, work.answer).wait(%d).tasks)"
+    submit = "import allback, work; print(allback.Client(ship=False).submit(%r, work.answer).wait(%d).tasks)"
     up = ["-m", "allback", "up", "--dir=cluster", "--workers=1", "--banks=1", "--"]
     with started(*up, sys.executable, "-m", "allback", "worker", "--python=work.py") as cluster:
         export = next(line for line in cluster.stdout if "ALLBACK_JOIN=" in line)
@@ -148,7 +143,7 @@ def test_an_edited_task_waits_for_its_code_where_programs_are_not_allowed(tmp_pa
         assert run("-c", submit % ("before", 60), env=env).stdout == "2\n"
         helper.write_text("def word():\n    return 'another'\n")
         errors = run("-c", submit % ("after", 2), env=env).stderr
-        assert "no worker has answer as it is here" in errors and "still running" in errors
+        assert "each worker has other code for answer" in errors
 
 
 def test_tasks_of_a_notebook_run_and_can_be_defined_anew(helper):
@@ -173,7 +168,7 @@ def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(bare):
 
 
 def test_a_shipped_task_keeps_a_table_and_crashes_or_spins_only_its_own_process():
-    with allback.LocalCluster(1, modules=[]) as cluster:
+    with allback.LocalCluster(1) as cluster:
         assert cluster.run(tasks.keep_for_a_child, 3).results == [[b"3", b"2", b"1"]]
         with pytest.raises(allback.JobFailed, match=r"(?s)task `crash`.*SIGSEGV.*tasks.py"):
             cluster.run(tasks.crash, "segfault")
@@ -284,9 +279,9 @@ def test_a_folder_of_data_travels_with_the_code(bare, tmp_path):
         assert client.run(tasks.call, tasks.read_file, "data/axioms").results == ["a = a"]
 
 
-@pytest.mark.parametrize("modules", [None, []])
-def test_a_local_cluster_shows_output_and_keeps_it(tmp_path, modules):
-    ran = run(write(tmp_path, TALKER % modules), timeout=120)
+@pytest.mark.parametrize("ship", [False, True])
+def test_a_local_cluster_shows_output_and_keeps_it(tmp_path, ship):
+    ran = run(write(tmp_path, TALKER % ship), timeout=120)
     *shown, logs = ran.stdout.splitlines()
     tries = int(ran.stdout.split(" attempts)")[0].rsplit("(", 1)[1])
     assert tries > 3

@@ -217,7 +217,7 @@ def test_the_fields_of_an_annotated_class_are_part_of_the_shape():
 
 
 def test_what_one_worker_does_between_tasks():
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
         priorities = [3, -1, 7, 0, 5]
         results = cluster.run(call, tasks.spawn_by_priority, priorities).results
         assert [label for _, label in sorted(results)] == sorted(priorities, reverse=True)

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::process::{Launch, Process};
-use crate::program::{Program, Start};
+use crate::program::{Program, Start, unseal};
 use crate::{Error, run};
 
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
@@ -188,6 +188,12 @@ impl Host {
     }
 }
 
+impl Drop for Unpacked {
+    fn drop(&mut self) {
+        _ = unseal(self.folder.path());
+    }
+}
+
 impl Unpacked {
     /// Whether their disk has failed or their folder was removed, for which no task is to blame.
     fn has_lost_its_files(&self) -> bool {
@@ -228,7 +234,10 @@ fn remove_if_left_over(path: &Path) -> io::Result<()> {
     let folder = File::options().read(true).custom_flags(flags).open(path)?;
     // A new one may not be locked yet.
     let is_old = folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_FOR);
-    if is_old && folder.try_lock().is_ok() { fs::remove_dir_all(path) } else { Ok(()) }
+    if !is_old || folder.try_lock().is_err() {
+        return Ok(());
+    }
+    unseal(path).and_then(|()| fs::remove_dir_all(path))
 }
 
 #[test]

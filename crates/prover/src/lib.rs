@@ -8,6 +8,7 @@
 //!
 //! ```text
 //!  program    the files that travel, and the tasks that refer to them
+//!  gather     which of the user's files those are
 //!  host       unpacking them on a worker, and removing them
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
@@ -20,6 +21,7 @@
 
 mod archive;
 mod family;
+mod gather;
 mod host;
 mod memory;
 mod message;

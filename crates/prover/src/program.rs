@@ -1,23 +1,22 @@
 //! A program that travels with its job, as its submitter sees it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions};
-use std::io::{self, Read, Write};
+use std::fs::{self, OpenOptions, Permissions};
+use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
 use allback::{Client, DynamicTask, TableRef};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::archive::{self, KEYS};
+use crate::gather::unreadable;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
-/// A folder that has one of these is a virtual environment or a build's output.
-const CACHE_SIGNS: [&str; 2] = ["pyvenv.cfg", "CACHEDIR.TAG"];
-/// So much of a file is searched for a key, which may follow a chain of certificates.
-const PEM_BYTES: u64 = 1 << 16;
+/// The folder that has the read-only copy of a Python program's files.
+const COPY: &str = "files";
 /// The file that tells Python which folder a program was taken from.
 const ORIGIN: &str = ".allback-origin";
 
@@ -32,10 +31,10 @@ const ORIGIN: &str = ".allback-origin";
 #[derive(Serialize, Deserialize)]
 pub struct Program {
     pub(crate) start: Start,
-    /// A name that ends in a slash stands for a folder without files.
-    files: BTreeMap<PathBuf, File>,
+    /// A name that ends in a slash stands for a folder whose entries are all here.
+    pub(crate) files: BTreeMap<PathBuf, File>,
     #[serde(skip)]
-    bytes: u64,
+    pub(crate) bytes: u64,
 }
 
 /// How a program's prover is started, in the folder that has its files.
@@ -49,10 +48,22 @@ pub enum Start {
 }
 
 #[derive(Serialize, Deserialize)]
-struct File {
-    is_executable: bool,
+pub(crate) struct File {
+    pub kind: Kind,
     #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
+    /// Whether it only happens to lie beside the code.
+    #[serde(skip)]
+    pub is_surrounding: bool,
+}
+
+/// Saved programs have the first two as `false` and `true`, so their order must stay.
+#[derive(Serialize, Deserialize, PartialEq)]
+pub(crate) enum Kind {
+    Plain,
+    Executable,
+    /// Only its name travels.
+    LeftBehind,
 }
 
 /// A program that has been put in a table.
@@ -67,7 +78,7 @@ impl Program {
         Program { start, files: BTreeMap::new(), bytes: 0 }
     }
 
-    /// An executable, a folder of Python, or a Python file with the modules and packages beside it.
+    /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).
     pub fn at(path: &Path) -> Result<Program, Error> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let mut program = Program::new(Start::Python(Vec::new()));
@@ -76,46 +87,57 @@ impl Program {
             program.note_origin(path)?;
             return Ok(program);
         }
-        if is_secret(path) {
-            return Err(Error::Secret(path.into()));
-        }
-        program.add_path(path, Path::new(&*name))?;
-        if is_python(path) {
+        program.add(path, Path::new(&*name))?;
+        if name.ends_with(".py") {
             program.start = Start::Python(vec![name.into()]);
-            let is_module = |path: &Path| is_python(path) || path.join("__init__.py").exists();
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
-            program.add_entries(folder, Path::new(""), is_module)?;
+            program.add_surroundings(folder, Path::new(""))?;
             program.note_origin(folder)?;
         } else {
             program.start = Start::Command(vec![format!("./{name}")]);
-            program.files.values_mut().for_each(|file| file.is_executable = true);
+            program.files.values_mut().for_each(|file| file.kind = Kind::Executable);
         }
         Ok(program)
     }
 
     /// Has it started in another way.
-    pub fn started_by(self, start: Start) -> Program {
+    pub fn started_by(mut self, start: Start) -> Program {
+        if matches!(start, Start::Command(_)) {
+            self.files.remove(Path::new(ORIGIN));
+        }
         Program { start, ..self }
     }
 
     /// Adds a file, unless there is one of that name.
     pub fn add_file(&mut self, name: PathBuf, bytes: Vec<u8>) {
-        self.files.entry(name).or_insert(File { is_executable: false, bytes });
+        let is_surrounding = is_folder(&name);
+        self.files.entry(name).or_insert(File { kind: Kind::Plain, bytes, is_surrounding });
     }
 
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
     pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
-        if is_cluster(folder) {
-            return Err(Error::Secret(folder.into()));
-        }
-        self.add_entries(folder, Path::new(""), |_| true)
+        self.add(&folder.join(""), Path::new(""))
+    }
+
+    /// A digest of its files. Without their surroundings, it stays the same while a log beside them grows.
+    pub fn digest(&self, with_surroundings: bool) -> blake3::Hash {
+        let files = self.files.iter().filter(|(_, it)| with_surroundings || !it.is_surrounding);
+        let files =
+            Vec::from_iter(files.map(|(name, it)| (name.as_os_str().as_encoded_bytes(), it)));
+        let hasher = postcard::to_io(&(&self.start, files), blake3::Hasher::new());
+        hasher.expect("a hasher takes any bytes").finalize()
     }
 
     /// Saves it in the cluster. It is freed once this and the last of its tasks are gone.
     pub fn put(&self, client: &Client) -> Result<Shipped, Error> {
+        self.put_as(client, self.digest(false))
+    }
+
+    /// Like [`Program::put`]. To a repeated submission it is the same as any other with this `digest`.
+    pub fn put_as(&self, client: &Client, digest: blake3::Hash) -> Result<Shipped, Error> {
         let bytes =
             postcard::to_stdvec(self).map_err(|it| allback::Error::Encoding(it.to_string()))?;
-        Ok(Shipped { digest: blake3::hash(&bytes), table: client.put(bytes)? })
+        Ok(Shipped { digest, table: client.put(bytes)? })
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Program> {
@@ -126,74 +148,43 @@ impl Program {
         (can_start && program.files.keys().all(is_inside)).then_some(program)
     }
 
+    /// Python's files go into a folder inside `folder`, and are read-only. There a folder that has stayed
+    /// behind cannot be listed.
     pub(crate) fn unpack(&self, folder: &Path) -> io::Result<()> {
-        self.files.iter().try_for_each(|(name, File { is_executable, bytes })| {
-            let (path, mode) = (folder.join(name), if *is_executable { 0o700 } else { 0o600 });
+        let is_sealed = matches!(self.start, Start::Python(_));
+        let (folder, write) =
+            if is_sealed { (folder.join(COPY), 0) } else { (folder.into(), 0o200) };
+        fs::create_dir_all(&folder)?;
+        for (name, File { kind, bytes, .. }) in &self.files {
+            let path = folder.join(name);
+            fs::create_dir_all(path.parent().unwrap_or(&folder))?;
             if is_folder(name) {
-                return fs::create_dir_all(path);
+                fs::create_dir_all(path)?;
+            } else if *kind == Kind::LeftBehind {
+                // A listing shows it, and no program can take it for an empty file.
+                mknodat(CWD, &path, FileType::Socket, Mode::empty(), 0)?;
+            } else {
+                let mode = write | if *kind == Kind::Executable { 0o500 } else { 0o400 };
+                let mut options = OpenOptions::new();
+                options.write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)?;
             }
-            fs::create_dir_all(path.parent().unwrap_or(folder))?;
-            OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)
-        })
-    }
-
-    /// A script may put that folder on Python's path, and a worker may have other texts there. Any
-    /// other program goes without, so that it is the same from whichever folder it is submitted.
-    fn note_origin(&mut self, folder: &Path) -> Result<(), Error> {
-        let sets_path = |(name, file): (&PathBuf, &File)| {
-            is_python(name) && memchr::memmem::find(&file.bytes, b"sys.path").is_some()
+        }
+        let has_travelled = |path: &Path| {
+            let name = path.strip_prefix(&folder).unwrap_or(path);
+            path == folder || self.files.contains_key(name)
         };
-        if self.files.iter().any(sets_path) {
-            let origin = folder.canonicalize().map_err(unreadable(folder))?;
-            self.add_file(ORIGIN.into(), origin.into_os_string().into_encoded_bytes());
+        match is_sealed {
+            true => set_modes(&folder, &|path| if has_travelled(path) { 0o500 } else { 0o100 }),
+            false => Ok(()),
         }
-        Ok(())
     }
 
-    fn add_entries(
-        &mut self,
-        folder: &Path,
-        name: &Path,
-        is_wanted: fn(&Path) -> bool,
-    ) -> Result<(), Error> {
-        for entry in fs::read_dir(folder).map_err(unreadable(folder))? {
-            let entry = entry.map_err(unreadable(folder))?;
-            let (path, own_name) = (entry.path(), entry.file_name());
-            let is_left_out = own_name.as_encoded_bytes().starts_with(b".")
-                || own_name == "__pycache__"
-                || CACHE_SIGNS.iter().any(|sign| path.join(sign).exists())
-                || is_cluster(&path)
-                || is_secret(&path);
-            if is_left_out || !is_wanted(&path) {
-            } else if path.is_dir() {
-                let (name, before) = (name.join(own_name), self.files.len());
-                self.add_entries(&path, &name, |_| true)?;
-                if self.files.len() == before {
-                    self.add_file(name.join(""), Vec::new());
-                }
-            } else if path.is_file() {
-                self.add_path(&path, &name.join(own_name))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_path(&mut self, path: &Path, name: &Path) -> Result<(), Error> {
-        if self.files.contains_key(name) {
-            return Ok(());
-        }
-        let metadata = fs::metadata(path).map_err(unreadable(path))?;
-        self.bytes += metadata.len();
-        if self.bytes > MAX_PROGRAM_BYTES {
-            return Err(Error::TooLarge(path.into()));
-        }
-        let is_executable = metadata.permissions().mode() & 0o100 != 0;
-        let bytes = fs::read(path).map_err(unreadable(path))?;
-        // To leave out an archive would take the user's other files along.
-        if archive::has_key(path, &bytes) {
-            return Err(Error::Secret(path.into()));
-        }
-        self.files.insert(name.into(), File { is_executable, bytes });
+    /// A script may put that folder on Python's path, and a worker may have other texts there.
+    fn note_origin(&mut self, folder: &Path) -> Result<(), Error> {
+        let origin = folder.canonicalize().map_err(unreadable(folder))?;
+        self.add_file(ORIGIN.into(), origin.into_os_string().into_encoded_bytes());
+        // The job is the same from whichever folder it is submitted.
+        self.files.entry(ORIGIN.into()).and_modify(|it| it.is_surrounding = true);
         Ok(())
     }
 }
@@ -223,40 +214,21 @@ fn is_folder(name: &Path) -> bool {
     name.as_os_str().as_encoded_bytes().ends_with(b"/")
 }
 
-/// Whether it is the folder of a local cluster. The user's own data may have a `layout.json` too.
-fn is_cluster(folder: &Path) -> bool {
-    let layout = fs::read(folder.join("layout.json")).unwrap_or_default();
-    serde_json::from_slice::<serde_json::Value>(&layout)
-        .is_ok_and(|it| ["tls", "banks", "workers"].iter().all(|key| it.get(key).is_some()))
+/// Gives a folder and all those in it the modes that `mode` has for them.
+fn set_modes(folder: &Path, mode: &dyn Fn(&Path) -> u32) -> io::Result<()> {
+    fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            set_modes(&entry.path(), mode)?;
+        }
+    }
+    fs::set_permissions(folder, Permissions::from_mode(mode(folder)))
 }
 
-/// Whether it is a key or a folder of credentials, or a link to one. Every client and worker can
-/// read a program.
-fn is_secret(path: &Path) -> bool {
-    let is_key = |path: &Path| KEYS.iter().any(|key| path.ends_with(key));
-    let has_key = KEYS.iter().any(|key| path.join(key).exists());
-    is_key(path)
-        || path.canonicalize().is_ok_and(|target| is_key(&target))
-        || (has_key && path.join("ca.pem").exists())
-        || (path.is_file() && has_private_key(path).unwrap_or(false))
-}
-
-/// Whether it is a file in PEM with a key, whatever its name. Code that only speaks of keys is not.
-fn has_private_key(path: &Path) -> io::Result<bool> {
-    let mut start = Vec::new();
-    fs::File::open(path)?.take(PEM_BYTES).read_to_end(&mut start)?;
-    let begins_key =
-        |line: &[u8]| line.starts_with(b"-----BEGIN ") && line.ends_with(b"PRIVATE KEY-----");
-    Ok(start.trim_ascii_start().starts_with(b"-----BEGIN ")
-        && start.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).any(begins_key))
-}
-
-fn is_python(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "py")
-}
-
-fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Error {
-    move |cause| Error::Unreadable { path: path.into(), cause }
+/// Makes a folder in which a program was unpacked fit to be removed.
+pub(crate) fn unseal(folder: &Path) -> io::Result<()> {
+    set_modes(folder, &|_| 0o700)
 }
 
 #[cfg(test)]
@@ -276,7 +248,11 @@ mod tests {
     }
 
     fn shipped(folder: &Path) -> Vec<String> {
-        let names = Program::at(folder).unwrap().files.into_keys().filter(|name| !is_folder(name));
+        let names = Program::at(folder)
+            .unwrap()
+            .files
+            .into_keys()
+            .filter(|name| !is_folder(name) && name != ORIGIN);
         names.map(|name| name.display().to_string()).collect()
     }
 

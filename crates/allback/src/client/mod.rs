@@ -17,9 +17,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use allback_net::Security;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Role;
+use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
+use allback_protocol::tables::Likeness;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId};
 use allback_store::{Mapped, Nested, Reader};
@@ -138,20 +140,12 @@ impl Client {
         serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
         payload::check_size(json.as_bytes(), &Handles::new())?;
         let task = (type_name, Kind::of_json(type_name), 0);
-        self.submit_encoded(name, task, json.as_bytes(), Handles::new(), false, new_call()?)
+        self.submit_encoded(name, task, json.as_bytes(), (Handles::new(), None), false, new_call()?)
     }
 
     /// Whether some live worker could run `task` now: one that has its type, in this shape.
     pub fn can_run<T: Task>(&self, task: &T) -> Result<bool, Error> {
         let query = Query::CanRun(shape::type_of(task)?.1);
-        self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
-    }
-
-    /// Whether some live worker that could run `task` has the type of `other` in another shape.
-    #[doc(hidden)]
-    pub fn runs_beside_another<T: Task>(&self, task: &T, other: &T) -> Result<bool, Error> {
-        let (name, kind) = shape::type_of(other)?;
-        let query = Query::CanRunWithout([shape::type_of(task)?.1, Kind::of_json(name)], kind);
         self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
     }
 
@@ -296,7 +290,24 @@ impl Client {
         let (payload, tables) = payload::encode_first_task(task)?;
         let (type_name, kind) = shape::type_of(task)?;
         let first = (type_name, kind, crate::task::extra_slots(task)?);
-        self.submit_encoded(name, first, &payload, tables, keeps_lemmas, call)
+        let likeness = self.likeness_of(task, &tables)?;
+        self.submit_encoded(name, first, &payload, (tables, likeness), keeps_lemmas, call)
+    }
+
+    /// That of a first task's tables, or of the whole of a shipped task.
+    ///
+    /// The last table of that is its program, which counts by the digest in the task's name. Its bytes also
+    /// hold what differs between two runs of one script, such as a log that lies beside it.
+    fn likeness_of(&self, task: &impl Task, tables: &[Handle]) -> Result<Option<Likeness>, Error> {
+        let Some((_, own)) = tables.split_last() else { return Ok(None) };
+        let Some(task) = task.as_dynamic().filter(|it| it.shape == SHIPPED) else {
+            return self.once(|it| it.likeness(tables));
+        };
+        Ok(self.once(|it| it.likeness(own))?.map(|own| {
+            let mut hasher = blake3::Hasher::new_derive_key(&task.name);
+            hasher.update(&own.0).update(&task.priority.to_le_bytes()).update(&task.arguments);
+            Likeness::of(hasher.finalize().into())
+        }))
     }
 
     fn submit_encoded(
@@ -304,14 +315,13 @@ impl Client {
         name: &str,
         (type_name, kind, extra_slots): (&str, Kind, u16),
         payload: &[u8],
-        tables: Handles,
+        (tables, likeness): (Handles, Option<Likeness>),
         keeps_lemmas: bool,
         call: u64,
     ) -> Result<Job, Error> {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
-        let likeness = if tables.is_empty() { None } else { self.once(|it| it.likeness(&tables))? };
         match self.request(
             Request::Submit {
                 name: name.into(),

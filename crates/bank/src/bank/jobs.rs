@@ -100,9 +100,14 @@ impl FirstTask {
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
         let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call: _ } =
             other;
-        (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
+        let is_alike = likeness.is_some() && self.likeness == *likeness;
+        // A shipped task's likeness is that of the whole task. Its payload has the size of its program,
+        // which may differ in a repeat.
+        let is_shipped_again = is_alike && *kind == Kind::of(allback_protocol::kind::SHIPPED);
+        (&self.type_name, self.kind) == (type_name, *kind)
             && (self.keeps_lemmas, self.parks) == (*keeps_lemmas, *parks)
-            && (self.tables == *tables || likeness.is_some() && self.likeness == *likeness)
+            && (is_shipped_again
+                || self.payload == *payload && (is_alike || self.tables == *tables))
     }
 }
 
@@ -426,6 +431,18 @@ mod tests {
         assert_eq!(admit("job", 1), Ok(Some(id)));
         assert_eq!(admit("job", 2), Err(Refusal::NameTaken));
         assert_eq!(admit("other", 1), Ok(None));
+    }
+
+    #[test]
+    fn a_shipped_task_is_known_by_its_likeness_alone() {
+        let shipped = |payload, likeness: Option<u8>| FirstTask {
+            kind: Kind::of(allback_protocol::kind::SHIPPED),
+            likeness: likeness.map(|it| Likeness([it; 16])),
+            ..first_task(payload)
+        };
+        assert!(shipped(1, Some(1)).is_repeated_by(&shipped(2, Some(1))));
+        assert!(!shipped(1, Some(1)).is_repeated_by(&shipped(2, Some(2))));
+        assert!(!shipped(1, None).is_repeated_by(&shipped(2, None)));
     }
 
     #[test]

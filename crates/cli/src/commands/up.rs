@@ -58,9 +58,6 @@ pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
     let mut cluster = owner.cluster();
     cluster.status_page = Some(monitor.url());
     let allocations = slurm.then(|| allocate(&cluster, &options, &allocations)).transpose()?;
-    // Slurm's workers come only once a job waits, so a client cannot ask them whether to ship it.
-    let is_flag = |word: &OsString| word == "--allow-programs";
-    let ships = slurm.then(|| options.allow_programs || options.program.iter().any(is_flag));
     let follow = allocations.as_ref().map(Allocations::follow);
     let served = interrupts.race(move || {
         let client = cluster.start()?;
@@ -68,7 +65,7 @@ pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
             let client = client.clone();
             thread::spawn(move || follow(&client).inspect_err(|it| tracing::error!("{it:#}")));
         }
-        serve(&cluster, client, monitor, ships, out)
+        serve(&cluster, client, monitor, slurm, out)
     });
     drop(allocations);
     owner.stop(&mut interrupts);
@@ -98,13 +95,12 @@ fn serve(
     cluster: &Cluster,
     client: Client,
     monitor: Monitor,
-    slurm_takes_programs: Option<bool>,
+    slurm: bool,
     out: Output,
 ) -> Result<()> {
     let url = monitor.url();
     thread::Builder::new().name("monitor".into()).spawn(move || monitor.watch(&client))?;
-    let slurm = slurm_takes_programs.is_some();
-    let (exports, env) = (exports(cluster, slurm_takes_programs)?, cluster.dir.join("env"));
+    let (exports, env) = (exports(cluster)?, cluster.dir.join("env"));
     std::fs::write(&env, format!("{exports}\n"))
         .with_context(|| format!("cannot write {}", env.display()))?;
     let mut published = cluster.processes.version();
@@ -138,13 +134,10 @@ fn greeting(cluster: &Cluster, slurm: bool, status_page: &str, exports: &str) ->
 }
 
 /// The line of shell that points clients at the cluster.
-fn exports(cluster: &Cluster, ships: Option<bool>) -> Result<String> {
+fn exports(cluster: &Cluster) -> Result<String> {
     let mut line = format!("export ALLBACK_JOIN={}", cluster.join.join(","));
     if let Some(dir) = &cluster.credentials {
         line += &format!(" ALLBACK_CREDENTIALS={}", shlex::try_quote(&dir.to_string_lossy())?);
-    }
-    if let Some(ships) = ships {
-        line += &format!(" ALLBACK_SHIP={ships}");
     }
     Ok(line)
 }

@@ -1,0 +1,201 @@
+//! Which of the user's files go into a [`Program`].
+//!
+//! What the user names travels whole. The **surroundings** of Python code, the folder that it lies in, travel
+//! whole only if they are small. Secrets and clutter never do.
+
+use std::ffi::OsStr;
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use crate::Error;
+use crate::archive::{self, KEYS};
+use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
+
+/// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
+const SMALL: (u64, usize) = (32 << 20, 2000);
+/// A folder that has one of these is a virtual environment or a build's output.
+const CACHE_SIGNS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "CACHEDIR.TAG"];
+/// So much of a file is searched for a key, which may follow a chain of certificates.
+const PEM_BYTES: u64 = 1 << 16;
+
+impl Program {
+    /// Adds a file under `name`, or all that is in a folder but for what is hidden, caches, credentials
+    /// and clusters' data.
+    pub fn add(&mut self, path: &Path, name: &Path) -> Result<(), Error> {
+        if is_cluster(path) || (!path.is_dir() && is_secret(path)) {
+            return Err(Error::Secret(path.into()));
+        }
+        self.add_whole(path, name, true)
+    }
+
+    /// Adds a folder in which Python code lies or runs. Of one that is not small, or is the user's home,
+    /// only the code is added, with each package by the same rule. The rest is marked as left behind.
+    pub fn add_surroundings(&mut self, folder: &Path, name: &Path) -> Result<(), Error> {
+        if self.files.contains_key(&name.join("")) {
+            return Ok(());
+        }
+        if !is_home(folder) && !is_cluster(folder) && fits(folder, &mut { SMALL }).is_some() {
+            return self.add_whole(folder, name, false);
+        }
+        let entries = entries(folder).map_err(unreadable(folder))?;
+        self.note_folder(name);
+        for path in entries {
+            let name = name.join(path.file_name().unwrap_or_default());
+            if path.join("__init__.py").is_file() {
+                self.add_surroundings(&path, &name)?;
+            } else if is_code(&path) && path.is_file() {
+                self.add_whole(&path, &name, false)?;
+            } else {
+                self.leave_behind(&path, &name);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
+        let added = if path.is_dir() {
+            entries(path).map_err(unreadable(path)).and_then(|entries| {
+                self.note_folder(name);
+                let inner = |it: &PathBuf| name.join(it.file_name().unwrap_or_default());
+                entries.iter().try_for_each(|it| self.add_whole(it, &inner(it), is_named))
+            })
+        } else {
+            self.read(path, name, is_named)
+        };
+        match added {
+            // It only happens to lie there, so no task may need it.
+            Err(Error::Unreadable { .. } | Error::Secret(_)) if !is_named => {
+                self.leave_behind(path, name);
+                Ok(())
+            }
+            added => added,
+        }
+    }
+
+    fn read(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
+        if self.files.get(name).is_some_and(|it| it.kind != Kind::LeftBehind) {
+            return Ok(());
+        }
+        let metadata = fs::metadata(path).map_err(unreadable(path))?;
+        self.bytes += metadata.len();
+        if self.bytes > MAX_PROGRAM_BYTES {
+            return Err(Error::TooLarge(path.into()));
+        }
+        let is_executable = metadata.permissions().mode() & 0o100 != 0;
+        let kind = if is_executable { Kind::Executable } else { Kind::Plain };
+        let bytes = fs::read(path).map_err(unreadable(path))?;
+        // To leave out an archive would take the user's other files along.
+        if archive::has_key(path, &bytes) {
+            return Err(Error::Secret(path.into()));
+        }
+        let is_surrounding = !is_named && !is_code(path);
+        self.files.insert(name.into(), File { kind, bytes, is_surrounding });
+        Ok(())
+    }
+
+    fn note_folder(&mut self, name: &Path) {
+        if name != Path::new("") {
+            self.add_file(name.join(""), Vec::new());
+        }
+    }
+
+    fn leave_behind(&mut self, path: &Path, name: &Path) {
+        // A folder that is not noted itself stays behind, and it is there only if something is in it.
+        let name = if path.is_dir() { name.join(".allback-left-behind") } else { name.into() };
+        let mark = File { kind: Kind::LeftBehind, bytes: Vec::new(), is_surrounding: true };
+        self.files.entry(name).or_insert(mark);
+    }
+}
+
+/// Those of a folder that may travel.
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default();
+        let is_clutter = || match path.is_dir() {
+            true => {
+                name == "__pycache__"
+                    || CACHE_SIGNS.iter().any(|sign| path.join(sign).exists())
+                    || is_cluster(&path)
+            }
+            false => !path.is_file(),
+        };
+        // A program's names are texts.
+        if !(name.to_str().is_none_or(|name| name.starts_with('.'))
+            || is_clutter()
+            || is_secret(&path))
+        {
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}
+
+/// Takes all that is in a folder from `room`, and stops as soon as that is used up.
+fn fits(folder: &Path, room: &mut (u64, usize)) -> Option<()> {
+    for path in entries(folder).unwrap_or_default() {
+        room.1 = room.1.checked_sub(1)?;
+        match path.is_dir() {
+            true => fits(&path, room)?,
+            false => room.0 = room.0.checked_sub(path.metadata().map_or(0, |it| it.len()))?,
+        }
+    }
+    Some(())
+}
+
+/// Or has that in it. It holds all sorts of private things, however small it is.
+fn is_home(folder: &Path) -> bool {
+    let home = env::home_dir().and_then(|it| it.canonicalize().ok()).unwrap_or("/".into());
+    folder.canonicalize().is_ok_and(|folder| home.starts_with(folder))
+}
+
+/// Whether it is the folder of a local cluster, a replica or a worker.
+fn is_cluster(folder: &Path) -> bool {
+    let is_nodes = |name: &OsStr| {
+        let name = name.as_encoded_bytes();
+        name == b"end-of-log" || name.starts_with(b"disk-") || name.starts_with(b"cluster-")
+    };
+    if folder.join("lock").is_file()
+        && fs::read_dir(folder).into_iter().flatten().flatten().any(|it| is_nodes(&it.file_name()))
+    {
+        return true;
+    }
+    // The user's own data may have a `layout.json` too.
+    let layout = fs::read(folder.join("layout.json")).unwrap_or_default();
+    serde_json::from_slice::<serde_json::Value>(&layout)
+        .is_ok_and(|it| ["tls", "banks", "workers"].iter().all(|key| it.get(key).is_some()))
+}
+
+/// Whether it is a key or a folder of credentials, or a link to one. Every client and worker can
+/// read a program.
+fn is_secret(path: &Path) -> bool {
+    let is_key = |path: &Path| KEYS.iter().any(|key| path.ends_with(key));
+    let has_key = KEYS.iter().any(|key| path.join(key).exists());
+    is_key(path)
+        || path.canonicalize().is_ok_and(|target| is_key(&target))
+        || (has_key && path.join("ca.pem").exists())
+        || (path.is_file() && has_private_key(path).unwrap_or(false))
+}
+
+/// Whether it is a file in PEM with a key, whatever its name. Code that only speaks of keys is not.
+fn has_private_key(path: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    fs::File::open(path)?.take(PEM_BYTES).read_to_end(&mut start)?;
+    let begins_key =
+        |line: &[u8]| line.starts_with(b"-----BEGIN ") && line.ends_with(b"PRIVATE KEY-----");
+    Ok(start.trim_ascii_start().starts_with(b"-----BEGIN ")
+        && start.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).any(begins_key))
+}
+
+/// A module, a compiled extension, or a library that one may link to.
+fn is_code(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.ends_with(".py") || name.ends_with(".so") || name.contains(".so.")
+}
+
+pub(crate) fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::Unreadable { path: path.into(), cause }
+}

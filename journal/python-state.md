@@ -1,0 +1,74 @@
+# A Python job's state
+
+## The problem
+
+A task runs in another process than its client, and people expect it to see what the client sees: a setting that the script has changed, a notebook's class, the file as it was at `submit`.
+We used to work that out from evidence. A `.pth` hook hashed modules as they loaded, a script's source was searched for assignments and setters, generators were sorted into seeded and unseeded,
+and all of it decided whether to ship. That came to 3,630 lines. Each [bug](bugs/python-ran-other-code.md) [added](bugs/script-settings.md) [a rule](bugs/notebook-seeds.md), and 20 of the 24 known wrong answers were still Python's.
+The cause was common to all: where no rule applied, the answer was "nothing has changed".
+
+## The options
+
+Each was tried as a prototype on 84 small programs, with a forked child as the judge. Many were written to break the old code, so they do not stand for ordinary use.
+
+| | right | an error | silently wrong |
+|---|---|---|---|
+| the old code | 42 | 13 | 29 |
+| Ray 2.61 | 46 | 3 | 35 |
+| Dask 2027.1 | 36 | 3 | 45 |
+| cloudpickle's `register_pickle_by_value` | 31 | 19 | 34 |
+| all modules by value, and no import | 47 | 13 | 24 |
+| compare with a clean import, and refuse a difference | 44 | 29 | 11 |
+| **compare, and send or poison a difference** | 56 | 18 | 10 |
+| an image of a forked process | 82 | 1 | 1 |
+
+Without an import, all that an import does to other packages is lost, such as `mp.dps = 40`. To refuse every difference turns away `config.N = 9`, and saves no code, since notebooks need the same pickler. It lives on as `ship=False`.
+The image wins the table and cannot be used: every process draws the same random numbers, a library that has started threads hangs, every key in the client's memory travels, and machines must be alike down to their kernels.
+
+## What was built
+
+Each variable is digested in the client, in a clean import on the client's machine, and in each of the job's processes. Where nothing is known about a value, the answer is now poison.
+
+- **An object's place** is the variable that first reaches it. What is sent refers to the places of what is kept, so `is` holds, and a variable that shares an object with a changed or poisoned one shares its fate.
+- **The walk is in Rust.** The prototype went through a pickler with a callback for each object, and needed 5.8 s for a million lists. It also overflowed the stack on deep values.
+- **The hash secret travels** by a preloaded library that answers Python's first request for 24 random bytes. To overwrite the secret later breaks the interpreter. The library is a crate of its own, since the extension would have replaced `syscall` for its own threads too.
+- **The clean import reads the original files,** which saves unpacking them. An edit in between cannot do harm: the job's process then differs from the clean import, and that is poison.
+- **Notebooks send what the code names.** All else is poison and not missing, so an oversight is an error. To send everything would ship gigabytes and passwords.
+- **A repeated `submit`** is known by a digest of code and variables, since the program's bytes now differ in each run. If any variable differs from the clean import, a second one tells a start time from a setting.
+
+### Which files
+
+| rule | why not |
+|---|---|
+| only imported modules | `glob("*.cnf")` is empty in a task, and nothing says so |
+| the whole folder, with an error past a limit | a notebook in a home folder cannot run, or sends that folder |
+| **a small folder whole, and otherwise its code** | a folder that grows past the limit starts to fail, but by name |
+
+A file that stays behind is a socket in the copy, which no program can read as empty. An audit hook fails a task that opens or lists what is not there.
+Root ignores modes, so a job's process gives up `CAP_DAC_OVERRIDE`. A read-only mount needs a right that containers lack and that `up --tls` takes away, and inotify allows a user only 128 watchers.
+
+## What it costs
+
+Seconds for a notebook's job of one task on a local cluster, on four cores of a busy machine. The later figures are medians of three. The old code's are from the trial of the prototypes, on other cores.
+
+| its module has | the first `submit` | a later one, with the clean import remembered | the rest of the job | the old code's `submit` and rest |
+|---|---|---|---|---|
+| one list | 0.17 | 0.03 | 0.29 | 0.03 and 0.19 |
+| an array of 200 MB | 0.77 | 0.24 | 0.77 | 0.21 and 0.95 |
+| a million lists | 3.0 | 0.77 | 2.4 | 5.1 and 1.5 |
+
+A job's interpreter starts twice, since the first one only reads the hash secret. The worker could set that itself. What the audit hook costs a task has not been measured.
+
+## Wrong guesses
+
+- **That `stat` of a folder which has stayed behind should fail.** Nearly every job failed, since paths are resolved through their parents. Our own search for installed packages listed those too.
+- **That a program's digest in its task's name was enough for a repeat.** The payload also has each table's length, so a log that had grown made another job. Tests with equal lengths passed.
+- **That poison is harmless until a task uses it.** A bound method of a poisoned generator is looked up as it is unpickled, and failed jobs that never drew.
+- **That only values matter.** Code is restored before data, so `vars(cls)` and `globals()` came out in another order.
+
+## What is left
+
+- State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
+- Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
+- An object that keeps a hash of an address is refused only if one of its methods both calls `hash` and sets an attribute. That is the one guess that remains, and it can only turn a copy into an error.
+- A random generator of a class that we do not know is copied like any other object.

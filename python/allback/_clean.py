@@ -1,0 +1,73 @@
+"""A clean import: what the user's variables are in a new process on the client's machine."""
+
+import functools
+import json
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+import traceback
+
+from . import _hashes, _modules
+from ._variables import Variables
+from .errors import AllbackError
+
+START = "import sys; sys.path += sys.argv[2:]; from allback._clean import main; main()"
+
+
+def digests(imports: _modules.Imports, files: str, turn: int = 0) -> dict[str, bytes]:
+    """They are remembered while the digest of the `files` stays. Each `turn` has an import of its own."""
+    # A module that is reloaded gets a new one, and may have read anything.
+    specs = tuple(id(vars(sys.modules[name]).get("__spec__")) for name in imports.files)
+    causes = files, turn, specs, os.getcwd(), tuple(os.environ.items())
+    return _digests(json.dumps([vars(imports), os.environ.get("PYTHONHASHSEED")]), causes)
+
+
+@functools.lru_cache(8)
+def _digests(request: str, causes: object) -> dict[str, bytes]:
+    # Files and no pipes, since an import may start a process that stays.
+    with (
+        tempfile.TemporaryFile() as file,
+        tempfile.TemporaryFile("w+", errors="replace") as errors,
+        open(_hashes.LIBRARY, "rb") as library,
+    ):
+        file.write(request.encode())
+        file.flush()
+        flags = ["-P", *["-O"] * sys.flags.optimize]
+        ended = subprocess.run(
+            [sys.executable, *flags, "-c", START, str(file.fileno()), *map(str, sys.path)],
+            env=_hashes.environment(_hashes.secret(), library.fileno()),
+            pass_fds=[file.fileno(), library.fileno()],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=errors,
+            check=False,
+        )
+        file.seek(0)
+        if ended.returncode or not (answer := file.read()).startswith(pickle.PROTO):
+            errors.seek(0)
+            raise AllbackError(
+                "each of a job's processes imports your modules, and that fails:\n"
+                + (errors.read()[-3000:] or f"exit status {ended.returncode}")
+            )
+    return dict(pickle.loads(answer))
+
+
+def main() -> None:
+    try:
+        with open(int(sys.argv[1]), "r+b") as file:
+            file.seek(0)
+            fields, seed = json.load(file)
+            _hashes.tidy_environment(seed)
+            imports = _modules.Imports(**fields)
+            imports.run(_modules.Finder())
+            variables = Variables(imports)
+            variables.digest(key for key, it in variables.all.items() if it.module in imports.files)
+            file.seek(0)
+            pickle.dump(variables.digests, file)
+    except BaseException:  # noqa: BLE001
+        traceback.print_exc()
+        os._exit(1)
+    # The import's threads must not keep this process, nor its handlers of `atexit` run.
+    os._exit(0)

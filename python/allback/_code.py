@@ -1,0 +1,46 @@
+"""What compiled code refers to by name."""
+
+import dis
+import functools
+import re
+from collections.abc import Iterator
+from types import CodeType
+
+# Code that uses one of these may take a variable's name from a text.
+LOOKUPS = frozenset(["globals", "eval", "exec", "modules", "__main__"])
+
+
+@functools.lru_cache(1 << 12)
+def globals_of(code: CodeType) -> list[str]:
+    names: list[str] = []
+    for inner in codes(code):
+        steps = dis.get_instructions(inner)
+        names += (
+            it.argval for it in steps if it.opname.endswith(("_GLOBAL", "_GLOBALS", "D_NAME"))
+        )
+    if any(LOOKUPS.intersection(it.co_names) for it in codes(code)):
+        for inner in codes(code):
+            texts = (it for it in inner.co_consts if type(it) in (str, tuple))
+            names += [*inner.co_names, *re.findall(r"\w+", " ".join(map(str, texts)))]
+    return [*dict.fromkeys(names)]
+
+
+def imports_of(code: CodeType, package: str) -> Iterator[str]:
+    """The modules that its statements may import, also inside functions, each after its packages."""
+    for inner in codes(code):
+        if dis.opmap["IMPORT_NAME"] not in inner.co_code[::2]:
+            continue
+        steps = [it for it in dis.get_instructions(inner) if it.opname != "EXTENDED_ARG"]
+        for level, members, step in zip(steps, steps[1:], steps[2:], strict=False):
+            if step.opname == "IMPORT_NAME":
+                start = package.rsplit(".", level.argval - 1)[0] if level.argval else ""
+                parts = [it for it in f"{start}.{step.argval}".split(".") if it]
+                yield from (".".join(parts[: n + 1]) for n in range(len(parts)))
+                yield from (".".join([*parts, it]) for it in members.argval or ())
+
+
+def codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            yield from codes(constant)

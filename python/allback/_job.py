@@ -1,0 +1,156 @@
+"""In a job's process: imports the program that has travelled, and gives it the client's variables."""
+
+from __future__ import annotations
+
+import importlib
+import json
+import os
+import pickle
+import re
+import sys
+import traceback
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from . import _copy, _hashes, _modules, _packages, _poison, _unshipped
+from ._sending import State
+from ._task import TASKS
+from .errors import AllbackError
+
+# The folder with the read-only copy, and the files that a client or `submit --program` has added to it.
+COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
+# Raise it when a plan or a digest comes to mean something else.
+FORMAT = 1
+# An earlier release has sent a client's state in these.
+EARLIER = "__notebook__.pickle", "__settings__.pickle", "__arguments__.json"
+DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+
+# Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
+_failure: str | None = None
+
+
+class Launch(NamedTuple):
+    """How the interpreter must be started. It is in JSON, which any version can read."""
+
+    runtime: str
+    secret: str
+    seed: str | None
+    optimize: int
+    tasks: list[str]
+
+
+class Plan(NamedTuple):
+    imports: _modules.Imports
+    state: State
+    folder: str
+    argv: list[str]
+    versions: dict[str, str]
+    # A digest for each installed module that has tasks.
+    libraries: dict[str, str]
+    # The modules that the job's functions import as they run.
+    later: list[str]
+
+
+def runtime() -> str:
+    return f"Python {sys.version_info.major}.{sys.version_info.minor} and allback's format {FORMAT}"
+
+
+def restart() -> None:
+    """First of all: starts this interpreter anew with the client's hashes of texts, unless that is done."""
+    _copy.hold_root_to_modes()
+    if not (launch := _launch()):
+        return
+    if _hashes.VARIABLE in os.environ:
+        _hashes.tidy_environment(launch.seed)
+        return
+    os.set_inheritable(library := os.open(_hashes.LIBRARY, os.O_RDONLY), True)
+    words = [sys.executable, *["-O"] * launch.optimize, *sys.orig_argv[1:]]
+    os.execve(sys.executable, words, _hashes.environment(bytes.fromhex(launch.secret), library))
+
+
+def load(modules: list[str]) -> list[str]:
+    """Gives the names of the job's tasks. Only `submit --program` names `modules`."""
+    global _failure
+    _modules.is_shipped = True
+    copy, launch = os.path.abspath(COPY), _launch()
+    if not launch:
+        _load_program(copy, modules)
+        return [*TASKS]
+    try:
+        _load_clients(copy, launch)
+        _poison.check()
+    except BaseException as error:  # noqa: BLE001
+        _failure = str(error) if type(error) is AllbackError else traceback.format_exc()
+    return [*dict.fromkeys([*TASKS, *launch.tasks])] if _failure else [*TASKS]
+
+
+def check() -> None:
+    """Before and after each task: raises if its outcome must not count."""
+    if _failure:
+        raise AllbackError(f"this worker cannot load the job: {_failure}")
+    _poison.check()
+
+
+def _launch() -> Launch | None:
+    path = Path(COPY, LAUNCH)
+    return Launch(*json.loads(path.read_bytes())[: len(Launch._fields)]) if path.exists() else None
+
+
+def _load_clients(copy: str, launch: Launch) -> None:
+    if launch.runtime != runtime():
+        raise AllbackError(f"the job needs {launch.runtime}, and this worker has {runtime()}")
+    if launch.secret != _hashes.secret().hex():
+        raise AllbackError(
+            f"{sys.executable} ignores LD_PRELOAD, and so cannot hash as the client does"
+        )
+    plan: Plan = pickle.loads(Path(copy, PLAN).read_bytes())
+    refused = _packages.differences(plan.versions)
+    for name in sorted(refused.keys() & {"allback", "cloudpickle"}):
+        raise AllbackError(refused[name])
+    _enter(copy, plan.folder, [it for part in plan.imports.path for it in part])
+    plan.imports.run(_modules.Finder(copy, refused=refused))
+    for name, digest in plan.libraries.items():
+        if _packages.digest(name) != digest:
+            raise AllbackError(f"{name} is installed, and this worker has other code for it")
+    plan.state.restore(plan.imports, copy)
+    sys.argv[:] = plan.argv
+    _import_later_tasks(plan.later)
+
+
+def _load_program(copy: str, modules: list[str]) -> None:
+    if any(Path(copy, name).exists() for name in EARLIER):
+        sys.exit("error: an earlier release has sent this job's variables: submit it again")
+    origin = copy
+    with suppress(FileNotFoundError):
+        origin = os.fsdecode(Path(copy, ORIGIN).read_bytes())
+    _enter(copy, "", [""])
+    sys.path.insert(0, copy)
+    if not modules:
+        files = (it for it in Path().rglob("*.py") if DEFINES_A_TASK.search(it.read_bytes()))
+        modules = sorted(
+            ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
+        )
+    _modules.load(modules, _modules.Finder(copy, origin))
+    _import_later_tasks([*_modules.Imports.here(()).files])
+    if not TASKS:
+        sys.exit("error: the program defines no task")
+
+
+def _enter(copy: str, folder: str, path: list[str]) -> None:
+    os.chdir(copy + folder)
+    _copy.guard(copy)
+    # An interpreter that a task starts must not find the originals first.
+    if originals := os.environ.get("PYTHONPATH"):
+        os.environ["PYTHONPATH"] = os.pathsep.join([*(copy + it for it in path), originals])
+
+
+def _import_later_tasks(modules: list[str]) -> None:
+    """A task may import another inside its body, and the process that gets that one must know it too."""
+    _modules.is_loading = True
+    for name, text in _unshipped.closure(modules).items():
+        if name not in sys.modules and DEFINES_A_TASK.search(text):
+            # No task may ever import it.
+            with suppress(Exception, SystemExit):
+                importlib.import_module(name)
+    _modules.is_loading = False

@@ -1,0 +1,100 @@
+"""Installed packages. They do not travel, so a job's workers must have the client's versions."""
+
+import base64
+import csv
+import functools
+import hashlib
+import os
+import stat
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+_PYTHONS = [sysconfig.get_path(it) for it in ("stdlib", "platstdlib")]
+_FOLDERS = tuple(f"{it}/" for it in [*_PYTHONS, os.path.dirname(__file__)])
+# An editor brings its debugger along in a folder of its own.
+_NAMES = frozenset(["site-packages", "dist-packages", "lib-dynload", "debugpy", "pydev"])
+
+
+@functools.lru_cache(1 << 16)
+def is_installed(path: str) -> bool:
+    """Whether a file or folder is Python's or a package's. Any other is the user's."""
+    file = Path(os.path.abspath(path))
+    if f"{file}/".startswith(_FOLDERS) or not _NAMES.isdisjoint(file.parts):
+        return True
+    return any(file in _installed_in(folder) for folder in file.parents)
+
+
+def own_libraries() -> list[str]:
+    """The user's compiled files in this process. The name of one that has been replaced ends in " (deleted)"."""
+    lines = os.fsdecode(Path("/proc/self/maps").read_bytes()).splitlines()
+    mapped = {it.split(maxsplit=5)[-1] for it in lines if ".so" in it}
+    system = "/usr/lib", "/lib", f"{sys.base_prefix}/lib"
+    return sorted(it for it in mapped if not it.startswith(system) and not is_installed(it))
+
+
+def versions() -> dict[str, str]:
+    """That of each package on this process's path."""
+    return {name: version for name, (version, _) in _distributions(sys.path).items()}
+
+
+def differences(clients: dict[str, str]) -> dict[str, str]:
+    """By its name, what is wrong with each module of which the client has another version."""
+    wrong = {}
+    for name, (version, folder) in _distributions(sys.path).items():
+        if clients.get(name, version) != version:
+            why = f"the job needs {name} {clients[name]}, and this worker has {name} {version}"
+            for file, *_ in _record(folder):
+                if file.endswith((".py", ".so")):
+                    wrong[file.split(".")[0].removesuffix("/__init__").replace("/", ".")] = why
+            wrong.setdefault(name, why)
+    return wrong
+
+
+@functools.cache
+def digest(module: str) -> str:
+    """That of the package with this module. One with tasks is often installed anew under one version."""
+    top = sys.modules[module.partition(".")[0]]
+    files = [it for place in getattr(top, "__path__", ()) for it in Path(place).rglob("*.py")]
+    texts = (it.read_bytes() for it in sorted(files) or [Path(top.__file__ or "")] if it.is_file())
+    return hashlib.sha256(b"\0".join(texts)).hexdigest()[:16]
+
+
+def _distributions(places: Iterable[str | Path]) -> dict[str, tuple[str, Path]]:
+    """From the names of their folders. `importlib.metadata` would read each, at every `submit`."""
+    found: dict[str, tuple[str, Path]] = {}
+    for place in places:
+        with suppress(OSError):
+            for entry in sorted(os.listdir(place or ".")):
+                stem, ending = os.path.splitext(entry)
+                if ending in (".dist-info", ".egg-info") and "-" in stem:
+                    name, version, *_ = stem.split("-")
+                    found.setdefault(name.lower().replace(".", "_"), (version, Path(place, entry)))
+    return found
+
+
+@functools.lru_cache(1 << 12)
+def _installed_in(place: Path) -> set[Path]:
+    """The files that `pip install --target` has put there. A package that was edited is the user's."""
+    files: set[Path] = set()
+    # In a job, to list a folder that has stayed behind would fail the task.
+    is_readable = os.path.lexists(place) and os.lstat(place).st_mode & stat.S_IRUSR
+    for _, folder in _distributions([place] if is_readable else []).values():
+        hashes = {place / file: hash for file, hash, *_ in _record(folder)}
+        if not any(_is_edited(*it) for it in hashes.items()):
+            files.update(hashes)
+    return files
+
+
+def _is_edited(file: Path, recorded: str) -> bool:
+    if file.suffix != ".py" or not recorded.startswith("sha256=") or not file.is_file():
+        return False
+    hash = base64.urlsafe_b64encode(hashlib.sha256(file.read_bytes()).digest())
+    return recorded != f"sha256={hash.decode().rstrip('=')}"
+
+
+def _record(folder: Path) -> Iterator[list[str]]:
+    with suppress(OSError), open(folder / "RECORD", errors="replace") as file:
+        yield from (row for row in csv.reader(file) if len(row) > 1)

@@ -1,0 +1,412 @@
+"""Takes objects apart, as `__reduce__` does. A variable is both compared and sent by these parts.
+
+The user's classes, functions and instances are put together again without running any of their code: that
+has run in the client, and what came of it travels too.
+"""
+
+from __future__ import annotations
+
+import abc
+import contextvars
+import ctypes
+import decimal
+import functools
+import gc
+import io
+import linecache
+import logging
+import marshal
+import random
+import sys
+import threading
+import typing
+import weakref
+from collections.abc import Callable, Collection, Hashable
+from contextlib import suppress
+from types import (
+    BuiltinFunctionType,
+    CellType,
+    CodeType,
+    FunctionType,
+    GetSetDescriptorType,
+    MemberDescriptorType,
+    ModuleType,
+)
+from typing import Any
+
+import cloudpickle  # type: ignore[import-untyped]
+
+from . import _code, _poison
+from ._pickling import PROTOCOL
+
+Reduced = tuple[Any, ...]
+
+# Types are told by their addresses, since a metaclass may make them unfit for `==` and `hash`.
+ATOMS = frozenset(map(id, [type(None), bool, int, float, str, bytes]))
+# What Python makes by itself for each module or class.
+MADE = frozenset(
+    """__builtins__ __loader__ __spec__ __cached__ __file__ __path__ __name__ __package__
+    __warningregistry__ __slotnames__ __firstlineno__ __static_attributes__ __annotations_cache__
+    _abc_impl __stays_behind__""".split()  # noqa: SIM905
+)
+HEAP_TYPE, IMMUTABLE_TYPE = 1 << 9, 1 << 8
+PLAIN_BASES = object, int, float, str, bytes, tuple, frozenset, list, dict, set
+OWN_WAYS = frozenset(["__reduce__", "__reduce_ex__", "__getstate__"])
+CACHE = type(functools.cache(len))
+DISPATCH = typing.cast(FunctionType, functools.singledispatch(len)).__code__
+ANNOTATIONS = "__annotate__" if sys.version_info >= (3, 14) else "__annotations__"
+OF_FUNCTION = "__defaults__", "__kwdefaults__", "__dict__", "__module__", "__qualname__", "__doc__"
+OF_DECIMALS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+ABSENT = object()
+
+
+class Call:
+    """A call that is made as it is unpickled."""
+
+    def __init__(self, function: Callable[..., object], *args: object) -> None:
+        self._call = function, args
+
+    def __reduce__(self) -> Reduced:
+        return self._call
+
+
+class Parts:
+    def __init__(self, own: Collection[str], named: dict[int, str]) -> None:
+        """`own` has the names of the user's modules, and `named` the addresses of every module's variables."""
+        self.own, self._named = own, named
+        # By an object's address: what takes the place of those of its attributes that stay behind.
+        self.omitted: dict[int, dict[str, Call]] = {}
+        self._spaces: dict[int, object] = {}
+        self._bases: dict[int, type | None] = {}
+
+    def of(self, it: Any) -> Reduced | str | None:
+        """Its parts, or its name if it is a package's, or None if it is opaque."""
+        try:
+            return self._of(it, type(it))
+        except RecursionError:
+            raise
+        except Exception:  # noqa: BLE001
+            return None
+
+    def _of(self, it: Any, cls: Any) -> Reduced | str | None:
+        if type(cls) is _poison.Kind or issubclass(cls, io.TextIOWrapper | ctypes.c_void_p):
+            return None
+        usual = cloudpickle.Pickler.dispatch_table.get(cls) if isinstance(cls, Hashable) else None
+        if issubclass(cls, type) or cls is FunctionType or cls is CACHE:
+            name = getattr(it, "__qualname__", "")
+            if self._is_installed(it, name) or (issubclass(cls, type) and _native_base(it) is it):
+                return f"{it.__module__} {name}"
+            if cls is FunctionType:
+                return self._function(it)
+            if cls is not CACHE and not usual:
+                return self._class(it)
+        if issubclass(cls, ModuleType):
+            self._spaces.setdefault(id(vars(it)), Call(vars, it))
+            return ModuleType, (it.__name__,), entries(it), None, None, assign
+        if special := _special(it, cls):
+            return special
+        if not usual and (base := self._plain_base(cls)):
+            return self._instance(it, cls, base)
+        parts: Reduced | str = usual(it) if usual else it.__reduce_ex__(PROTOCOL)
+        # The user's own singleton would arrive as the import has made it.
+        return None if isinstance(parts, str) and cls.__module__ in self.own else parts
+
+    def _is_installed(self, it: Any, name: str) -> bool:
+        found: Any = None if it.__module__ in self.own else sys.modules.get(it.__module__)
+        for part in name.split("."):
+            found = getattr(found, part, None)
+        # This package stands in for a few of Python's functions.
+        stands_in = getattr(it, "__globals__", {}).get("__package__") == __package__
+        return found is it or (stands_in and found is getattr(it, "__wrapped__", it))
+
+    def _class(self, cls: type) -> Reduced:
+        """Its methods come first, since an instance among its other attributes may need them."""
+        values = entries(cls)
+        code = {name: values.pop(name) for name, it in [*values.items()] if is_code(it)}
+        return make_class, shape(cls), (Call(assign, cls, code), values), None, None, _assign_last
+
+    def _function(self, it: Any) -> Reduced:
+        if it.__code__ is DISPATCH:
+            # Its closure has a cache, and a count of all the abstract classes' members.
+            state = [*it.registry.items()]
+            return functools.singledispatch, (it.__wrapped__,), state, None, None, _register
+        space, used = it.__globals__, {}
+        if id(space) not in self._named:
+            # It was made by `exec`, perhaps in a copy of a whole notebook.
+            used = {name: space[name] for name in _code.globals_of(it.__code__) if name in space}
+            space = self._spaces.setdefault(id(space), Call(_make_space))
+        values = {name: getattr(it, name) for name in (*OF_FUNCTION, ANNOTATIONS)}
+        arguments = it.__code__, space, it.__name__, None, it.__closure__
+        return _make_function, arguments, (used, values), None, None, _fill_function
+
+    def _plain_base(self, cls: Any) -> type | None:
+        """If its instances are the user's, and are nothing but that and their attributes."""
+        if id(cls) not in self._bases:
+            own = [it for it in cls.__mro__ if it.__module__ in self.own]
+            has_own_way = any(OWN_WAYS & vars(it).keys() for it in own)
+            # A generic alias would look into its class before that is whole.
+            is_taken = own or cls.__module__ in ("typing", "allback._task")
+            base = _native_base(cls)
+            is_plain = is_taken and not has_own_way and base in (*PLAIN_BASES, typing.Generic)
+            self._bases[id(cls)] = (base if base in PLAIN_BASES else object) if is_plain else None
+        return self._bases[id(cls)]
+
+    def _instance(self, it: Any, cls: type, base: Any) -> Reduced:
+        space = object.__getattribute__(it, "__dict__") if cls.__dictoffset__ else None
+        slots = {}
+        for owner in cls.__mro__:
+            for name, slot in vars(owner).items() if "__slots__" in vars(owner) else ():
+                if type(slot) is MemberDescriptorType:
+                    with suppress(AttributeError):
+                        slots[name] = slot.__get__(it)
+        if cls.__module__ == "allback._task":
+            space = {k: v for k, v in vars(it).items() if k not in ("_type", "_load")}
+        for name, other in self.omitted.get(id(it), {}).items():
+            if space is None or name in slots:
+                slots = {k: v for k, v in slots.items() if k != name} | {name: other}
+            else:
+                space = {k: v for k, v in space.items() if k != name} | {name: other}
+        value, items = (), None
+        if base is tuple or base is frozenset:
+            value = ([*base.__iter__(it)],)  # type: ignore[assignment]
+        elif base in (list, dict, set):
+            items = dict(dict.items(it)) if base is dict else base(base.__iter__(it))
+        elif base is not object:
+            value = base.__getnewargs__(it)
+        # One that is in a cycle is hashed before it has all its attributes.
+        early = [
+            {k: v for k, v in part.items() if _is_constant(v)} for part in (space or {}, slots)
+        ]
+        return _allocate, (cls, base, value, *early), (space, slots, items), None, None, _fill
+
+
+def entries(holder: Any) -> dict[str, Any]:
+    """The variables of a module or a class."""
+
+    def is_made(name: object, it: Any) -> bool:
+        if type(it) is MemberDescriptorType or type(it) is GetSetDescriptorType:
+            return it.__objclass__ is holder
+        if name == "__annotations__":
+            # To ask for them makes an empty one.
+            return type(it) is dict and not it
+        return type(name) is not str or name in MADE or type(it) is _FIELD
+
+    return {name: it for name, it in vars(holder).copy().items() if not is_made(name, it)}
+
+
+def listed(parts: Reduced) -> list[Any]:
+    """With lists in place of the iterators over an object's items."""
+    return [[*part] if n in (3, 4) and part else part for n, part in enumerate(parts)]
+
+
+def is_code(it: object) -> bool:
+    """Whether it can be unpickled before other variables have their values."""
+    kinds = FunctionType, ModuleType, type, staticmethod, classmethod, property
+    return id(type(it)) in ATOMS or issubclass(type(it), kinds)
+
+
+def shape(cls: type) -> tuple[Any, ...]:
+    """What cannot be set once a class has been made."""
+    names = "__module__", "__slots__", "_type_", "_length_"
+    first = {name: vars(cls)[name] for name in names if name in vars(cls)}
+    return type(cls), cls.__name__, [*cls.__bases__], first | {"__qualname__": cls.__qualname__}
+
+
+def make_class(meta: type, name: str, bases: list[type], first: dict[str, Any]) -> Any:
+    """Neither its metaclass nor an `__init_subclass__` runs."""
+    nearest = next((it for it in bases if not it.__flags__ & IMMUTABLE_TYPE), None)
+    hook = vars(nearest).get("__init_subclass__", ABSENT) if nearest is not None else None
+    if nearest is not None:
+        assign(nearest, {"__init_subclass__": classmethod(lambda _: None)})
+    try:
+        cls = _native_base(meta).__new__(meta, name, tuple(bases), first)
+        _native_base(meta).__init__(cls, name, tuple(bases), first)
+    finally:
+        if nearest is not None:
+            assign(nearest, {"__init_subclass__": hook})
+    if issubclass(meta, abc.ABCMeta):
+        abc._abc_init(cls)  # type: ignore[attr-defined]
+    return cls
+
+
+def assign(holder: object, values: dict[str, Any]) -> None:
+    """Sets attributes past any `__setattr__` of the user's, and deletes those that are `ABSENT`."""
+    base = _native_base(type(holder))
+    for name, value in values.items():
+        if value is ABSENT:
+            base.__delattr__(holder, name)
+        else:
+            base.__setattr__(holder, name, value)
+
+
+def attribute(module: str, path: str) -> object:
+    found: object = sys.modules[module]
+    return functools.reduce(lambda it, name: getattr(it, name, ABSENT), path.split("."), found)
+
+
+_FIELD = type(vars(type("_", (ctypes.Structure,), {"_fields_": [("it", ctypes.c_int)]}))["it"])
+_LOCK, _RLOCK = type(threading.Lock()), type(threading.RLock())
+
+
+def _special(it: Any, cls: Any) -> Reduced | None:
+    """The parts of what `pickle` refuses, or would change."""
+    if cls is CodeType:
+        return _make_code, (marshal.dumps(it), linecache.getlines(it.co_filename))
+    if cls is CellType:
+        with suppress(ValueError):
+            return _make_cell, (), {"cell_contents": it.cell_contents}, None, None, assign
+        return _make_cell, ()
+    if cls is CACHE:
+        return _cache(it)
+    if cls is _LOCK or cls is _RLOCK:
+        return (threading.Lock if cls is _LOCK else threading.RLock), ()
+    if cls is random.SystemRandom:
+        return cls, ()
+    if issubclass(cls, logging.Handler):
+        return logging.NullHandler, ()
+    if issubclass(cls, threading.local):
+        return cls.__new__, (cls,), {**vars(it)}, None, None, assign
+    if cls is weakref.WeakValueDictionary or cls is weakref.WeakKeyDictionary:
+        return cls, (), None, None, iter([*it.items()])
+    if cls is weakref.ref and it() is not None and not it.__callback__:
+        return cls, (it(),)
+    if cls is contextvars.ContextVar:
+        default = {}
+        with suppress(LookupError):
+            default["default"] = contextvars.Context().run(it.get)
+        value = [it.get()] if it in contextvars.copy_context() else None
+        return functools.partial(cls, it.name, **default), (), value, None, None, _set_variable
+    if cls is decimal.Context and it is decimal.getcontext():
+        settings = {name: getattr(it, name) for name in OF_DECIMALS} | {"traps": {**it.traps}}
+        return decimal.getcontext, (), settings, None, None, assign
+    if cls is typing.TypeVar:
+        how = {name: getattr(it, f"__{name}__") for name in ("bound", "covariant", "contravariant")}
+        return functools.partial(cls, **how), (it.__name__, *it.__constraints__)
+    if cls is typing.ParamSpec or cls is typing.TypeVarTuple:
+        return cls, (it.__name__,)
+    if sys.version_info >= (3, 12) and cls is typing.TypeAliasType:
+        return functools.partial(cls, type_params=it.__type_params__), (it.__name__, it.__value__)
+    if cls is getattr(sys.modules.get("numpy"), "ndarray", None):
+        return _view(it)
+    return None
+
+
+def _view(array: Any) -> Reduced | None:
+    """A view must stay one, so that a write to it shows in its base."""
+    base = array.base.obj if type(array.base) is memoryview else array.base
+    if not isinstance(base, type(array) | bytearray):
+        return None
+    whole = sys.modules["numpy"].asarray(base)
+    if not whole.flags.forc:
+        raise ValueError("its copy would have another layout")
+    offset = array.ctypes.data - whole.ctypes.data
+    return _make_view, (array.shape, array.dtype, base, offset, array.strides)
+
+
+def _cache(cached: Any) -> Reduced:
+    """With the calls that it remembers. Only the garbage collector is shown those."""
+    how, count = cached.cache_parameters(), cached.cache_info().currsize
+    inner = gc.get_referents(cached)[1:]
+    # One with a bound lists a key, a result and a type for each call first, the oldest first.
+    end = 0 if how["maxsize"] is None else 3 * count
+    table, _, mark = inner[end : end + 3]
+    if type(table) is not dict or len(table) != count:
+        raise ValueError("this Python keeps a cache in another way")
+    calls = []
+    for key, result in zip(inner[:end:3], inner[1:end:3], strict=True) if end else table.items():
+        key = key if type(key) is tuple else (key,)
+        at = next((n for n, part in enumerate(key) if part is mark), None)
+        if how["typed"]:
+            key = key[: len(key) // 2 if at is None else at + 1 + (len(key) - 2 * at - 1) // 3 * 2]
+        pairs = () if at is None else key[at + 1 :]
+        calls.append(([*key[:at]], dict(zip(pairs[::2], pairs[1::2], strict=True)), result))
+    values = {name: it for name, it in vars(cached).items() if name != "cache_parameters"}
+    return _make_cache, (how,), (values, calls), None, None, _fill_cache
+
+
+def _native_base(cls: Any) -> Any:
+    """The class, written in C, that decides how its instances are laid out."""
+    while cls.__flags__ & (HEAP_TYPE | IMMUTABLE_TYPE) == HEAP_TYPE:
+        new = vars(cls).get("__new__")
+        if type(new) is BuiltinFunctionType and new.__self__ is cls:
+            break
+        cls = cls.__base__
+    return cls
+
+
+def _is_constant(it: Any, depth: int = 2) -> bool:
+    """Only small ones count, since many instances may share a large one."""
+    if type(it) is tuple or type(it) is frozenset:
+        return depth > 0 and len(it) <= 32 and all(_is_constant(part, depth - 1) for part in it)
+    return id(type(it)) in ATOMS
+
+
+def _allocate(cls: type, base: Any, value: Any, space: Any, slots: Any) -> object:
+    it = base.__new__(cls, *value)
+    _fill(it, (space or None, slots, None))
+    return it
+
+
+def _fill(it: Any, state: Any) -> None:
+    space, slots, items = state
+    if items:
+        (list.extend if type(items) is list else type(items).update)(it, items)
+    for part in space or {}, slots:
+        for name in [name for name, value in dict.items(part) if value is ABSENT]:
+            del part[name]
+    assign(it, slots if space is None else {"__dict__": space, **slots})
+
+
+def _assign_last(holder: object, state: Any) -> None:
+    assign(holder, state[-1])
+
+
+def _make_function(*arguments: Any) -> FunctionType:
+    return FunctionType(*arguments)
+
+
+def _fill_function(function: FunctionType, state: Any) -> None:
+    function.__globals__.update(state[0])
+    assign(function, state[1])
+
+
+def _make_space() -> dict[str, Any]:
+    return {"__builtins__": vars(sys.modules["builtins"])}
+
+
+def _make_cell() -> CellType:
+    return CellType()
+
+
+def _make_code(data: bytes, lines: list[str]) -> Any:
+    """With the text of its cell, which a traceback then shows."""
+    code = marshal.loads(data)
+    linecache.cache[code.co_filename] = 0, None, lines, code.co_filename
+    return code
+
+
+def _make_view(*arguments: Any) -> Any:
+    return sys.modules["numpy"].ndarray(*arguments)
+
+
+def _make_cache(how: dict[str, Any]) -> Any:
+    return functools.lru_cache(**how)(functools.partial(int))
+
+
+def _fill_cache(cached: Any, state: Any) -> None:
+    """A cache is filled only by calls. So it wraps a `partial`, which is pointed at their results first."""
+    (values, calls), inner = state, cached.__wrapped__
+    for args, kwargs, result in calls:
+        inner.__setstate__((lambda it, /, *_, **__: it, (result,), None, None))
+        cached(*args, **kwargs)
+    inner.__setstate__((values["__wrapped__"], (), None, None))
+    vars(cached).update(values)
+
+
+def _register(dispatcher: Any, registry: list[tuple[type, object]]) -> None:
+    for cls, function in registry:
+        dispatcher.register(cls, function)
+
+
+def _set_variable(variable: contextvars.ContextVar[object], value: list[object]) -> None:
+    variable.set(*value)

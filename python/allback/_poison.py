@@ -1,0 +1,57 @@
+"""Poison: what a job has in place of a value that it cannot be given. Any use fails the task."""
+
+import mmap
+import sys
+from typing import Any, NoReturn
+
+from .errors import AllbackError
+
+_METHODS = """getattribute setattr delattr dir call iter next reversed len bool hash eq ne lt le gt ge
+    repr str bytes format index int float complex round trunc floor ceil abs neg pos invert enter exit
+    aenter aexit await aiter anext contains getitem setitem delitem fspath buffer instancecheck
+    subclasscheck"""
+_OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
+
+# Why the running task must fail. It is shared memory, so that a forked child's use counts too.
+_note = mmap.mmap(-1, 2048)
+
+
+def fail(why: str) -> NoReturn:
+    """Raises, and has the task fail even if it catches that."""
+    text = why.encode(errors="backslashreplace")[: len(_note) - 1] + b"\0"
+    _note[: len(text)] = text
+    raise AllbackError(why)
+
+
+def check() -> None:
+    """Raises if `fail` was called since the last check."""
+    if _note[0]:
+        why, _note[0] = _note[: _note.find(b"\0", 0)], 0
+        text, error = why.decode(errors="replace"), sys.exception()
+        # The error that is on its way has the better traceback.
+        if not (type(error) is AllbackError and error.args == (text,)):
+            raise AllbackError(text)
+
+
+class Kind(type):
+    """The class of one poison. Python names that where C code refuses the poison without using it."""
+
+    def __getattribute__(cls, name: str) -> Any:
+        if name in ("__name__", "__qualname__"):
+            fail(super().__getattribute__("__name__"))
+        return super().__getattribute__(name)
+
+    def __repr__(cls) -> str:
+        return cls.__name__
+
+
+def _touch(poison: object, *args: object, **kwargs: object) -> str:
+    return type(poison).__name__
+
+
+_NAMES = [*_METHODS.split(), *(side + it for it in _OPERATORS.split() for side in ("", "r"))]
+_Poison = type("Poison", (), {f"__{name}__": _touch for name in _NAMES})
+
+
+def poison(why: str) -> Any:
+    return Kind(why, (_Poison,), {})()

@@ -1,0 +1,313 @@
+"""Sends the variables that differ from a clean import, and gives a job's process all their values."""
+
+from __future__ import annotations
+
+import abc
+import gc
+import importlib
+import io
+import pickle
+import random
+from dataclasses import dataclass
+from graphlib import TopologicalSorter
+from types import BuiltinMethodType, MethodType
+from typing import Any
+
+import cloudpickle  # type: ignore[import-untyped]
+
+from . import _modules, _native, _parts
+from ._hashes import KeptHashes
+from ._parts import ABSENT, ATOMS, Call, assign
+from ._pickling import PROTOCOL
+from ._poison import poison
+from ._task import TASKS
+from ._variables import Variable, Variables, lineage, spread
+from .errors import AllbackError
+
+# A copy would repeat its draws in every process, and a new one would lose its seed.
+GENERATORS = frozenset(
+    [
+        "random.Random",
+        "numpy.Generator",
+        "numpy.BitGenerator",
+        "numpy.RandomState",
+        "torch.Generator",
+    ]
+)
+
+
+@dataclass
+class State:
+    """The client's variables, for a process that has imported its modules."""
+
+    # The digests of a clean import, in the order in which they were taken.
+    clean: dict[str, bytes]
+    needs: dict[str, list[str]]
+    # All that the client has.
+    keys: set[str]
+    # A pickle of those that are sent. It refers to the objects of those that are kept, so `is` holds.
+    data: bytes
+    # The values of those that only name a constant or another's object. No poison could catch an `is`.
+    references: dict[str, str | bool | None]
+    # Those of a notebook or a script's main block that no code names, by their modules.
+    unnamed: list[tuple[str, str]]
+    # What a notebook's code names of the packages that it has imported, such as `scipy.linalg`.
+    submodules: list[str]
+
+    @staticmethod
+    def of(variables: Variables, clean: dict[str, bytes]) -> State:
+        digests = variables.digests
+        changed = (it for it in digests if digests[it] != clean.get(it) or it in variables.opaque)
+        sent, unfit = spread(changed, variables.needs), dict[str, str]()
+        chosen = [it for key, it in variables.all.items() if key in sent]
+        holders = {id(it.holder): it.holder for it in chosen if it.kind == "name"}
+        while True:
+            sender = _Sender(file := io.BytesIO(), variables, digests.keys() - sent, unfit)
+            try:
+                sender.dump(
+                    [*chosen, *(Call(_order_names, it, [*vars(it)]) for it in holders.values())]
+                )
+                break
+            except Exception as error:
+                why = f"`{sender.key}` cannot be copied: {error}. {variables.cure(sender.key)}"
+                if sender.key in unfit or variables.all[sender.key].kind not in ("name", "task"):
+                    raise AllbackError(why) from error
+                unfit[sender.key] = why
+        references: dict[str, str | bool | None] = {}
+        for key in clean.keys() & digests.keys():
+            value = variables.all[key].value
+            if value is None or type(value) is bool:
+                references[key] = value
+            elif (name := sender.name_of(value)) and not name.endswith(f" {key}"):
+                references[key] = name
+        rest = (it for key, it in variables.all.items() if key not in digests)
+        unnamed = [(it.module, it.path) for it in rest if it.kind == "name" and "." not in it.path]
+        names = ((name, *name.split(".")) for name in _modules.loaded() if "." in name)
+        submodules = [
+            name
+            for name, top, *rest in names
+            if top in sender.packages and rest[-1] in variables.words
+        ]
+        data, keys = file.getvalue(), {*variables.all}
+        return State(clean, variables.needs, keys, data, references, unnamed, submodules)
+
+    def restore(self, imports: _modules.Imports, copy: str) -> None:
+        _order_subclasses(self._assign(Variables(imports, copy)))
+
+    def _assign(self, here: Variables) -> list[Variable]:
+        here.digest(self.clean)
+        differing = (key for key, it in self.clean.items() if here.digests.get(key) != it)
+        unsteady = spread((key for key in differing if key in self.keys), self.needs)
+        receiver = _Receiver(self.data, here, unsteady)
+        for name in self.submodules:
+            importlib.import_module(name)
+        for key in here.all.keys() - self.keys:
+            bare = f"{key.rpartition('.')[0]}.<class>"
+            if bare in self.keys or bare not in here.all:
+                _set(here.all[key], ABSENT)
+        for module, name in self.unnamed:
+            why = f"`{module}.{name}` has not travelled, since no code of the job names it"
+            assign(here.modules[module], {name: poison(why)})
+        sent = receiver.variables()
+        now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
+        for key in unsteady:
+            if key not in now or (now[key].kind == "subclasses" and unsteady[key] == key):
+                raise AllbackError(receiver.why(key))
+            if key in self.references:
+                reference = self.references[key]
+                value = receiver.persistent_load(reference) if type(reference) is str else reference
+            else:
+                # One for each object, so that `is` holds.
+                value = poisons.setdefault(id(now[key].value), poison(receiver.why(key)))
+            _set(now[key], value)
+        return [it for it in sent if it.kind == "subclasses"]
+
+
+class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(
+        self, file: io.BytesIO, variables: Variables, kept: set[str], unfit: dict[str, str]
+    ) -> None:
+        super().__init__(file, PROTOCOL)
+        self._variables, self._kept, self._unfit = variables, kept, unfit
+        # Texts and short tuples have no places, but a module's own may be told by `is`.
+        self._constants = {
+            id(it.value): f"constant {key}"
+            for key, it in variables.all.items()
+            if key in kept and "." not in it.path and _may_be_a_sentinel(it.value)
+        }
+        self._hashes = KeptHashes()
+        self._transparent = _native.Digester("", "")
+        # The variable that is being pickled.
+        self.key = ""
+        # The packages that have been met.
+        self.packages: set[str] = set()
+
+    def name_of(self, it: object) -> str | None:
+        place = self._variables.digester.place(it)
+        if place and place[0] in self._kept:
+            return f"kept {place[1]} {place[0]}"
+        return self._variables.named.get(id(it))
+
+    def persistent_id(self, it: Any) -> str | None:
+        if id(cls := type(it)) in ATOMS:
+            return self._constants.get(id(it))
+        name = self.name_of(it) or self._constants.get(id(it))
+        if name and name.startswith("module "):
+            self.packages.add(name.split()[1].partition(".")[0])
+        is_table = cls is dict or cls is set or cls is frozenset
+        if not name and is_table and any(map(self._is_opaque, it)):
+            # Poison cannot be hashed.
+            raise TypeError("one of its keys can be neither compared nor copied")
+        return name
+
+    def reducer_override(self, it: Any) -> Any:
+        cls, variables = type(it), self._variables
+        if cls is Variable:
+            self.key = it.key
+            value = Call(poison, self._unfit[it.key]) if it.key in self._unfit else it.value
+            return _receive, (Call(_expect, it.key), *it._replace(value=value))
+        if cls is Call:
+            return NotImplemented
+        if issubclass(cls, type) and (variables.digester.place(it) or " ")[0].endswith("<class>"):
+            return _parts.make_class, _parts.shape(it)
+        # A method would be looked up in the poison as it is unpickled.
+        whole = it.__self__ if cls is MethodType or cls is BuiltinMethodType else it
+        parts, names = variables.parts.of(it), lineage(type(whole))
+        if parts is None or self._is_opaque(whole):
+            problem = "can be neither compared nor copied"
+        elif GENERATORS.intersection(names) and not self._draws_anew(whole):
+            problem = "would give every process the same numbers"
+        elif isinstance(parts, str):
+            return super().reducer_override(it) if issubclass(cls, type) else NotImplemented
+        else:
+            self._hashes.check(it)
+            return parts
+        why = f"`{self.key}` has a {names[0].removeprefix('builtins.')}, which {problem}"
+        return poison, (f"{why}. {variables.cure(self.key)}",)
+
+    def _draws_anew(self, generator: object) -> bool:
+        return type(generator) is random.SystemRandom or bool(self.name_of(generator))
+
+    def _is_opaque(self, it: Any) -> bool:
+        """A package's object with an opaque part is poisoned whole, since half of one can crash it."""
+        cls, variables, found = type(it), self._variables, []
+
+        def is_users(it: object) -> bool:
+            module = type(it).__module__
+            return _parts.is_code(it) or module in variables.parts.own or module == "allback._task"
+
+        def describe(part: object) -> Any:
+            if is_users(part) or type(part) is pickle.PickleBuffer or self.name_of(part):
+                return ()
+            if (parts := variables.parts.of(part)) is None:
+                found.append(part)
+            return _parts.listed(parts) if isinstance(parts, tuple) and not found else ()
+
+        if id(cls) in ATOMS or self.name_of(it):
+            return False
+        if is_users(it) or cls.__module__ in ("builtins", "functools", "collections", "types"):
+            return cls is not tuple and variables.parts.of(it) is None
+        self._transparent.digest("", it, variables.named, describe)
+        if found:
+            # It would pass over what it has met.
+            self._transparent = _native.Digester("", "")
+        return bool(found)
+
+
+class _Receiver(pickle.Unpickler):
+    # The variable that is being unpickled.
+    key = ""
+
+    def __init__(self, data: bytes, here: Variables, unsteady: dict[str, str]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._here, self._unsteady = here, unsteady
+
+    def variables(self) -> list[Variable]:
+        try:
+            return [*filter(None, self.load())]
+        except Exception as error:
+            raise AllbackError(f"`{self.key}` cannot be unpickled: {error}") from error
+
+    def why(self, key: str) -> str:
+        cause = self._unsteady[key]
+        if cause not in self._here.all:
+            return f"`{cause}` is made by the client's import, but not by this worker's"
+        return f"`{cause}` has another value at each import. {self._here.cure(cause)}"
+
+    def persistent_load(self, name: str) -> Any:
+        kind, rest = name.split(" ", 1)
+        if kind in ("kept", "constant"):
+            number, key = rest.split(" ", 1) if kind == "kept" else ("", rest)
+            if key in self._unsteady:
+                return poison(self.why(key))
+            return self._here.digester.at(key, int(number)) if number else self._here.all[key].value
+        module, _, path = rest.partition(" ")
+        found = importlib.import_module(module)
+        if kind != "variable":
+            return found if kind == "module" else vars(found)
+        value = _parts.attribute(module, path)
+        return poison(f"no import makes `{module}.{path}`") if value is ABSENT else value
+
+
+# Nothing else may refer to a subclass that has travelled.
+_subclasses: list[Variable] = []
+
+
+def _may_be_a_sentinel(it: Any) -> bool:
+    if type(it) is float or type(it) is int:
+        return not -5 <= it <= 256
+    return any(type(it) is cls for cls in (str, bytes, tuple, frozenset)) and len(it) > 0
+
+
+def _expect(key: str) -> None:
+    _Receiver.key = key
+
+
+def _receive(_: None, *fields: Any) -> Variable:
+    variable = Variable(*fields)
+    _set(variable, variable.value)
+    for abstract, member in variable.value if variable.kind == "members" else ():
+        abc.ABCMeta.register(abstract, member)
+    return variable
+
+
+def _set(variable: Variable, value: Any) -> None:
+    if variable.kind == "name":
+        assign(variable.holder, {variable.path.rpartition(".")[2]: value})
+    elif variable.kind == "task" and value is not ABSENT:
+        TASKS[variable.holder] = value
+
+
+def _order_names(holder: object, names: list[str]) -> None:
+    """Has `vars` and `globals` list them as they do in the client."""
+    for name in names:
+        if name == "__annotations__" and name not in vars(holder):
+            assign(holder, {name: {}})
+        elif name in vars(holder) and not name[0] == name[-1] == "_":
+            value = vars(holder)[name]
+            assign(holder, {name: ABSENT})
+            assign(holder, {name: value})
+
+
+def _order_subclasses(families: list[Variable]) -> None:
+    """Has `__subclasses__` give what it gives in the client."""
+    _subclasses.extend(families)
+    classes = {id(cls): cls for family in families for cls in family.value}
+
+    def wrong() -> list[Variable]:
+        found = ((it, type.__subclasses__(it.holder)) for it in families)
+        return [it for it, here in found if [*map(id, here)] != [*map(id, it.value)]]
+
+    if not wrong():
+        return
+    # Those of the import that have been replaced linger until then.
+    gc.collect()
+    order: TopologicalSorter[int] = TopologicalSorter()
+    for family in families:
+        for at, cls in enumerate(family.value):
+            order.add(id(cls), *map(id, family.value[:at][-1:]))
+    for cls in map(classes.__getitem__, order.static_order()):
+        # That moves it to the end.
+        assign(cls, {"__bases__": cls.__bases__})
+    for family in wrong():
+        raise AllbackError(f"`{family.key}` cannot be made what they are in the client")

@@ -1,0 +1,326 @@
+"""The variables of the user's modules and classes, and a digest of each.
+
+They are digested in the client, in a clean import, and in each of a job's processes. The first two show
+what the client has changed, and the last two what is other at each import.
+"""
+
+from __future__ import annotations
+
+import abc
+import gc
+import hashlib
+import pickle
+import sys
+import typing
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from typing import Any, Literal, NamedTuple
+
+from . import _code, _modules, _native, _parts
+from ._parts import ABSENT, ATOMS, Parts, entries, is_code
+from ._task import TASKS, Task
+
+# What these hold, where their parts would not show it or would differ without reason. Those in a tuple
+# are values, for which it does not matter whether two are one object.
+DESCRIPTIONS: dict[str, Callable[[Any], Any]] = {
+    "builtins.code": lambda it: (
+        *(it.co_code, it.co_exceptiontable, it.co_flags, it.co_argcount, it.co_kwonlyargcount),
+        *(it.co_posonlyargcount, str([it.co_names, it.co_varnames]), *it.co_consts),
+    ),
+    "pickle.PickleBuffer": lambda it: (hashlib.sha256(it.raw()).digest(),),
+    "pathlib.PurePath": lambda it: (str(it),),
+    "re.Pattern": lambda it: (it.pattern, it.flags),
+    "typing.ForwardRef": lambda it: (it.__forward_arg__,),
+    "typing._GenericAlias": lambda it: (typing.get_origin(it), *typing.get_args(it)),
+    "ctypes.CDLL": lambda it: [it._name, {k: v for k, v in vars(it).items() if k[0] != "_"}],
+    "_ctypes.CFuncPtr": lambda it: [it.__name__, it.restype, it.argtypes, it.errcheck],
+    "numpy.dtype": lambda it: (pickle.dumps(it.descr, 0), it.isalignedstruct),
+    "numba.Dispatcher": lambda it: [it.py_func, it.targetoptions],
+    "torch.Tensor": lambda it: [it.numpy(force=True), str(it.device), it.requires_grad, vars(it)],
+    "z3.ExprRef": lambda it: [it.sexpr(), it.sort().sexpr()],
+    "z3.AstRef": lambda it: [it.sexpr()],
+}
+
+
+class Variable(NamedTuple):
+    module: str
+    # From its module on, as in `Rule.DEPTH`.
+    path: str
+    holder: Any
+    value: Any
+    # Besides what has a name, these are state too: a class without its attributes, a task in `TASKS`, a
+    # class's subclasses, and the abstract classes with which classes are registered.
+    kind: Literal["name", "class", "task", "subclasses", "members"] = "name"
+
+    @property
+    def key(self) -> str:
+        return f"{self.module}.{self.path}"
+
+    @property
+    def rank(self) -> tuple[int, bool]:
+        """Code comes before data, which may need it in order to be unpickled."""
+        if self.kind != "name":
+            return 0 if self.kind == "class" else 3, False
+        return 1 if is_code(self.value) else 2, "." not in self.path
+
+
+class Variables:
+    def __init__(self, imports: _modules.Imports, copy: str = "") -> None:
+        """Lists those of these modules. Their files may be in a job's `copy`."""
+        self.imports, self._copy = imports, copy
+        names = [
+            *sorted(imports.files, key=lambda it: (it == imports.script, it)),
+            *imports.typed_in,
+        ]
+        # What a compiled module holds cannot be seen, so it counts as a package.
+        names = [it for it in names if not str(imports.files.get(it)).endswith(".so")]
+        self.modules = {name: sys.modules[name] for name in names}
+        self._spaces = {id(vars(module)): name for name, module in self.modules.items()}
+        self.named: dict[int, str] = {}
+        self.parts = Parts({*names, "__main__"}, self.named)
+        self._name_what_is_installed()
+        self.all: dict[str, Variable] = {}
+        self.staying: set[str] = set()
+        self._attributes: dict[str, list[str]] = {}
+        self._list()
+        self._descriptions: dict[int, Callable[[Any], Any] | None] = {}
+        # What the code that has been met imports, and the attributes that it names.
+        self.words: set[str] = set()
+        self.imported: set[str] = set()
+        self.start_over()
+
+    def start_over(self) -> None:
+        self.digests: dict[str, bytes] = {}
+        # The variables in which each has objects, and so cannot do without.
+        self.needs: dict[str, list[str]] = {}
+        # Those with an object that shows nothing of what it holds.
+        self.opaque: set[str] = set()
+        self._wanted: deque[str] = deque()
+        self.digester = _native.Digester(self._copy, self.imports.script)
+        for key, it in self.all.items():
+            if it.kind == "class":
+                self.digester.claim(key, it.value)
+                # From Python 3.12 on, annotations may have a class's own dictionary in their closure.
+                self.digester.claim(key, gc.get_referents(vars(it.value))[0])
+
+    def digest(self, keys: Iterable[str], *, and_what_they_name: bool = False) -> None:
+        for key in keys:
+            self._digest(key)
+        while and_what_they_name and self._wanted:
+            self._digest(self._wanted.popleft())
+
+    def keys_of(self, it: Any) -> list[str]:
+        """The variable through which a pickle finds a function, a class or a task."""
+        if type(it) is Task:
+            task = TASKS.get(it.name, it)
+            return [f"{self._name(task._module)}.<task {it.name}>"]
+        name = str(getattr(it, "__qualname__", "<none>"))
+        module = self._name(getattr(it, "__module__", ""))
+        return [] if "<" in name else [f"{module}.{name.partition('.')[0]}"]
+
+    def cure(self, key: str) -> str:
+        module, path, *_ = self.all[key]
+        if module in self.imports.typed_in:
+            return "Make it in the task, or pass it as an argument"
+        names = [*self.imports.stays_behind.get(module, []), path.partition(".<")[0]]
+        holder = "" if module == self.imports.script else f"{module}."
+        return (
+            "If each process is to have what its own import makes, say "
+            f"`{holder}__stays_behind__ = {names}`. Otherwise pass it as an argument"
+        )
+
+    def describe(self, it: Any) -> Any:
+        """For the digester. It gives None for an opaque object."""
+        cls = type(it)
+        if cls is set or cls is frozenset:
+            is_simple = {*map(id, map(type, it))} in ({id(str)}, {id(int)})
+            members = cls, *sorted(it, key=None if is_simple else self._sketch)
+            # The compiler shares constant sets as it sees fit.
+            return members if cls is frozenset and is_simple and len(it) < 100 else [*members]
+        if id(cls) not in self._descriptions:
+            found = (DESCRIPTIONS.get(name) for name in lineage(cls))
+            is_own = cls.__module__ in self.parts.own
+            self._descriptions[id(cls)] = None if is_own else next(filter(None, found), None)
+        if describe := self._descriptions[id(cls)]:
+            with suppress(Exception):
+                description = describe(it)
+                return type(description)([cls.__name__, *description])
+        parts = self.parts.of(it)
+        if not isinstance(parts, tuple):
+            return parts and (parts, it.__module__ if cls is BuiltinFunctionType else cls.__name__)
+        if cls is FunctionType:
+            self._meet(it)
+        if cls is FunctionType or cls is Task:
+            self._wanted += self.keys_of(it)
+        return _parts.listed(parts)
+
+    def _digest(self, key: str) -> None:
+        if key in self.digests or key not in self.all:
+            return
+
+        def describe(it: object) -> Any:
+            if (description := self.describe(it)) is None:
+                self.opaque.add(key)
+            return description or lineage(type(it))[:1]
+
+        module, path, _, value, kind = self.all[key]
+        if kind == "class":
+            self._wanted += [*self._attributes[key], *self.keys_of(value)]
+            value = _parts.shape(value)
+        self.digests[key], needs = self.digester.digest(key, value, self.named, describe)
+        if kind != "class" and (bare := f"{module}.{path.rpartition('.')[0]}.<class>") in self.all:
+            needs.append(bare)
+        self.needs[key] = needs
+        self._wanted += needs
+
+    def _meet(self, function: FunctionType) -> None:
+        code, space = function.__code__, function.__globals__
+        module = self._spaces.get(id(space))
+        if module:
+            self.words.update(name for it in _code.codes(code) for name in it.co_names)
+            self.imported.update(_code.imports_of(code, space.get("__package__") or ""))
+        if module in self.imports.typed_in or module == self.imports.script:
+            self._wanted += (f"{module}.{name}" for name in _code.globals_of(code))
+
+    def _sketch(self, it: Any, depth: int = 4) -> str:
+        """Orders a set. A poor order can only make equal sets seem to differ."""
+        cls = type(it)
+        if id(cls) in ATOMS:
+            return hex(it) if cls is int else repr(it)
+        if place := self.digester.place(it):
+            return str(place)
+        if issubclass(cls, type | FunctionType):
+            return str(it.__qualname__)
+        parts: Any = ()
+        with suppress(Exception):
+            is_plain = issubclass(cls, tuple | list | frozenset)
+            parts = it.values() if cls is dict else it if is_plain else [object.__getstate__(it)]
+        inner = [self._sketch(part, depth - 1) for part in parts] if depth else []
+        return f"({' '.join(sorted(inner) if cls is frozenset else inner)})"
+
+    def _name(self, module: str) -> str:
+        return (self.imports.script or module) if module == "__main__" else module
+
+    def _name_what_is_installed(self) -> None:
+        """Modules, and the objects that a package has in its variables, stand for their like in each process.
+
+        Of several names the first counts. `sys.modules` has the module that makes an object before those that
+        import it, so processes agree on it whatever else they have imported.
+        """
+        own = {id(it) for it in [*self.modules.values(), sys.modules["__main__"]]}
+        by_value = type, FunctionType, BuiltinFunctionType, ModuleType, CodeType, _parts.CACHE
+        skipped = {*ATOMS, id(tuple), id(frozenset), id(Task), *map(id, by_value)}
+        self._held: list[object] = []
+        for name in "stdin", "stdout", "stderr":
+            self.named[id(getattr(sys, name))] = f"variable sys {name}"
+        for module, holder in [*self.modules.items(), *_modules.loaded().items()]:
+            space = _modules.variables(holder)
+            self.named.setdefault(id(holder), f"module {module}")
+            self.named.setdefault(id(space), f"globals {module}")
+            for name, it in () if id(holder) in own else space.copy().items():
+                # A prompt keeps the user's latest value and error there.
+                if id(cls := type(it)) in skipped or name in ("_", "last_value", "last_exc"):
+                    continue
+                # A package may have got these from a cache, from which the user gets them too.
+                is_cached = cls.__module__ in ("typing", "re") and module not in ("typing", "re")
+                if not (is_cached or issubclass(cls, by_value) or cls.__module__ in self.parts.own):
+                    self.named.setdefault(id(it), f"variable {module} {name}")
+                    self._held.append(it)
+
+    def _list(self) -> None:
+        found: list[Variable] = []
+        holders: list[tuple[str, str, Any]] = [(name, "", it) for name, it in self.modules.items()]
+        for module, path, holder in holders:
+            for name, it in entries(holder).items():
+                found.append(Variable(module, path + name, holder, it))
+                is_class = issubclass(type(it), type) and it.__qualname__ == path + name
+                if is_class and self._name(it.__module__) == module:
+                    holders.append((module, f"{path}{name}.", it))
+        classes = holders[len(self.modules) :]
+        known = {id(cls) for _, _, cls in classes}
+        if any(id(it) not in known for _, _, cls in classes for it in type.__subclasses__(cls)):
+            # A class that has been defined anew lingers until then.
+            gc.collect()
+        members = _registrations(known)
+        for module, path, cls in classes:
+            found.append(Variable(module, f"{path}<class>", cls, cls, "class"))
+            subclasses = type.__subclasses__(cls)
+            found.append(Variable(module, f"{path}<subclasses>", cls, subclasses, "subclasses"))
+            if id(cls) in members:
+                found.append(Variable(module, f"{path}<members>", cls, members[id(cls)], "members"))
+        for name, task in sorted(TASKS.items()):
+            if type(task) is Task and (module := self._name(task._module)) in self.modules:
+                found.append(Variable(module, f"<task {name}>", name, task, "task"))
+        for variable in sorted(found, key=lambda it: it.rank):
+            if self._stays_behind(variable):
+                self.staying.add(variable.key)
+            else:
+                self.all[variable.key] = variable
+                bare = f"{variable.key.rpartition('.')[0]}.<class>"
+                self._attributes.setdefault(bare, []).append(variable.key)
+        for module, paths in self.imports.stays_behind.items():
+            for path in paths if module in self.imports.files else ():
+                self._leave_behind(module, path)
+
+    def _stays_behind(self, it: Variable) -> bool:
+        if it.module in self.imports.typed_in or it.kind == "class":
+            return False
+        # Pydantic derives these from a model's fields, and they are full of addresses.
+        is_derived = ".__pydantic_" in it.path
+        names = self.imports.stays_behind.get(it.module, ())
+        return is_derived or any(f"{it.path}.".startswith(f"{name}.") for name in names)
+
+    def _leave_behind(self, module: str, path: str) -> None:
+        """Whatever else refers to its object gets that of the process's own import too."""
+        it = _parts.attribute(module, path)
+        if (
+            it is not ABSENT
+            and id(type(it)) not in ATOMS
+            and not issubclass(type(it), type | tuple)
+        ):
+            self.named.setdefault(id(it), f"variable {module} {path}")
+            self._held.append(it)
+        if "." in path:
+            holder, _, name = path.rpartition(".")
+            omitted = self.parts.omitted.setdefault(id(_parts.attribute(module, holder)), {})
+            omitted[name] = _parts.Call(_parts.attribute, module, path)
+
+
+def lineage(cls: type) -> list[str]:
+    """The names of a class and its bases, each with only its top package, since the rest changes."""
+    names = ((str(it.__module__), type.__getattribute__(it, "__name__")) for it in cls.__mro__)
+    return [f"{module.partition('.')[0]}.{name}" for module, name in names]
+
+
+def spread(keys: Iterable[str], needs: dict[str, list[str]]) -> dict[str, str]:
+    """These variables and all that need them, each with the one of these that it leads to."""
+    users: dict[str, list[str]] = {}
+    for key, needed in needs.items():
+        for it in needed:
+            users.setdefault(it, []).append(key)
+    causes = {key: key for key in keys}
+    for key in (reached := [*causes]):
+        for user in users.get(key, ()):
+            if user not in causes:
+                causes[user] = causes[key]
+                reached.append(user)
+    return causes
+
+
+def _registrations(classes: set[int]) -> dict[int, list[tuple[type, type]]]:
+    """For each of these: the pairs of an abstract class and a registered member in which it has a part."""
+    found: dict[int, list[tuple[type, type]]] = {}
+    seen, unread = set[int](), [object] if classes else []
+    for cls in unread:
+        new = [it for it in type.__subclasses__(cls) if id(it) not in seen]
+        seen.update(map(id, new))
+        unread += new
+        if "_abc_impl" in vars(cls):
+            for member in (it() for it in abc._get_dump(cls)[0]):  # type: ignore[attr-defined]
+                for address in classes & {id(cls), id(member)} if member is not None else ():
+                    found.setdefault(address, []).append((cls, member))
+    for pairs in found.values():
+        pairs.sort(key=lambda pair: [it.__qualname__ for it in pair])
+    return found

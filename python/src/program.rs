@@ -1,0 +1,47 @@
+//! The files of a job, while a client gathers them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use allback_prover::{Error, Start};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use crate::error::{AllbackError, raise};
+use crate::exit;
+
+/// Its methods are those of [`allback_prover::Program`].
+#[pyclass(frozen, from_py_object, module = "allback._native")]
+#[derive(Clone)]
+pub(crate) struct Program(pub Arc<Mutex<allback_prover::Program>>);
+
+#[pymethods]
+impl Program {
+    #[new]
+    fn new() -> Self {
+        Program(Arc::new(allback_prover::Program::new(Start::Python(Vec::new())).into()))
+    }
+
+    fn add_file(&self, name: PathBuf, bytes: &[u8]) {
+        self.0.lock().add_file(name, bytes.into());
+    }
+
+    fn add(&self, py: Python, path: PathBuf, name: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().add(&path, &name)).map_err(refuse)
+    }
+
+    fn add_surroundings(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
+    }
+
+    fn digest(&self, with_surroundings: bool) -> String {
+        self.0.lock().digest(with_surroundings).to_string()
+    }
+}
+
+pub(crate) fn refuse(error: Error) -> PyErr {
+    match error {
+        Error::Worker(error) => raise(error),
+        error => AllbackError::new_err(error.to_string()),
+    }
+}

@@ -1,0 +1,340 @@
+"""Each rule of `docs/programs.md`: a task finds what its client would, or fails and names the cause."""
+
+# ruff: noqa: F811
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+from test_notebook_values import END, expect
+from test_right_code import bare, client, output, put, task  # noqa: F401
+from test_same_when_shipped import join_env
+from test_scripts import run
+
+TERM = """
+class Term:
+    def __init__(self, name): self.name, self.next, self.h = name, set(), hash(%s) ^ 1
+    def __hash__(self): return self.h
+    def __eq__(self, other): return self.name == other.name
+"""
+CAUGHT = """
+def caught(use):
+    try: return use()
+    except BaseException: return 0
+"""
+
+# A module, what the client then does, what it and a task ask, and the error if there must be one.
+CASES = {
+    "a setter": ("N = 1\ndef put(n):\n global N\n N = max(n, 1)", "rules.put(9)", "rules.N"),
+    "an object": ("from fractions import *\nB = Fraction(1, 2)", "rules.B /= 3", "rules.B"),
+    "a sentinel": ("N, S = 1, None", "rules.N, rules.S = 9, object()", "rules.N, not rules.S"),
+    "a listed set": ("ALL = list(set('abcdefghijkl')), [*{'m', 'n', 'o', 'p'}]", "", "rules.ALL"),
+    "hashes": ("", "", "hash('p'), hash(b'q'), [*set('abcdefghijkl')]"),
+    "a thread's own": ("import threading\nL = threading.local()\nL.n = 5", "", "rules.L.n"),
+    "a decimal context": (
+        "import decimal\nC = decimal.getcontext()",
+        "",
+        "setattr(rules.C, 'prec', 50), rules.decimal.Decimal(7) ** 40",
+    ),
+    "constants": (
+        "import collections\nT = collections.namedtuple('T', 'n')\nA, B, C = T(1), 'a b', (1, 2)",
+        "held = [rules.A, rules.B, rules.C]",
+        "held[0] is rules.A, held[1] is rules.B, held[2] is rules.C",
+    ),
+    "views": (
+        "import numpy\nGRID = numpy.zeros((3, 3))",
+        "own = rules.numpy.arange(6); back, column = own[::-2], rules.GRID[:, 1]",
+        "own.fill(2), rules.GRID.fill(1), back.tolist(), column.tolist()",
+    ),
+    "a subclass": (
+        "class Rule: pass\ndef count(): return len(Rule.__subclasses__())",
+        "class Mine(rules.Rule): lock = __import__('threading').Lock()",
+        "rules.count()",
+    ),
+    "a registered class": (
+        "from collections.abc import *\nclass Clause: pass",
+        "rules.Sequence.register(rules.Clause)",
+        "isinstance(rules.Clause(), rules.Sequence)",
+    ),
+    "the order of a class": (
+        "",
+        "class A: b = []; a = 1",
+        "[it for it in vars(A) if it.isalpha()]",
+    ),
+    "kept hashes in a cycle": (
+        TERM % "name",
+        "a, b = map(rules.Term, 'ab'); a.next.add(b); b.next.add(a)",
+        "b in a.next, rules.Term('a') in b.next",
+    ),
+    "a lock": (
+        "import threading\nclass E:\n def __init__(s): s.lock, s.n = threading.Lock(), 2\nIT = E()",
+        "from rules import IT; IT.n = 3",
+        "IT.lock.acquire(), IT.n, IT is rules.IT",
+    ),
+    "a queue": ("import queue\nQ = queue.Queue()", "rules.Q.put(4)", "rules.Q.get()"),
+    "a log beside the code": (
+        "import logging\nlogging.basicConfig(filename='run.log')\nLOG = logging.getLogger('it')",
+        "rules.LOG.error('here')",
+        "rules.LOG.error('there')",
+    ),
+    "bounded caches": (
+        "from functools import *\nN = 1\n@lru_cache(2, True)\ndef f(a, b=0): return N",
+        "rules.f(1), rules.f(2, b=1), rules.f(3.0); rules.N = 7",
+        "rules.f(2, b=1), rules.f(3.0), rules.f(3), rules.f(1)",
+    ),
+    "a large table": (
+        "TABLE = {n: [n, str(n)] for n in range(200_000)}",
+        "last = rules.TABLE[199_999]",
+        "len(rules.TABLE), last is rules.TABLE[199_999]",
+    ),
+    "a structure": (
+        "from ctypes import *\nclass P(Structure): _fields_ = [('x', c_int * 2)]\nC = CDLL(None)",
+        "",
+        "rules.P((1, 2)).x[1], rules.C.abs(-1)",
+    ),
+    "a path": (
+        "from pathlib import Path\nDATA = Path(__file__).resolve().with_name('data.txt')",
+        "",
+        "rules.DATA.read_text(), sorted(it.name for it in rules.Path().glob('*.txt'))",
+    ),
+    "a part of a package": ("", "import xml.dom.minidom", "xml.dom.minidom.Node.TEXT_NODE"),
+    "a choice by the environment": (
+        "import os\nA, B = object(), object()\nC = A if 'ALLBACK_SHIPPED' in os.environ else B\nD = os.environ.get('ALLBACK_SHIPPED')",
+        "",
+        "rules.C is rules.B, rules.D is None",
+    ),
+    "a number from the environment": (
+        "import os\nN = len(os.environ.get('ALLBACK_SHIPPED', ''))",
+        "",
+        "rules.N + 1",
+        "`rules.N` has another value at each import",
+    ),
+    "an opaque object": (
+        "import queue\nGOALS = queue.SimpleQueue()",
+        "rules.GOALS.put(9)",
+        "rules.GOALS.qsize()",
+        "`rules.__stays_behind__ = ['GOALS']`",
+    ),
+    "an error that is caught": (
+        f"import time\nBEGAN = time.time(){CAUGHT}",
+        "",
+        "rules.caught(lambda: rules.BEGAN > 0)",
+        "`rules.BEGAN` has another value",
+    ),
+    "an error in a forked child": (
+        f"import os, time\nBEGAN = time.time(){CAUGHT}",
+        "",
+        "rules.os.fork() and rules.os.wait()[1] or rules.os._exit(rules.caught(lambda: 1 + (rules.BEGAN > 0)) or 1)",
+        "`rules.BEGAN` has another value",
+    ),
+    "a long seed": (
+        "import numpy\nALL = [numpy.random.default_rng(3**70)]",
+        "rules.ALL[0].random()",
+        "rules.ALL[0].random()",
+        "`rules.ALL` has a numpy.Generator",
+    ),
+    "a restored state": (
+        "import numpy\nG = numpy.random.RandomState()",
+        "saved = rules.G.get_state(); rules.G.seed(0); rules.G.set_state(saved)",
+        "rules.G.random()",
+        "`rules.__stays_behind__ = ['G']`",
+    ),
+    "a deep change": (
+        "T = None",
+        "for n in range(50_000): rules.T = [rules.T]",
+        "len(rules.T)",
+        "`rules.T` cannot be copied",
+    ),
+}
+SCRIPT = """import allback, rules
+def answer(): return {1}
+@allback.task
+def solve(cx): return answer()
+if __name__ == "__main__":
+    {0}
+    try: print(allback.Client().run(solve).results == [answer()])
+    except allback.AllbackError as error: print(error)
+"""
+
+
+@pytest.mark.parametrize("is_script", [False, True], ids=["notebook", "script"])
+@pytest.mark.parametrize("case", CASES)
+def test_a_variable_has_its_value_or_is_named(bare, case, is_script):
+    rules, change, answer, *error = CASES[case]
+    put({"rules.py": rules, "data.txt": "data", "main.py": SCRIPT.format(change, f"[{answer}]")})
+    env = join_env(bare) | {"PYTHONHASHSEED": "random"}
+    notebook = f"import rules\n{change}\ndef answer(): return [{answer}]{END}"
+    said = output("main.py", env=env) if is_script else client(bare, notebook, env=env)
+    expect(said, *error or ["True"])
+
+
+def test_what_a_test_patches_reaches_its_job(bare):
+    test = """
+        import allback, work
+        def test_depth(monkeypatch):
+            monkeypatch.setattr(work, "DEPTH", 9)
+            assert allback.Client().run(work.solve).results == [9]
+    """
+    put({"work.py": "DEPTH = 1\n" + task("return DEPTH"), "test_work.py": test})
+    assert "1 passed" in run("-m", "pytest", "test_work.py", env=join_env(bare)).stdout
+
+
+@pytest.mark.parametrize(
+    ("hashed", "ship", "expected"),
+    [
+        ("name", True, "True True"),
+        ("name", False, "`Term.h` keeps a hash"),
+        ("(type(self), name)", True, "`Term.h` keeps a hash"),
+    ],
+)
+def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship, expected):
+    solve = task("return Term('p') in given, {Term('q')}").replace("cx", "cx, given")
+    put({"work.py": TERM % hashed + solve})
+    code = """
+        from work import *
+        try: [(found, made)] = client.run(solve, {Term("p")}).results
+        except allback.AllbackError as error: print(error)
+        else: print(found, Term("q") in made)
+    """
+    expect(client(bare, code, ship, env={"PYTHONHASHSEED": "random"}), expected)
+
+
+def ask(cluster, answer, start="", **options):
+    """What a notebook's task gives, or its error."""
+    code = f"import glob, os, pathlib, subprocess, sys\n{CAUGHT}{start}\n{task(f'return {answer}')}"
+    code += "try: print(*client.run(solve).results)\n"
+    code += "except allback.AllbackError as error: print(error)"
+    return client(cluster, code, **options)
+
+
+@pytest.mark.parametrize(
+    "command", ["echo N = 2 >rules.py", "sed -i s/1/2/ rules.py", "rm rules.py", "touch new.py"]
+)
+def test_no_child_of_a_task_can_change_its_files(bare, command):
+    put({"rules.py": "N = 1"})
+    answer = f"os.system({command!r}) != 0, os.listdir(), open('rules.py').read()"
+    assert ask(bare, answer) == "(True, ['rules.py'], 'N = 1')"
+
+
+def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):
+    assert "a job's files are read-only" in ask(bare, "open('out.txt', 'w').write('lost')")
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "__import__('runpy').run_path(rules.__file__)['N']",
+        "int(subprocess.check_output([sys.executable, '-c', 'import rules; print(rules.N)'], env={}))",
+    ],
+)
+def test_an_edit_after_submit_is_not_seen_however_its_file_is_read(bare, tmp_path, read):
+    put({"rules.py": "N = 1"})
+    edit = f"os.system('echo N = 1000 >{tmp_path}/rules.py')"
+    assert ask(bare, f"{edit}, {read}", "import rules") == "(0, 1)"
+
+
+def test_secrets_and_clusters_do_not_travel(bare):
+    key = "-----BEGIN OPENSSH PRIVATE KEY-----\nAAAA\n"
+    put({".env": "", "deploy/id": key, "deploy/notes": "", "env/pyvenv.cfg": "", "data.txt": ""})
+    put({"bank/lock": "", "bank/end-of-log": "", "worker/lock": "", "worker/disk-1.v2": ""})
+    os.symlink(bare.dir, "cluster")
+    os.symlink(bare.dir / "credentials/operator", "credentials")
+    answer = "sorted(map(str, pathlib.Path().rglob('*')))"
+    assert ask(bare, answer) == "['data.txt', 'deploy', 'deploy/notes']"
+
+
+@pytest.mark.parametrize("is_home", [True, False], ids=["home", "large"])
+def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_home):
+    put({"rules.py": "N = 1", "pack/__init__.py": "", "pack/n.txt": "2"})
+    put({"diary.txt": "3", "problems/a.cnf": "4"})
+    with open("large", "wb") as file:
+        file.truncate(0 if is_home else 1 << 40)
+    env = {"HOME": str(tmp_path)} if is_home else {}
+    code = "__import__('rules').N, open('pack/n.txt').read(), os.system('cat diary.txt') != 0"
+    assert ask(bare, code, env=env) == "(1, '2', True)"
+    for look in "open('diary.txt')", "glob.glob('problems/*')", "os.path.isfile('problems/a.cnf')":
+        assert "has not travelled" in ask(bare, f"caught(lambda: {look})", env=env)
+    named = f"client = allback.Client({bare.join!r}, data='problems')"
+    assert ask(bare, "glob.glob('problems/*')", named, env=env) == "['problems/a.cnf']"
+
+
+def test_data_past_the_limit_is_refused(bare):
+    with open("large", "wb") as file:
+        file.truncate(2 << 30)
+    said = ask(bare, 1, f"client = allback.Client({bare.join!r}, data='large')")
+    assert "large, the program is over 1024 MiB" in said
+
+
+def test_a_folder_above_the_code_is_not_taken_for_empty(bare):
+    put({"data/a.cnf": "", "src/rules.py": ""})
+    assert "has not travelled" in ask(bare, "glob.glob('../data/*')", cwd="src")
+
+
+def test_a_variable_that_no_code_names_does_not_travel(bare):
+    look = "os.system('grep -q hunter$((1 + 1)) ' + os.getcwd().split('/files/')[0] + '/files/.allback-plan')"
+    start = "PASSWORD = 'hunter' + str(2)"
+    assert [ask(bare, f"{look}, {it}", start) for it in (7, "len(PASSWORD)")] == [
+        "(256, 7)",
+        "(0, 7)",
+    ]
+
+
+@pytest.mark.parametrize(
+    "start", ["import pluggy; USE = lambda: pluggy", "USE = lambda: __import__('pluggy')"]
+)
+def test_a_worker_with_another_version_of_a_package_names_both(bare, start):
+    put({"site-packages/pluggy-0.0.1.dist-info/RECORD": ""})
+    start = f"sys.path.insert(0, 'site-packages')\n{start}"
+    said = ask(bare, "bool(caught(USE))", start)
+    assert "the job needs pluggy 0.0.1, and this worker has pluggy 1." in said
+    assert ask(bare, 7, start) == "7"
+
+
+def test_a_job_has_its_clients_optimization(bare):
+    put({"rules.py": "def f():\n assert False\n return __debug__"})
+    code = f"import rules\n{task('return rules.f()')}print(*allback.Client().run(solve).results)"
+    assert output("-Oc", code, env=join_env(bare)) == "False"
+
+
+def test_a_script_that_runs_again_gets_its_job_unless_a_variable_differs(bare):
+    main = """
+        import allback, sys, time
+        BEGAN, DEPTH = time.time(), sys.argv[1]
+        @allback.task
+        def solve(cx): return DEPTH
+        if __name__ == "__main__":
+            print(BEGAN, file=open("runs.log", "a"))
+            try: print(*allback.Client().submit("rerun", solve).results())
+            except allback.Refused: print("refused")
+    """
+    put({"main.py": main})
+    assert [output("main.py", it, env=join_env(bare)) for it in "112"] == ["1", "1", "refused"]
+
+
+def test_the_client_imports_its_modules_anew_only_after_a_change(bare, tmp_path):
+    note = (
+        f"import os\nif 'ALLBACK_SHIPPED' not in os.environ: open('{tmp_path}/.n', 'a').write('x')"
+    )
+    put({"work.py": f"{note}\n{task('return 1')}"})
+    code = """
+        import work
+        for edit in "", "", "# Edited.":
+            open("work.py", "a").write(edit)
+            client.run(work.solve)
+            print(len(open(".n").read()))
+    """
+    assert client(bare, code).split() == ["2", "2", "3"]
+
+
+def test_the_command_ships_what_lies_beside_a_file(bare, tmp_path):
+    solve = f"""
+        import sys; sys.path.insert(0, "{tmp_path}/app")
+        import allback, pathlib, parts.a
+        @allback.task
+        def solve(cx): return int(pathlib.Path(parts.a.__file__).with_name("n.txt").read_text())
+    """
+    put({"app/solve.py": textwrap.dedent(solve), "app/parts/a.py": "", "app/parts/n.txt": "7"})
+    words = ["-m", "allback", "submit", "beside", "solve", "--program=app/solve.py", "--wait"]
+    assert subprocess.check_output([sys.executable, *words], env=join_env(bare)).startswith(b"7\n")
