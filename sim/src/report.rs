@@ -75,6 +75,8 @@ report! {
         copies_handed_over,
         /// Times that a worker began to drain because a run would not return.
         stuck_workers,
+        /// Runs that were abandoned for being late on a slow worker.
+        late_runs,
         /// Offers to bounds.
         offers,
         /// Times that a task found a bound.

@@ -18,6 +18,8 @@ pub enum Health {
     LacksSolver,
     /// Every task crashes the worker's process.
     Crashing,
+    /// All work takes 30 times as long.
+    Slow,
 }
 
 /// Runs a search while some machines are unwell for good. Others are for a while, tasks err by chance, and leaders
@@ -44,7 +46,7 @@ pub fn weather(seed: u64, trace: bool) -> Report {
     rng.shuffle(&mut machines);
     let (unwell, well) = machines.split_at(rng.usize(1..=workers / 3));
     for &machine in unwell {
-        let health = pick(&mut rng, &[Health::Sick, Health::LacksSolver]);
+        let health = pick(&mut rng, &[Health::Sick, Health::LacksSolver, Health::Slow]);
         world.inject(Fault::Health(machine, health));
     }
     let root = tree(&mut world, &mut rng, 7);
@@ -95,6 +97,11 @@ impl World {
         let checker = self.shared.checker();
         let status = |job| checker.state.bank(BankId::FIRST).job_status(job, true);
         checker.job_of(root).and_then(status).map_or(0, |status| status.parked.tasks)
+    }
+
+    /// How many tasks wait on disk at the first bank.
+    pub fn spilled(&self) -> usize {
+        self.shared.checker().state.bank(BankId::FIRST).spilled_tasks()
     }
 
     /// Whether the banks say that only those are left.

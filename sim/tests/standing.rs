@@ -51,9 +51,12 @@ fn a_task_is_not_given_up_while_the_only_healthy_worker_is_busy() {
 
 #[test]
 fn a_first_task_finds_the_one_healthy_machine_even_at_another_bank() {
-    for (banks, workers, health) in
-        [(1, 4, Health::Sick), (2, 4, Health::Sick), (1, 2, Health::Crashing)]
-    {
+    for (banks, workers, health) in [
+        (1, 4, Health::Sick),
+        (2, 4, Health::Sick),
+        (1, 2, Health::Crashing),
+        (2, 2, Health::Crashing),
+    ] {
         for healthy in 0..workers {
             let mut world = fleet(banks, workers);
             for n in (0..workers).filter(|&n| n != healthy) {
@@ -116,6 +119,37 @@ fn an_old_job_outlasts_an_outage_and_is_at_full_speed_soon_after() {
     }
     assert!(world.is_done(root));
     world.settle();
+}
+
+#[test]
+fn a_slow_worker_is_named_and_holds_up_neither_the_end_of_a_job_nor_the_lines_of_the_next() {
+    for banks in [1, 2] {
+        let mut world = fleet(banks, 6);
+        world.inject(Fault::Health(world.worker(0), Health::Slow));
+        let (wide, began) = (flat(&mut world, 900, &[Step::Work(ms(100))]), world.now());
+        finish(&mut world, wide);
+        assert!(world.now() - began < ms(9000 + 1000), "{:?}", world.now() - began);
+        assert_eq!(world.named().len(), 1);
+
+        let last = world.task([]);
+        let line = (0..200).fold(last, |next, key| {
+            world.task([Step::Work(ms(100)), Step::spawn_at(Place::Key(key), next)])
+        });
+        let began = world.now();
+        finish(&mut world, line);
+        assert!(world.now() - began < ms(26_000), "{:?}", world.now() - began);
+        assert!(world.settle().late_runs > 0);
+    }
+}
+
+#[test]
+fn long_tasks_among_short_ones_run_once_though_slots_are_idle() {
+    let mut world = fleet(1, 6);
+    let time = |n| if n % 100 == 50 { ms(20_000) } else { ms(20) };
+    let children = Vec::from_iter((0..600).map(|n| Step::spawn(world.task([Step::Work(time(n))]))));
+    let root = world.task(children);
+    finish(&mut world, root);
+    assert_eq!((world.named(), world.settle().runs), (Vec::new(), 601));
 }
 
 /// Workers of two slots that have all joined, at the banks in turn.

@@ -230,6 +230,13 @@ pub enum FromBank<'a> {
     Barred(Vec<crate::standing::Sort>),
     /// An operator asks the worker to leave for good, as a signal would.
     Notice,
+    /// The worker is slow, and others are idle: give up runs that are late, so that those can have them.
+    GiveUpLate {
+        /// Which are.
+        late: crate::standing::Late,
+        /// At most so many.
+        runs: u32,
+    },
 }
 
 /// The jobs of which the first bank has so many results, from runs that have not ended, that it wants no more.

@@ -1,5 +1,7 @@
 //! How runs have gone on a worker, and what its bank makes of that.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::kind::{Kind, SHIPPED};
@@ -7,6 +9,12 @@ use crate::{JobId, TaskId};
 
 /// One commit sums up the runs of at most so many jobs and types.
 pub const MAX_SUCCESSES: usize = 16;
+/// What doubling a time adds to its logarithm.
+pub const DOUBLING: i64 = 16;
+/// The time whose logarithm is 0. Shorter ones count as this, since they say more of a busy core than of its speed.
+const SHORTEST: Duration = Duration::from_millis(2);
+/// That of 25 days.
+const LONGEST_LOG: u64 = 30 * DOUBLING as u64;
 
 /// The tasks that run the same code: those of one type.
 ///
@@ -37,6 +45,50 @@ pub struct Successes {
     pub kind: Kind,
     /// How many they are.
     pub tasks: u32,
+    /// The sum of the logarithms of their times, and that of the squares of those.
+    logs: u64,
+    squares: u64,
+}
+
+impl Successes {
+    /// So many `tasks`, which have taken this `time` between them.
+    #[inline]
+    pub fn new(job: JobId, kind: Kind, tasks: u32, time: Duration) -> Successes {
+        let shortest = SHORTEST * tasks.max(1);
+        let log = || (time.div_duration_f32(shortest).log2() * DOUBLING as f32) as u64;
+        let log = if time > shortest { log().min(LONGEST_LOG) } else { 0 };
+        let logs = u64::from(tasks) * log;
+        Successes { job, kind, tasks, logs, squares: logs * log }
+    }
+
+    /// Adds `more` of the same job and type.
+    #[inline]
+    pub fn merge(&mut self, more: Successes) {
+        self.tasks = self.tasks.saturating_add(more.tasks);
+        (self.logs, self.squares) = (self.logs + more.logs, self.squares + more.squares);
+    }
+
+    /// The mean of the logarithms of their times, and that of the squares. Both are small, whatever was sent.
+    pub fn mean_log_and_square(&self) -> (i64, i64) {
+        let mean = |sum: u64, most: u64| (sum / u64::from(self.tasks.max(1))).min(most) as i64;
+        (mean(self.logs, LONGEST_LOG), mean(self.squares, LONGEST_LOG.pow(2)))
+    }
+}
+
+/// The time that has this logarithm.
+pub fn time_of_log(log: i64) -> Duration {
+    SHORTEST.mul_f64((log as f64 / DOUBLING as f64).exp2())
+}
+
+/// Which runs on a slow worker are late.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Late {
+    /// Their job.
+    pub job: JobId,
+    /// Their type.
+    pub kind: Kind,
+    /// How long they have run, at least.
+    pub after_ms: u32,
 }
 
 /// A run that has ended without finishing its task.
@@ -63,6 +115,8 @@ pub enum Blame {
     Nobody,
     /// The task can run nowhere, and another try would not help.
     Final,
+    /// The worker stopped the run because it was [late](Late).
+    Slowness,
 }
 
 /// A sort of task that a worker is kept from, but for a trial now and then.
@@ -84,6 +138,8 @@ pub struct Bar {
 pub enum Flaw {
     /// Tasks fail there that succeed elsewhere.
     Sick,
+    /// Tasks take many times as long there.
+    Slow,
 }
 
 impl Flaw {
@@ -91,6 +147,7 @@ impl Flaw {
     pub fn word(self) -> &'static str {
         match self {
             Flaw::Sick => "sick",
+            Flaw::Slow => "slow",
         }
     }
 }

@@ -121,8 +121,8 @@ impl Tries {
         match best.filter(|risk| !risk.is_doubted).map(|risk| risk.shares) {
             None => untried.or(longest_ago.find(|bank| others.contains(bank))),
             Some(Shares::Nothing) if tries_at(here) < TRIES_PER_BANK => None,
-            Some(Shares::Seat(_)) => {
-                untried.or(longest_ago.next().filter(|it| others.contains(it)))
+            Some(Shares::Seat(nth)) => {
+                untried.or(longest_ago.take(nth).find(|bank| others.contains(bank)))
             }
             Some(_) => untried,
         }

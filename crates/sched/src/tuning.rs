@@ -145,3 +145,17 @@ pub const REVIEWS_MS: (u64, u64) = (10, 1000);
 pub const STANDING_KEPT_MS: u64 = 6 * 3_600_000;
 /// A bank keeps them for so many sorts of task.
 pub const SORTS_KEPT: usize = 128;
+
+/// The test for a slow worker asks whether its runs take as long as the others', or 16 times that. So the line between
+/// the two is at four times.
+pub const SLOW_DOUBLINGS: i64 = 4;
+/// A worker is slow once that is likelier by e to this power.
+pub const SLOW_EVIDENCE: i64 = 12;
+/// No run counts for more than this toward it, however long it took.
+pub const RUN_EVIDENCE: i64 = 3;
+/// How long a job's tasks usually take is known after so many runs, and rests on about twice as many.
+pub const USUAL_RUNS: i64 = 32;
+/// That is kept for so many jobs of each sort.
+pub const USUALS_KEPT: usize = 64;
+/// A task is not stopped for being late once so many of its runs were stopped. It may simply be long.
+pub const MOST_MOVES: u8 = 2;

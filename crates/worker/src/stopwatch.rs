@@ -74,7 +74,12 @@ impl Stopwatch {
 
     /// A run will not count. It has no limit any more, and should return soon.
     pub fn abandon(&mut self, at: usize) {
-        self.runs.insert(at, Timed::Abandoned(self.awake));
+        self.abandon_with_grace(at, Duration::ZERO);
+    }
+
+    /// The same, but it has so much longer before it is taken to be stuck.
+    pub fn abandon_with_grace(&mut self, at: usize, grace: Duration) {
+        self.runs.insert(at, Timed::Abandoned(self.awake + grace));
     }
 
     /// Some run is over.
@@ -98,7 +103,7 @@ impl Stopwatch {
                 Timed::Limited { until, .. } if until <= self.awake => overdue.push(at),
                 Timed::Limited { until, .. } => next = next.min(until - self.awake),
                 Timed::Abandoned(since) => {
-                    self.stuck_runs += u32::from(self.awake - since >= SHOWN_AFTER)
+                    self.stuck_runs += u32::from(self.awake.saturating_sub(since) >= SHOWN_AFTER)
                 }
                 Timed::Held { .. } => {}
             }
@@ -116,7 +121,7 @@ impl Stopwatch {
     /// for each of the `running` ones.
     pub fn stuck(&self, patience: Duration, running: u32) -> Option<usize> {
         let ages = self.runs.iter().filter_map(|(&at, run)| match *run {
-            Timed::Abandoned(since) => Some((self.awake - since, at)),
+            Timed::Abandoned(since) => Some((self.awake.checked_sub(since)?, at)),
             Timed::Limited { .. } | Timed::Held { .. } => None,
         });
         let late = ages.filter(|&(age, _)| age >= patience);

@@ -7,6 +7,7 @@ use allback_protocol::{TaskId, WorkerId};
 use allback_sched::standing::Repute;
 
 use super::Bank;
+use super::retries::Next;
 
 impl Bank {
     /// Ends the identity of a worker whose last commit says that its process is crashing.
@@ -20,6 +21,7 @@ impl Bank {
             let history = task.history.get_or_insert_default();
             history.crashes_beside = history.crashes_beside.saturating_add(1);
         }
+        let mut moving = Vec::new();
         for id in suspects {
             let site = self.site_of(worker);
             let identity = self.identities.committing(worker);
@@ -33,6 +35,18 @@ impl Bank {
             history.tries.note_site(site);
             history.crashes = history.crashes.saturating_add(1);
             let (crashes, kind, depth) = (history.crashes, task.kind.without_results(), task.depth);
+            // This may be the only worker of its bank, and the last try must not be on it as well.
+            if is_proven
+                && crashes + 1 == self.rules.max_attempts
+                && history.tries.sites().len() == 1
+            {
+                if !self.has_better_place(worker, id) {
+                    moving.extend(
+                        self.identities.committing(worker).take_back(id, &mut self.deferred),
+                    );
+                }
+                continue;
+            }
             if !is_proven || crashes < self.rules.max_attempts {
                 continue;
             }
@@ -54,6 +68,11 @@ impl Bank {
             self.fail_for_good(task, error);
         }
         self.fence(worker, format!("its process crashed: {cause}"));
+        for mut task in moving {
+            self.count_requeued(&mut task);
+            task.history.get_or_insert_default().next = Some(Next::Try);
+            self.keep(task);
+        }
     }
 
     /// Whether a worker that is not failing would take this task of `worker`, and has not had it yet.

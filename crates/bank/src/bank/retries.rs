@@ -61,6 +61,7 @@ impl Bank {
         let history = task.history.get_or_insert_default();
         match blame {
             Blame::Nobody | Blame::Final => {}
+            Blame::Slowness => self.standings.note_late(site, sort, now_ms),
             _ if history.tries.reflects_on(site) => {
                 self.standings.note_failure(site, sort, &line, now_ms)
             }
@@ -69,7 +70,7 @@ impl Bank {
         let mut weighed = false;
         match blame {
             Blame::Final => return self.fail_for_good(task, error),
-            Blame::Worker | Blame::Nobody => {
+            Blame::Worker | Blame::Nobody | Blame::Slowness => {
                 history.tries.note_site(site);
                 history.hindered = (history.hindered.0.saturating_add(1), line);
             }

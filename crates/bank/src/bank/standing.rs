@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_protocol::WorkerId;
 use allback_protocol::commit::WorkerDemand;
 use allback_protocol::message::Lane;
-use allback_protocol::standing::{Bar, Sort, Successes};
+use allback_protocol::standing::{Bar, Late, Sort, Successes};
+use allback_protocol::task::Kind;
 use allback_sched::balance::WorkerLoad;
 use allback_sched::retry::{Risk, Site};
 use allback_sched::standing::{Ration, Repute, Standings};
@@ -37,6 +38,11 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn is_doubted(&self) -> bool {
         !self.rations.is_empty()
+    }
+
+    /// Whether it is doubted for some tasks of this kind.
+    pub fn doubts(&self, kind: Kind) -> bool {
+        self.rations.iter().any(|(sort, _)| sort.kind == kind)
     }
 
     /// The sorts of task that it must not start.
@@ -78,6 +84,12 @@ impl Bank {
         BTreeMap::from_iter(by_type).into_values().collect()
     }
 
+    /// Which runs of the jobs that a worker has are late, if it is slow.
+    pub(crate) fn late_runs(&self, identity: &Identity) -> impl Iterator<Item = Late> {
+        let all = identity.standing.site.into_iter().flat_map(|it| self.standings.late_runs(it));
+        all.filter(|late| identity.tasks.sizes().of(late.job) > 0)
+    }
+
     /// A worker's load, without the slots that are idle because it may not have the tasks that there are.
     /// Others would shed tasks for those without end, and other banks would not be given them.
     pub(crate) fn usable_load(&self, identity: &Identity) -> WorkerLoad {
@@ -112,7 +124,8 @@ impl Bank {
     ) {
         for successes in all {
             let site = self.site_of(worker);
-            self.standings.note_successes(site, successes, self.clock.now_ms());
+            let slots = self.identities.live[&worker].profile.slots;
+            self.standings.note_successes(site, successes, slots, self.clock.now_ms());
         }
         for (sort, history) in retried {
             let (here, sites) = (self.site_of(worker), history.tries.sites());

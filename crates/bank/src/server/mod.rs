@@ -32,6 +32,7 @@ mod relocation;
 mod removals;
 mod spread;
 mod stalls;
+mod stragglers;
 mod tables;
 mod term;
 mod waits;

@@ -144,6 +144,7 @@ impl Leader {
             self.mix(state, now);
             self.offer_strays(state, now);
             self.move_large_tasks(state);
+            self.move_late_runs(state, now);
             self.reports.expire(now);
             self.answer_held_back(state, now);
             self.placer.handle_timeout(&state.bank.catalog, now);

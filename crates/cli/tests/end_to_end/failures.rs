@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use allback::status::Flaw;
 use allback::{Context, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,8 @@ use crate::browser::Browser;
 use crate::harness::*;
 use crate::tasks::{Do, pattern};
 
-/// A binary tree. A leaf counts `leaves`, unless `folder` has a file named after its worker's process.
+/// A binary tree. A leaf counts `leaves`, unless `folder` has a file named after its worker's process. Another
+/// file there makes that process slow.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cube {
     depth: u32,
@@ -30,6 +32,15 @@ impl Task for Cube {
             Err("the solver is <b>missing")?;
         }
         thread::sleep(Duration::from_millis(5));
+        let slow = self.folder.join(format!("slow {}", std::process::id()));
+        match fs::read_to_string(slow).as_deref() {
+            Ok("hangs") => {
+                eventually("the run is cancelled", || cx.is_cancelled());
+                fs::write(self.folder.join("cancelled"), "")?;
+            }
+            Ok(_) => thread::sleep(Duration::from_millis(300)),
+            Err(_) => {}
+        }
         cx.add("leaves", 1);
         Ok(())
     }
@@ -88,6 +99,27 @@ fn a_worker_that_lacks_the_solver_costs_no_job_and_is_named_until_it_is_mended()
 
     fs::remove_file(turn.path(&sick.to_string())).unwrap();
     eventually("it has been tried again, and is cleared", || search().is_empty());
+}
+
+#[test]
+fn a_slow_worker_is_named_and_its_late_runs_start_again_elsewhere_and_count_once() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 4 --slots 2");
+    let (client, slow, mut names) = (up.client(), up.pids("worker")[0], 0..);
+    let mut search = || {
+        let (name, task) = (names.next().unwrap(), Cube { depth: 9, folder: turn.path("") });
+        assert_eq!(
+            done(&client.submit(&format!("{name}"), &task).unwrap()).counters["leaves"],
+            512
+        );
+        client.status().unwrap().barred().any(|(it, bar)| (it.pid, bar.flaw) == (slow, Flaw::Slow))
+    };
+    let file = turn.path(&format!("slow {slow}"));
+    fs::write(&file, "").unwrap();
+    eventually("it is named", &mut search);
+    // From now on a job is done only if every leaf that comes there is taken away again.
+    fs::write(&file, "hangs").unwrap();
+    eventually("a late run has been cancelled", || search() && turn.path("cancelled").exists());
 }
 
 #[test]

@@ -83,8 +83,8 @@ fn calm_weather_takes_no_less_than_its_bound() {
 }
 
 #[test]
-fn a_search_outlasts_broken_machines_and_an_outage() {
-    weather("broken,outage");
+fn a_search_outlasts_broken_and_slow_machines_and_an_outage() {
+    weather("broken,slow,outage");
 }
 
 #[test]

@@ -1,15 +1,20 @@
-//! Each worker's **standing** for each sort of task, judged from how its runs go beside those of the others.
+//! Each worker's **standing** for each sort of task, judged from how its runs go beside those of the others: whether
+//! they fail, and how long they take.
 //!
 //! A worker that is **doubted** is out for a spell, and then on trial: it gets a task for each slot. If it
 //! offends again, the next spell is twice as long. The doubt ends as soon as the evidence no longer holds.
 //!
 //! This is part of a bank's replicated state, so it uses whole numbers, and only the time that it is given.
 
+mod speed;
+
 use std::collections::BTreeMap;
 
-use allback_protocol::standing::{Flaw, Sort, Successes};
+use allback_protocol::JobId;
+use allback_protocol::standing::{Flaw, Late, Sort, Successes};
 use serde::{Deserialize, Serialize};
 
+use self::speed::{Slowness, Usual};
 use crate::retry::Site;
 use crate::tuning::*;
 
@@ -52,6 +57,8 @@ pub enum Ration {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Field {
     records: BTreeMap<Site, Record>,
+    /// One job's tasks may take a thousand times as long as another's of the same type.
+    usual: BTreeMap<JobId, Usual>,
     heard_ms: u64,
     /// Whether a review could change anything.
     is_unsettled: bool,
@@ -67,6 +74,7 @@ struct Record {
     has_just_failed: bool,
     /// Rises when a task that failed here succeeds on a spotless worker, and falls when on any other.
     refuted: u8,
+    slowness: Slowness,
     heard_ms: u64,
     offended_ms: u64,
     /// Whether that was since the last review.
@@ -92,11 +100,24 @@ impl Standings {
         record.map_or(Repute::Unknown, Record::repute)
     }
 
-    /// Tasks have finished at `site`.
-    pub fn note_successes(&mut self, site: Site, successes: Successes, now_ms: u64) {
-        let record = self.record(site, Sort::of(successes.job, successes.kind), now_ms);
+    /// Tasks have finished at `site`, which has so many `slots`.
+    pub fn note_successes(&mut self, site: Site, successes: Successes, slots: u32, now_ms: u64) {
+        let sort = Sort::of(successes.job, successes.kind);
+        let Field { records, usual, .. } = self.field(sort, now_ms);
+        make_room(usual, successes.job, USUALS_KEPT, |usual| usual.heard_ms);
+        let (record, usual) =
+            (records.entry(site).or_default(), usual.entry(successes.job).or_default());
         record.count(successes.tasks.into(), 0);
-        if record.doubt.is_some() {
+        record.heard_ms = now_ms;
+        let were_slow = record.slowness.weigh(successes, usual, slots);
+        // At the end of a job only the slow worker has runs left, and they would soon look usual.
+        if !record.is_slow() {
+            usual.add(successes, now_ms);
+        }
+        if were_slow && (record.is_slow() || record.slowness.is_proven()) {
+            record.has_offended = true;
+            self.unsettle(sort);
+        } else if record.doubt.is_some() {
             self.call_for_review();
         } else if record.repute() == Repute::Spotless {
             (record.spells, record.refuted) = (0, 0);
@@ -120,6 +141,14 @@ impl Standings {
             record.has_offended = true;
             self.unsettle(sort);
         }
+    }
+
+    /// A run at `site` was stopped for being late.
+    pub fn note_late(&mut self, site: Site, sort: Sort, now_ms: u64) {
+        let record = self.record(site, sort, now_ms);
+        record.slowness.note_late();
+        record.has_offended = true;
+        self.unsettle(sort);
     }
 
     /// A task that failed at `site` has succeeded on another worker. Unless that `is_spotless`, such tasks
@@ -171,6 +200,20 @@ impl Standings {
         self.doubts(site).filter_map(|(sort, record)| match record.doubt? {
             Doubt::Unproven => None,
             Doubt::Proven(flaw @ Flaw::Sick) => Some((sort, flaw, record.last_error.clone())),
+            Doubt::Proven(flaw @ Flaw::Slow) => Some((sort, flaw, record.slowness.in_words())),
+        })
+    }
+
+    /// Which runs at `site` are late, if the worker there is slow. Evidence comes as slowly as its runs end, so
+    /// this goes for every sort with which it has not been seen to keep up.
+    pub fn late_runs(&self, site: Site) -> impl Iterator<Item = Late> {
+        let is_slow = self.doubts(site).any(|(_, record)| record.is_slow());
+        let keeps_up =
+            move |it: &Field| it.records.get(&site).is_some_and(|it| it.slowness.keeps_up);
+        let fields = self.by_sort.iter().filter(move |(_, field)| is_slow && !keeps_up(field));
+        fields.flat_map(|(&Sort { kind, .. }, field)| {
+            let by_job = field.usual.iter();
+            by_job.filter_map(move |(&job, it)| Some(Late { job, kind, after_ms: it.late_ms()? }))
         })
     }
 
@@ -181,14 +224,16 @@ impl Standings {
     }
 
     fn record(&mut self, site: Site, sort: Sort, now_ms: u64) -> &mut Record {
-        if self.by_sort.len() >= SORTS_KEPT && !self.by_sort.contains_key(&sort) {
-            let oldest = self.by_sort.iter().map(|(&sort, field)| (field.heard_ms, sort)).min();
-            self.by_sort.remove(&oldest.expect("there are many").1);
-        }
-        let field = self.by_sort.entry(sort).or_default();
-        let record = field.records.entry(site).or_default();
-        (field.heard_ms, record.heard_ms) = (now_ms, now_ms);
+        let record = self.field(sort, now_ms).records.entry(site).or_default();
+        record.heard_ms = now_ms;
         record
+    }
+
+    fn field(&mut self, sort: Sort, now_ms: u64) -> &mut Field {
+        make_room(&mut self.by_sort, sort, SORTS_KEPT, |field| field.heard_ms);
+        let field = self.by_sort.entry(sort).or_default();
+        field.heard_ms = now_ms;
+        field
     }
 
     fn unsettle(&mut self, sort: Sort) {
@@ -213,7 +258,10 @@ impl Field {
             Some(*values.select_nth_unstable(middle).1)
         };
         let usual_share = median(Record::share).unwrap_or(ONE);
-        self.records.values_mut().for_each(|record| record.judge(usual_share, now_ms));
+        let usual_evidence = median(|record| record.slowness.evidence()).unwrap_or(0);
+        self.records
+            .values_mut()
+            .for_each(|record| record.judge(usual_share, usual_evidence, now_ms));
 
         // With nobody else to run them, tasks must not wait so long that the cluster seems to hang.
         let is_trusted = |site| self.records.get(site).is_none_or(|it| it.doubt.is_none());
@@ -252,7 +300,11 @@ impl Record {
         }
     }
 
-    fn judge(&mut self, usual_share: u64, now_ms: u64) {
+    fn is_slow(&self) -> bool {
+        self.doubt == Some(Doubt::Proven(Flaw::Slow))
+    }
+
+    fn judge(&mut self, usual_share: u64, usual_evidence: u64, now_ms: u64) {
         let (has_offended, was_doubted) =
             (std::mem::take(&mut self.has_offended), self.doubt.is_some());
         let is_failing =
@@ -261,9 +313,14 @@ impl Record {
         let is_current = has_offended || was_doubted;
         let stands_out =
             self.failures >= ONE * FAILURES_UNPROVEN && self.share() >= STANDS_OUT * usual_share;
+        // If most workers seem slow, it is the tasks that have changed.
+        let is_slow = (self.is_slow() || self.slowness.is_proven())
+            && self.slowness.evidence() > STANDS_OUT * usual_evidence;
         self.doubt = if is_failing && self.refuted >= PROOFS && (is_current || self.has_just_failed)
         {
             Some(Doubt::Proven(Flaw::Sick))
+        } else if is_slow {
+            Some(Doubt::Proven(Flaw::Slow))
         } else {
             (is_failing && stands_out && is_current).then_some(Doubt::Unproven)
         };
@@ -272,6 +329,19 @@ impl Record {
         } else if self.out_since.is_none() && (has_offended || !was_doubted) {
             (self.spells, self.out_since) = (self.spells.saturating_add(1), Some(now_ms));
         }
+    }
+}
+
+/// Forgets what was heard of longest ago, if `key` would be one more than the `most`.
+fn make_room<K: Copy + Ord, V>(
+    map: &mut BTreeMap<K, V>,
+    key: K,
+    most: usize,
+    heard_ms: fn(&V) -> u64,
+) {
+    if map.len() >= most && !map.contains_key(&key) {
+        let oldest = map.iter().map(|(&key, value)| (heard_ms(value), key)).min();
+        oldest.and_then(|(_, key)| map.remove(&key));
     }
 }
 

@@ -1,5 +1,7 @@
 //! Fleets in which every worker that is not out runs a task each 10 ms.
 
+use std::time::Duration;
+
 use allback_protocol::fleet::mix;
 use allback_protocol::kind::Kind;
 use allback_protocol::{BankId, JobId};
@@ -29,7 +31,8 @@ fn percent_out(percent: impl Fn(usize, u64) -> u64) -> [u64; WORKERS] {
                 }
                 standings.note_successes(
                     sites[n],
-                    Successes { job: JOB, kind: KIND, tasks: 1 },
+                    Successes::new(JOB, KIND, 1, Duration::ZERO),
+                    1,
                     now,
                 );
                 if n != first {
@@ -66,4 +69,38 @@ fn errors_that_are_as_likely_everywhere_keep_nobody_out() {
 fn nobody_is_out_after_an_outage_and_a_worker_that_has_healed_is_back_within_a_spell() {
     assert_eq!(percent_out(|_, now| 100 * u64::from((9000..60_000).contains(&now))), [0; WORKERS]);
     assert_eq!(percent_out(|n, now| 100 * u64::from(n == 0 && now < 40_000)), [0; WORKERS]);
+}
+
+/// After how many runs of each, any worker is first named as slow, and which. Each run takes `ms`, given its
+/// worker, its number, and a draw between 0 and 1.
+fn first_slow(rounds: u64, ms: impl Fn(usize, u64, f64) -> f64) -> Option<(u64, usize)> {
+    let sites: [Site; WORKERS] = std::array::from_fn(|n| site(0, n as u32, 0));
+    let (mut standings, mut draws) = (Standings::default(), (0..).map(mix));
+    (0..rounds).flat_map(|round| (0..WORKERS).map(move |n| (round, n))).find(|&(round, n)| {
+        let draw = (draws.next().unwrap() >> 11) as f64 / (1_u64 << 53) as f64;
+        let time = Duration::from_secs_f64(ms(n, round, draw) / 1000.0);
+        let now = 10 * (round * WORKERS as u64 + n as u64);
+        standings.note_successes(sites[n], Successes::new(JOB, KIND, 1, time), 4, now);
+        standings.review(|_| sites.into(), now);
+        standings.flaws(sites[n]).next().is_some()
+    })
+}
+
+#[test]
+fn a_slow_worker_is_found_in_a_few_runs_and_no_tail_however_heavy_passes_for_one() {
+    let (even, pareto) = (|_| 50.0, |draw: f64| 20.0 / draw.powf(1.0 / 1.5));
+    let log_logistic = |draw: f64| 50.0 * (draw / (1.0 - draw)).powf(0.8);
+    for ms in [even, pareto, log_logistic] {
+        let found = first_slow(20, |n, _, draw| ms(draw) * if n == 5 { 30.0 } else { 1.0 });
+        assert_eq!(found.map(|(_, worker)| worker), Some(5));
+        assert_eq!(first_slow(5000, |_, _, draw| ms(draw)), None);
+    }
+}
+
+#[test]
+fn nobody_is_slow_for_a_pause_for_half_the_speed_or_because_all_tasks_get_longer() {
+    let pause = |n, round, _| if n == 0 && (50..54).contains(&round) { 60_000.0 } else { 10.0 };
+    assert_eq!(first_slow(100, pause), None);
+    assert_eq!(first_slow(100, |n, _, _| if n == 0 { 100.0 } else { 50.0 }), None);
+    assert_eq!(first_slow(100, |_, round, _| if round < 50 { 1.0 } else { 5000.0 }), None);
 }

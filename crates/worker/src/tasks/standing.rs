@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use allback_protocol::standing::{MAX_SUCCESSES, Sort, Successes};
+use allback_protocol::link::Time;
+use allback_protocol::standing::{Blame, Late, MAX_SUCCESSES, Sort, Successes};
 use allback_protocol::task::Label;
+use allback_sched::tuning::MOST_MOVES;
 
-use super::Tasks;
+use super::{State, Step, Tasks};
+
+/// A late run has so much longer to return before its worker restarts. It is known to be slow, and not stuck.
+const LATE_GRACE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Standing {
@@ -22,6 +27,8 @@ pub(crate) struct Failure {
     pub is_replaceable: bool,
     /// As in [`Delivery`](allback_protocol::task::Delivery).
     pub is_given_up: bool,
+    /// Whether its run was abandoned for being late.
+    pub was_late: bool,
 }
 
 impl Tasks {
@@ -52,16 +59,40 @@ impl Tasks {
         kept.into_iter().rev().for_each(|at| self.queue.push(&self.held[at].call.label, at));
     }
 
-    /// The run of the task in `held[at]` has finished so many `tasks`.
+    /// The run of the task in `held[at]` has finished so many `tasks` in this `time`.
     #[inline]
-    pub fn note_success(&mut self, at: usize, tasks: u64) {
+    pub fn note_success(&mut self, at: usize, tasks: u64, time: Duration) {
         let (Label { job, kind, .. }, all) =
             (self.held[at].call.label, &mut self.standing.successes);
-        let tasks = tasks.try_into().unwrap_or(u32::MAX);
+        let more = Successes::new(job, kind, tasks.try_into().unwrap_or(u32::MAX), time);
         match all.iter().position(|it| (it.job, it.kind) == (job, kind)) {
-            Some(known) => all[known].tasks = all[known].tasks.saturating_add(tasks),
-            None if all.len() < MAX_SUCCESSES => all.push(Successes { job, kind, tasks }),
+            Some(known) => all[known].merge(more),
+            None if all.len() < MAX_SUCCESSES => all.push(more),
             None => {}
+        }
+    }
+
+    /// Abandons at `most` so many runs that are `late`, and hands their tasks back.
+    pub fn give_up_late(&mut self, late: Late, most: usize, now: Time) {
+        let after = Duration::from_millis(late.after_ms.into());
+        let runs = self.held.iter().filter(|(_, task)| {
+            matches!(task.state, State::Running { since } if now >= since + after)
+                && (task.call.label.job, task.call.label.kind.without_results())
+                    == (late.job, late.kind)
+                && task.hindered < MOST_MOVES
+        });
+        for at in Vec::from_iter(runs.map(|(at, _)| at).take(most)) {
+            // Handing one back may have ended the speculation that the next is in.
+            if matches!(self.held[at].state, State::Running { .. }) && self.can_part(at) {
+                self.held[at].failure.was_late = true;
+                let task = self.part_from_run(at);
+                self.stopwatch.abandon_with_grace(at, LATE_GRACE);
+                self.take_step(
+                    task,
+                    Step::Fail(Blame::Slowness, "its machine was slow".into()),
+                    now,
+                );
+            }
         }
     }
 }

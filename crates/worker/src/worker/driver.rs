@@ -80,6 +80,12 @@ impl Worker {
             Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
             Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
             Some(FromBank::Barred(sorts)) => self.tasks.set_barred(sorts),
+            Some(FromBank::GiveUpLate { late, runs })
+                if self.lifecycle.stage() < Stage::Leaving =>
+            {
+                self.tasks.give_up_late(late, runs as usize, now);
+                self.settle_loans(now);
+            }
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.summary_at = now;

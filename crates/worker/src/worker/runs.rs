@@ -123,7 +123,7 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
-            self.tasks.note_success(at, effects.tally.finished);
+            self.tasks.note_success(at, effects.tally.finished, lasted);
             if self.tasks[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
                 let label = self.tasks[at].call.label;
@@ -159,7 +159,7 @@ impl Worker {
         let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
-        self.tasks.note_success(at, effects.tally.finished);
+        self.tasks.note_success(at, effects.tally.finished, lasted);
         self.timing.record_start(now);
         found_families(&mut effects.children, Some(&mut next));
         let run = self.tasks.hand_over(at, effects, next, now);
@@ -181,6 +181,11 @@ impl Worker {
     /// Whether the task's job or scope is ending early, so that nothing it does will count.
     pub fn is_abandoned(&self, run: &Run) -> bool {
         self.tasks[run.0].state == State::Abandoned
+    }
+
+    /// Whether that is because it was late on this worker, and its task has gone to another.
+    pub fn was_late(&self, run: &Run) -> bool {
+        self.tasks[run.0].failure.was_late
     }
 
     /// Rises whenever a run has been abandoned, or may have to be for a [lost stub](Worker::watch_stub).

@@ -67,6 +67,8 @@ impl Worker {
         for at in self.tasks.stopwatch.overdue(now) {
             // A crash halts the threads, so no run gets its time from then on.
             if self.lifecycle.stage() < Stage::Leaving && self.tasks.can_part(at) {
+                // On a machine whose solver hangs, no other run would ever show that it is slow.
+                self.tasks.note_success(at, 1, self.time_worked(&Run(at), now));
                 self.tasks.time_out(at, now);
             }
         }

@@ -1,0 +1,105 @@
+//! Tells a slow machine from a long task.
+//!
+//! The times of tasks are heavy-tailed, so no single run says much, and neither does a mean. Their logarithms are
+//! nearly normal, though, and a slow machine shifts them all alike. This is Page's cumulative sum for such a shift.
+
+use allback_protocol::standing::{DOUBLING, Successes, time_of_log};
+use serde::{Deserialize, Serialize};
+
+use crate::tuning::*;
+
+/// Evidence is the logarithm of a likelihood ratio, in such parts.
+const NAT: i64 = 16;
+
+/// How long the tasks of one job and type have lately taken on the workers that are not slow.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Usual {
+    /// The sums of so many runs' logarithms, and of their squares.
+    runs: i64,
+    logs: i64,
+    squares: i64,
+    pub heard_ms: u64,
+}
+
+/// The evidence that one worker is slow.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Slowness {
+    evidence: i64,
+    /// How many slow runs there have been since there was none.
+    runs: u32,
+    /// By how much their logarithms were over the usual, on average.
+    excess: i64,
+    /// Whether its latest runs have left no evidence at all.
+    pub keeps_up: bool,
+}
+
+impl Usual {
+    pub fn add(&mut self, successes: Successes, now_ms: u64) {
+        // One worker with thousands of tiny tasks must not stand for all.
+        let weight = i64::from(successes.tasks).min(USUAL_RUNS / 8);
+        let (log, square) = successes.mean_log_and_square();
+        self.runs += weight;
+        (self.logs, self.squares) = (self.logs + weight * log, self.squares + weight * square);
+        if self.runs > 2 * USUAL_RUNS {
+            let fade = |sum: i64| sum * 2 * USUAL_RUNS / self.runs;
+            (self.logs, self.squares) = (fade(self.logs), fade(self.squares));
+            self.runs = 2 * USUAL_RUNS;
+        }
+        self.heard_ms = now_ms;
+    }
+
+    /// After this long, a run on a slow worker is late.
+    pub fn late_ms(&self) -> Option<u32> {
+        // Its worker is known to be slow, so a rough mean will do.
+        let mean = self.logs.checked_div(self.runs)?;
+        let time = time_of_log(mean + SLOW_DOUBLINGS * DOUBLING / 2);
+        time.as_millis().try_into().ok()
+    }
+
+    fn mean(&self) -> Option<i64> {
+        (self.runs >= USUAL_RUNS).then(|| self.logs / self.runs)
+    }
+}
+
+impl Slowness {
+    /// Weighs the runs of a worker with so many `slots`, and says whether they were slow.
+    pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32) -> bool {
+        let Some(mean) = usual.mean() else { return false };
+        // Tasks that have all taken the same time so far may not go on doing so.
+        let variance = (usual.squares / usual.runs - mean * mean).max((3 * DOUBLING / 2).pow(2));
+        let (excess, shift) = (successes.mean_log_and_square().0 - mean, SLOW_DOUBLINGS * DOUBLING);
+        let each = NAT * shift * (excess - shift / 2) / variance;
+        let each = each.clamp(-NAT * RUN_EVIDENCE, NAT * RUN_EVIDENCE);
+        // Every slot has one slow run when its process is paused, its prover starts or its cache is cold.
+        let most = NAT * SLOW_EVIDENCE * if self.runs < slots { 1 } else { 3 } / 2;
+        self.evidence = (self.evidence + each * i64::from(successes.tasks)).clamp(0, most);
+        self.keeps_up = self.evidence == 0;
+        if self.keeps_up {
+            (self.runs, self.excess) = (0, 0);
+        } else if each > 0 {
+            self.runs = self.runs.saturating_add(successes.tasks);
+            self.excess +=
+                (excess - self.excess) * i64::from(successes.tasks) / i64::from(self.runs);
+        }
+        each > 0
+    }
+
+    /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
+    pub fn note_late(&mut self) {
+        self.evidence = (self.evidence + NAT).min(NAT * SLOW_EVIDENCE * 3 / 2);
+    }
+
+    pub fn evidence(&self) -> u64 {
+        self.evidence.unsigned_abs()
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.evidence >= NAT * SLOW_EVIDENCE
+    }
+
+    pub fn in_words(&self) -> String {
+        let times =
+            (self.excess.max(SLOW_DOUBLINGS * DOUBLING / 2) as f64 / DOUBLING as f64).exp2();
+        format!("its runs take about {times:.0} times as long as those of other workers")
+    }
+}
