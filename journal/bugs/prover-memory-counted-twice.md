@@ -10,7 +10,7 @@
 
 **A tester of the fix** found that it all but hung a prover with 600 MB and twelve children. Counting took over the 0.1 s between two looks, so the worker counted again before each line. That time now starts when a look ends.
 
-**What is left.** Linux before 5.3 does not give those parts, and a container may forbid the `kcmp` that tells the second case.
+**Later.** A container may forbid the `kcmp` that told the second case, and Linux before 5.3 gives no part of anonymous memory alone. [Neither is needed now](../task-memory.md#measuring-processes).
 
 **Tests.** `provers::memory_that_a_provers_processes_share_counts_once` and `a_prover_is_heard_though_it_takes_long_to_count_its_memory`.
 

@@ -22,6 +22,8 @@ pub enum Step {
     Work(Duration),
     /// Does nothing, but has its parent give it so many slots.
     Slots(u16),
+    /// Takes so many more MiB of memory, until its run ends.
+    Take(u32),
     /// Makes a table, and adds it to the list.
     Put,
     /// The same for a table of so many bytes, as an unsaved table if it can.
@@ -251,6 +253,12 @@ impl Program {
     pub fn slots(&self, task: TaskNo) -> Option<u16> {
         let mut steps = self.tasks.get(task as usize)?.iter();
         steps.find_map(|step| if let Step::Slots(slots) = step { Some(*slots) } else { None })
+    }
+
+    /// How many MiB of memory a task takes in all.
+    pub fn memory(&self, task: TaskNo) -> u32 {
+        let taken = |step: &Step| if let Step::Take(mib) = step { *mib } else { 0 };
+        self.tasks[task as usize].iter().map(taken).sum()
     }
 
     /// `root` and all of its descendants, each once.

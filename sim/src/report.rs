@@ -65,6 +65,12 @@ report! {
         over_limit,
         /// Those of them that failed for a crash.
         convicted,
+        /// Those that failed because a task fitted on no worker.
+        outgrown,
+        /// Runs that were stopped for their memory.
+        memory_stops,
+        /// Workers that the kernel killed for theirs.
+        memory_kills,
         /// Processes that tasks crashed.
         crashes,
         /// Runs that went on until they were abandoned.

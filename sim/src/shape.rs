@@ -28,6 +28,12 @@ pub struct Shape {
     pub first_workers: usize,
     /// How many tasks a worker runs at once.
     pub slots: u32,
+    /// How many MiB a worker's tasks may use together, if they are watched.
+    pub task_memory: Option<u32>,
+    /// At how many the kernel kills a worker. Without this, a run in which it would have to fails.
+    pub kernel_memory: Option<u32>,
+    /// Whether every eleventh task takes so much memory that two of them seldom fit.
+    pub has_heavy_tasks: bool,
     /// One worker that is twice the size of the others.
     pub larger_worker: Option<usize>,
     /// Whether every seventh task takes several slots, as far as the workers have them.
@@ -103,6 +109,9 @@ impl Default for Shape {
             slots: 2,
             larger_worker: None,
             has_wide_tasks: false,
+            task_memory: None,
+            kernel_memory: None,
+            has_heavy_tasks: false,
             is_mixed: false,
             clients: 1,
             copies: 2,
@@ -149,6 +158,9 @@ impl Shape {
             seed,
             larger_worker: None,
             has_wide_tasks: (seed >> 48) % 3 == 0,
+            task_memory: Some(256),
+            kernel_memory: None,
+            has_heavy_tasks: (seed >> 52) % 4 == 0,
             is_mixed: seed % 5 == 0,
             banks,
             first_banks,

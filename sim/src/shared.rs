@@ -9,6 +9,7 @@ use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
+use allback_protocol::size::Killed;
 use allback_protocol::tables::DiskId;
 use fastrand::Rng;
 
@@ -29,6 +30,10 @@ pub(crate) struct Shared {
     pub runs_on: RefCell<BTreeMap<Machine, u64>>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
+    pub has_heavy_tasks: bool,
+    pub kernel_memory: Option<u32>,
+    /// What the next process on each machine is to report.
+    pub wills: RefCell<BTreeMap<Machine, Box<Killed>>>,
     /// The most slots that a task is given unasked.
     pub widest: u32,
     pub forces_bursts: bool,
@@ -53,6 +58,9 @@ impl Shared {
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
+            has_heavy_tasks: shape.has_heavy_tasks,
+            kernel_memory: shape.kernel_memory,
+            wills: RefCell::default(),
             widest: if shape.has_wide_tasks { shape.slots } else { 1 },
             forces_bursts: shape.forces_bursts,
             forces_sending_ahead: shape.forces_sending_ahead,

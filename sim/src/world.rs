@@ -80,8 +80,9 @@ impl World {
             );
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
-            let slots = shape.slots << u32::from(shape.larger_worker == Some(worker));
-            let duty = Duty::Work { wish: wish.map(BankId), slots, is_outdated };
+            let size = 1 + u32::from(shape.larger_worker == Some(worker));
+            let (slots, memory) = (size * shape.slots, shape.task_memory.map(|mib| size * mib));
+            let duty = Duty::Work { wish: wish.map(BankId), slots, memory, is_outdated };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {

@@ -60,6 +60,10 @@ pub struct WorkerOptions {
     /// How many threads run at once while tasks take only microseconds [default: the machine's cores]
     #[arg(long, env = "ALLBACK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
+    /// The most memory that its tasks may use together, with the processes that they start, such as 8GiB
+    /// [default: what its machine and control groups allow, less an eighth and --memory-budget]
+    #[arg(long, env = "ALLBACK_TASK_MEMORY", value_name = "SIZE", value_parser = parse_task_memory)]
+    pub task_memory: Option<u64>,
     /// How long running tasks may take to finish after SIGTERM, and saved copies to be replaced
     #[arg(long, env = "ALLBACK_DRAIN_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "30s")]
@@ -112,6 +116,7 @@ impl WorkerOptions {
             slots: None,
             waiting_tasks: None,
             cores: None,
+            task_memory: None,
             drain_timeout,
             drained_exit_code: None,
             stop_timeout: Duration::from_secs(2),
@@ -119,4 +124,9 @@ impl WorkerOptions {
             tables,
         }
     }
+}
+
+fn parse_task_memory(text: &str) -> Result<u64, String> {
+    let bytes = text.parse::<bytesize::ByteSize>()?.0;
+    if bytes < 16 << 20 { Err("it must be at least 16MiB".into()) } else { Ok(bytes) }
 }

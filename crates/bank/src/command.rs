@@ -189,6 +189,8 @@ pub(crate) enum Command<'a> {
     },
     /// The next [`Command::Clock`] is the first of a new leader.
     NewClock,
+    /// No worker has had the memory for these tasks for a while.
+    FailOutgrown(Class),
 }
 
 /// What a bank has no more of.

@@ -9,6 +9,7 @@ use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
@@ -61,6 +62,8 @@ pub struct Commit<'a> {
     pub passed: Vec<(TaskId, Place)>,
     /// Why the last runs of some of those were stopped.
     pub hindrances: Vec<Hindrance>,
+    /// Those whose last runs were stopped for their memory.
+    pub outgrowths: Vec<Outgrowth>,
     /// Tables to which the worker keeps a handle, though none of its tasks carries them.
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.

@@ -339,8 +339,9 @@ impl Profile {
     /// Whether a text in it is too long for the status, the events and the feed, which repeat it.
     pub fn has_long_label(&self) -> bool {
         let of_disk = self.disk.iter().flat_map(|disk| [&disk.address, &disk.domain]);
-        let mut labels = of_disk.chain(self.inbox.iter().map(|it| &it.address)).chain([&self.host]);
-        labels.any(|label| label.len() > MAX_LABEL_BYTES)
+        let labels = of_disk.chain(self.inbox.iter().map(|it| &it.address)).chain([&self.host]);
+        let reason = self.memory.killed.iter().map(|it| &it.outgrowth.reason);
+        labels.chain(reason).any(|label| label.len() > MAX_LABEL_BYTES)
     }
 
     /// Whether it asks for no tasks, no copies of tables and no loans.

@@ -153,6 +153,8 @@ pub struct Outgrowth {
     pub reserved_mib: u32,
     /// The worker's limit, if the task does not fit in that even alone.
     pub outgrown_mib: Option<u32>,
+    /// Whether the run had named a task to take its place, should it be given up.
+    pub is_replaceable: bool,
     /// One line that names the task, and says how much it had.
     pub reason: String,
 }

@@ -310,11 +310,7 @@ impl Wait {
             Need::Success { .. } => {
                 "remove the cause before its tries run out, or run `allback cancel JOB`".into()
             }
-            Need::Unhindered { .. } => {
-                "remove the cause, which for a prover that is killed is often \
-                 a lack of memory, or run `allback cancel JOB`"
-                    .into()
-            }
+            Need::Unhindered { .. } => "remove the cause, or run `allback cancel JOB`".into(),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("bring back a disk that had it, or run `allback write-off tables {table}`")
             }

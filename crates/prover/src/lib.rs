@@ -15,7 +15,6 @@
 //!  process    starting, hearing and ending a prover
 //!  pipeline   noticing that one has ended behind a filter
 //!  stderr     what it prints
-//!  memory     how much of it a prover has
 //!  family     the processes that it has started
 //! ```
 
@@ -23,7 +22,6 @@ mod archive;
 mod family;
 mod gather;
 mod host;
-mod memory;
 mod message;
 mod pipeline;
 mod process;

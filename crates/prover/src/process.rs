@@ -23,10 +23,10 @@ use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
+use crate::Error;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
 use crate::stderr::Stderr;
-use crate::{Error, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -347,7 +347,8 @@ impl Process {
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
-        let exceeded = self.memory.filter(|&most| memory::family_exceeds(self.child.id(), most));
+        let exceeded =
+            self.memory.filter(|&most| allback::family_memory(self.pid(), most / 256) > most);
         // Only now, since that may have taken longer than the time between two looks.
         self.looked_at = Instant::now();
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))

@@ -41,7 +41,7 @@ pub(crate) fn in_prover(
             }
             // An earlier task may be the cause. If this one is, it will do the same to a new prover.
             Err(error @ (Error::Ended { .. } | Error::Protocol { .. }))
-                if !is_new && !process.has_spoken =>
+                if !is_new && !process.has_spoken && !cx.is_cancelled() =>
             {
                 tracing::debug!("{error}; it is replaced");
                 continue;

@@ -6,7 +6,7 @@
 //!
 //! - A worker asks a [`Policy`], which is [`Soonest`], and [`FairShare`] whose job's turn it is.
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
-//! - [`Room`] says when a task can start that needs more than one slot.
+//! - [`Room`] says when a task can start that needs more than one slot, and [`memory`] how many fit.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
 //! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
 //! - [`tuning`] has all the constants.
@@ -14,6 +14,7 @@
 pub mod balance;
 mod bank_stats;
 mod fair_share;
+pub mod memory;
 pub mod mixing;
 mod order;
 mod policy;
@@ -32,7 +33,7 @@ pub use policy::{
     Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation,
 };
 pub use read_stats::{Carried, ReadStats};
-pub use room::{Occupancy, Room};
+pub use room::{Elders, Occupancy, Room};
 pub use soonest::Soonest;
 pub use spread::{Spread, WaitingReaders};
 pub use task_stats::TaskStats;

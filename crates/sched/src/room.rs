@@ -34,7 +34,15 @@ enum Door {
     /// Until this time, which is set at the next timeout.
     Shut(Option<Time>),
     /// Open for as long as these runs alone keep the first in line from starting.
-    Ajar(Vec<usize>),
+    Ajar(Elders),
+}
+
+/// The runs that had slots at some moment.
+pub struct Elders {
+    /// Each with the MiB that it claimed.
+    pub runs: Vec<(usize, u32)>,
+    /// How many all runs may claim together.
+    pub budget_mib: u32,
 }
 
 /// What else is on the worker.
@@ -46,6 +54,8 @@ pub struct Occupancy {
     pub in_slots: u32,
     /// Whether a small task waits that could start.
     pub has_small: bool,
+    /// Whether they leave the memory that the first in line needs.
+    pub has_memory: bool,
 }
 
 impl Room {
@@ -112,11 +122,13 @@ impl Room {
 
     /// Whether the first in line can start now.
     #[inline]
-    pub fn can_start(&self, others: impl FnOnce() -> Occupancy, now: Time) -> bool {
+    pub fn can_start(&self, others: impl FnOnce(Needs) -> Occupancy, now: Time) -> bool {
         let Some(&(_, needs)) = self.line.front() else { return false };
-        let Occupancy { runs, in_slots, has_small } = others();
+        let Occupancy { runs, in_slots, has_small, has_memory } = others(needs);
         let fits = in_slots + self.extra_slots + needs.least.slots() <= self.size.slots();
-        (runs == 0 || fits && !self.is_wanted_whole()) && !(has_small && now < self.owed_until)
+        has_memory
+            && (runs == 0 || fits && !self.is_wanted_whole())
+            && !(has_small && now < self.owed_until)
     }
 
     /// Starts the first in line.
@@ -149,7 +161,7 @@ impl Room {
             }
         }
         if let Door::Ajar(elders) = &mut self.door {
-            elders.retain(|&it| it != run);
+            elders.runs.retain(|it| it.0 != run);
         }
         if matches!(&self.door, Door::Ajar(elders) if !self.are_in_the_way(elders)) {
             self.door = Door::Shut(None);
@@ -157,7 +169,7 @@ impl Room {
     }
 
     /// Lets small tasks in or keeps them out, as has fallen due. `in_slots` lists the runs that have a slot.
-    pub fn handle_timeout(&mut self, in_slots: impl FnOnce() -> Vec<usize>, now: Time) {
+    pub fn handle_timeout(&mut self, in_slots: impl FnOnce() -> Elders, now: Time) {
         self.shut_if_due(now);
         if matches!(self.door, Door::Shut(Some(until)) if now >= until) {
             let elders = in_slots();
@@ -187,10 +199,12 @@ impl Room {
     }
 
     /// Whether the first in line could not start even if these were the only runs.
-    fn are_in_the_way(&self, runs: &[usize]) -> bool {
+    fn are_in_the_way(&self, Elders { runs, budget_mib }: &Elders) -> bool {
         let Some(&(_, first)) = self.line.front() else { return false };
-        let slots: u32 = runs.iter().map(|&run| self.needs(run).least.slots()).sum();
-        !runs.is_empty() && slots + first.part_of(self.size).0 > self.size.slots()
+        let slots: u32 = runs.iter().map(|it| self.needs(it.0).least.slots()).sum();
+        let mib = runs.iter().map(|it| it.1).fold(first.reserved_mib, u32::saturating_add);
+        !runs.is_empty()
+            && (slots + first.part_of(self.size).0 > self.size.slots() || mib > *budget_mib)
     }
 }
 
@@ -213,9 +227,13 @@ mod tests {
             if room.is_empty() && second > 0 {
                 room.add(usize::MAX, wide);
             }
-            room.handle_timeout(|| runs.iter().map(|it| it.0).collect(), now);
+            let elders =
+                || Elders { runs: runs.iter().map(|it| (it.0, 0)).collect(), budget_mib: 0 };
+            room.handle_timeout(elders, now);
             let count = runs.len() as u32;
-            if room.can_start(|| Occupancy { runs: count, in_slots: count, has_small: true }, now) {
+            let others =
+                Occupancy { runs: count, in_slots: count, has_small: true, has_memory: true };
+            if room.can_start(|_| others, now) {
                 runs.push((room.start(now).unwrap(), second + wide_s));
                 wides.push(second);
             }

@@ -23,7 +23,8 @@ impl Ebb {
     }
 }
 
-pub(crate) fn release_memory() {
+/// Has the C library give back to the kernel what has been freed.
+pub fn release_memory() {
     #[cfg(target_env = "gnu")]
     // SAFETY: this only returns free pages to the kernel.
     unsafe {

@@ -60,7 +60,8 @@ mod vetting;
 mod wire;
 mod writer;
 
-pub use cache::{Counted, Lent, Mapped, Reader};
+pub use cache::{Counted, Lent, Mapped, MemoryPool, Reader, memory_pools, private_bytes};
+pub use ebb::release_memory;
 pub use error::StoreError;
 pub use folder::{is_part_of_folder, restore_folder};
 pub use given::TableBytes;

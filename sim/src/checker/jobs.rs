@@ -103,6 +103,11 @@ impl Checker {
         self.busy_for(job, Duration::ZERO);
     }
 
+    pub fn killed_for_memory(&mut self, worker: Option<WorkerId>) {
+        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
+        self.report.memory_kills += 1;
+    }
+
     pub fn machine_crashed(&mut self, worker: Option<WorkerId>) {
         self.report.crashes += 1;
         self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
@@ -266,6 +271,16 @@ impl Checker {
                     "P6: job {id} failed without cause: {reason}"
                 );
                 self.report.lost_jobs += 1;
+            }
+            Verdict::Failed { reason } if reason.contains("does not fit even alone") => {
+                let most =
+                    self.program.tree(root).into_iter().map(|it| self.program.memory(it)).max();
+                assert!(
+                    most > self.fitting_mib,
+                    "P6: job {id} failed though its tasks fit: {reason}"
+                );
+                self.report.failed += 1;
+                self.report.outgrown += 1;
             }
             Verdict::Failed { reason } if reason.contains("crashed its worker") => {
                 // Its first two crashes may have been those of a task beside it, but never the last.

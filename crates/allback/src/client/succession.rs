@@ -40,7 +40,7 @@ impl Succession {
         let mut post =
             Post { cluster, bank: BankId::FIRST, replicas: join.clone(), first_bank: join };
 
-        let mut identity = node.new_identity(&post, None, 0, 0);
+        let mut identity = node.new_identity(&post, None, 0, 0, Default::default());
         let (current, (leaving, left)) =
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
         let fences = Arc::new(AtomicU64::new(0));
@@ -65,7 +65,7 @@ impl Succession {
                 let mut current = current.lock();
                 let Some(current) = current.as_mut() else { return drop(leaving) };
                 fences.fetch_add(1, Relaxed);
-                *current = node.new_identity(&post, None, 0, 0);
+                *current = node.new_identity(&post, None, 0, 0, Default::default());
                 std::mem::replace(&mut identity, current.clone()).end();
             }
         });

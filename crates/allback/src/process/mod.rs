@@ -2,11 +2,13 @@
 
 mod brood;
 mod companion;
+pub(crate) mod memory;
 mod relay;
 mod zombies;
 
 pub use self::brood::Brood;
 pub(crate) use self::brood::end_broods_before;
+pub use self::memory::family_memory;
 pub(crate) use self::relay::relay_output;
 pub use self::zombies::reap_orphans;
 

@@ -5,11 +5,14 @@
 //! to the state all of that is one long run. The driver harvests every burst before it commits, so
 //! a task that turns out to take an hour holds nothing back.
 
+use std::sync::Arc;
+
 use allback_protocol::link::Time;
 use allback_protocol::mark::Mark;
 use allback_protocol::task::Label;
 use allback_worker::{Call, Effects, Handle, Run, Worker};
 
+use super::memory::Brake;
 use super::stack::{FULL_BYTES, Packed, Stack};
 
 /// A burst ends when it has this many counters, so that a harvest always fits in a commit.
@@ -32,6 +35,10 @@ pub(super) struct Burst {
     done: Effects,
     /// The size of those.
     done_bytes: usize,
+    /// The child process that does the work of the run, if the thread does not.
+    pub process: Option<u32>,
+    /// The thread's, once it has started.
+    pub brake: Option<Arc<Brake>>,
 }
 
 impl Burst {
@@ -43,6 +50,7 @@ impl Burst {
     /// The thread takes on `run`. Its descendants may follow it if `ancestor`, its label, is given.
     pub fn begin(&mut self, run: Run, ancestor: Option<Label>) {
         (self.run, self.ancestor, self.done_bytes) = (Some(run), ancestor, 0);
+        self.process = None;
         self.stack.clear();
     }
 

@@ -15,6 +15,7 @@ mod handlers;
 mod idle_list;
 mod kinds;
 mod log;
+mod memory;
 mod notice;
 mod on_failure;
 mod pause;
@@ -50,6 +51,7 @@ pub use self::crash::report_exit;
 pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::log::Logger;
+use self::memory::Warden;
 use self::notice::{Notice, drain};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::large_stack;
@@ -202,6 +204,7 @@ impl Worker {
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         let (witness, mut lookout) = (Witness::new()?, Lookout::default());
+        let mut warden = Warden::new(&options, slots, cores);
         let mut stay = Duration::ZERO;
         loop {
             tokio::select! {
@@ -211,11 +214,13 @@ impl Worker {
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let pool = ThreadPool::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
             let (log, store) = (pool.kept.get(), node.store.clone());
-            let identity = node.new_identity(&post, Some(Box::new(pool)), slots, cores);
+            let (gauges, memory) = (pool.gauges.clone(), warden.profile(post.cluster));
+            let identity = node.new_identity(&post, Some(Box::new(pool)), slots, cores, memory);
+            warden.watch(&identity, post.cluster, &handlers, &gauges)?;
             let reporter = Reporter { identity: identity.clone(), handlers: handlers.clone(), log };
             let reporting =
                 tokio::spawn(async move { reporter.run(|| store.neighbours().len()).await });
-            let mut is_restarting = false;
+            let (mut is_restarting, mut is_out_of_memory) = (false, false);
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
                 () = notice.serve(&identity) => Ok(()),
@@ -224,6 +229,15 @@ impl Worker {
                     is_restarting = true;
                     drain(&identity, options.drain_timeout).await;
                 }, if !notice.is_given() => Ok(()),
+                () = async {
+                    gauges.must_restart().await;
+                    // A new process would not know that it is to end. Its threads stay held until then.
+                    if notice.is_given() {
+                        std::future::pending().await
+                    }
+                    is_out_of_memory = true;
+                    gauges.leave(&identity).await;
+                } => Ok(()),
                 never = allow_relocation(&identity, stay), if own_bank.is_none() => match never {},
                 never = move_in_time(&identity, options.drain_timeout) => match never {},
                 () = witness.testify(&identity) => Ok(()),
@@ -231,13 +245,14 @@ impl Worker {
             witness.stand_down();
             reporting.abort();
             identity.end();
+            warden.succeed(&identity, &gauges);
             result?;
             if let Some(outcome) = notice.outcome(&identity) {
                 return outcome;
             }
             post.replicas = identity.with(|state, _| state.worker.replicas());
-            if is_restarting && !notice.is_given() {
-                return Err(restart::replace_process(restart, &post).into());
+            if (is_restarting || is_out_of_memory) && !notice.is_given() {
+                return Err(restart::replace_process(warden.bequeath(restart), &post).into());
             }
             lookout.note_ended(&identity);
             let (is_moving, to) =

@@ -9,12 +9,12 @@ use std::thread;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_worker::Worker;
-use parking_lot::Mutex;
 
 use super::burst::BurstLock;
 use super::context::{Context, Kept};
 use super::handlers::Handlers;
 use super::idle_list::{IdleList, Recruit};
+use super::memory::Gauges;
 use super::run_queues::RunQueues;
 use super::runner::Runner;
 use crate::node::{Identity, Mailbox, Pool, ThreadDemand};
@@ -32,8 +32,7 @@ pub(super) struct ThreadPool {
     idle_list: Arc<IdleList>,
     queues: Arc<RunQueues>,
     max_waiting: u32,
-    /// One for each thread.
-    bursts: Mutex<Vec<Arc<BurstLock>>>,
+    pub gauges: Arc<Gauges>,
 }
 
 impl ThreadPool {
@@ -46,8 +45,8 @@ impl ThreadPool {
     ) -> ThreadPool {
         let (kept, idle_list) =
             (Arc::new(Kept::default()), Arc::new(IdleList::new(slots, keeps_threads)));
-        let (queues, bursts) = Default::default();
-        ThreadPool { handlers, kept, idle_list, queues, max_waiting, bursts }
+        let (queues, gauges) = (Arc::default(), kept.get());
+        ThreadPool { handlers, kept, idle_list, queues, max_waiting, gauges }
     }
 
     fn start_thread(&self, identity: &Arc<Identity>) {
@@ -62,7 +61,7 @@ impl ThreadPool {
             burst: burst.clone(),
         };
         // Held across the start, so that no harvest misses the new thread's burst.
-        let mut bursts = self.bursts.lock();
+        let mut bursts = self.gauges.bursts.lock();
         let thread = thread::Builder::new().name("tasks".into()).stack_size(STACK_BYTES);
         let work = move || {
             run_as_batch();
@@ -85,7 +84,7 @@ impl Pool for ThreadPool {
 
     fn harvest(&self, worker: &mut Worker, now: Time) {
         self.queues.harvest(worker, now);
-        self.bursts.lock().retain(|burst| {
+        self.gauges.bursts.lock().retain(|burst| {
             burst.lock().harvest(worker, now);
             // A thread that has ended has let go of its burst.
             Arc::strong_count(burst) > 1

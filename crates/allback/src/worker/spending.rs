@@ -26,8 +26,6 @@ pub(super) struct Spending {
     pub fills_every_scope: bool,
     /// Whether it has a time limit.
     pub has_limit: bool,
-    /// The child process that does its work, if its thread does not.
-    pub process: Option<u32>,
     /// Whether it has found no room for results ahead. It then sends no more, since all that it has
     /// gathered would go at once when there is a little.
     pub keeps_results: bool,

@@ -168,6 +168,7 @@ impl Bank {
             let Some(task) = identity.tasks.get_mut(id) else { continue };
             task.history.get_or_insert_default().replacement.get_or_insert(Replacement::Named);
         }
+        commit.outgrowths.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
         let mut take_back = |id| identity.take_back(id, deferred);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));

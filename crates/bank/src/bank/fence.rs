@@ -12,10 +12,11 @@ use super::task_report::TaskReport;
 use super::{Bank, Halt};
 
 impl Bank {
-    pub(super) fn join(&mut self, profile: Profile) {
+    pub(super) fn join(&mut self, mut profile: Profile) {
         if self.identities.with_nonce(profile.nonce).is_some() || self.removal(self.id).is_some() {
             return;
         }
+        self.hear_last_words(&mut profile);
         // The server has seen that the folder's last worker is gone, so why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
         let same_disk =
@@ -52,6 +53,7 @@ impl Bank {
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
+        self.recall_last_words(worker);
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         for (_, task) in identity.tasks.iter_mut() {
             let fences = &mut task.history.get_or_insert_default().fences;

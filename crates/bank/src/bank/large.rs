@@ -1,4 +1,4 @@
-//! Hands out [large](allback_protocol::size) tasks, and learns how large they are.
+//! Hands out [large](allback_protocol::size) tasks.
 //!
 //! A worker gets only as many as can run together, so none waits behind another while there is room elsewhere.
 //! The worker itself has its small tasks make room.

@@ -12,7 +12,7 @@ use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
 use allback_protocol::wait::Need;
-use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
+use allback_protocol::{BankId, JobId, ScopeId, TaskId, WorkerId};
 use allback_sched::retry::Tries;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -112,6 +112,12 @@ pub(crate) struct History {
     /// it must not change while a queue or a worker has that.
     #[serde(default)]
     pub error: String,
+    /// What was said when it was last stopped for its memory.
+    #[serde(default)]
+    pub outgrowth: String,
+    /// The nonce of the last worker that was fenced while it held it, and its id there.
+    #[serde(default)]
+    pub last_fence: Option<(u64, TaskId)>,
 }
 
 /// A task, and where it would like to run.

@@ -18,6 +18,7 @@ use super::duplicate_disks::{DuplicateDisks, KnownWorkers};
 use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::news::Feeds;
+use super::outgrown::Outgrown;
 use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
@@ -45,6 +46,7 @@ pub(super) struct Leader {
     /// While the banks have uneven numbers of workers: when to ask some to move.
     pub relocate_at: Option<Time>,
     pub frontier: FrontierWatch,
+    pub outgrown: Outgrown,
     pub stalls: Stalls,
     pub hand_over: HandOverWatch,
     pub lookups: Lookups,

@@ -22,6 +22,7 @@ mod lookups;
 mod matching;
 mod mixing;
 mod news;
+mod outgrown;
 mod peer;
 mod peers;
 mod planner;

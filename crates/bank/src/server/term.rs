@@ -38,6 +38,7 @@ impl Leader {
             planner: Planner::default(),
             relocate_at: None,
             frontier: Default::default(),
+            outgrown: Default::default(),
             stalls: Default::default(),
             hand_over: Default::default(),
             lookups: Default::default(),
@@ -145,6 +146,7 @@ impl Leader {
             self.offer_strays(state, now);
             self.move_large_tasks(state);
             self.move_late_runs(state, now);
+            self.outgrown.tend(&state.bank, &mut self.proposals, now);
             self.reports.expire(now);
             self.answer_held_back(state, now);
             self.placer.handle_timeout(&state.bank.catalog, now);

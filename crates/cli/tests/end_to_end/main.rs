@@ -29,6 +29,7 @@ mod hosts;
 mod leaving;
 mod limits;
 mod locking;
+mod memory;
 mod names;
 mod odd_uses;
 mod operators;

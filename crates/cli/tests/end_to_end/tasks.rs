@@ -53,6 +53,7 @@ fn worker_program() {
             .task::<Breadth>()
             .task::<Link>()
             .task::<Timed>()
+            .task::<crate::memory::Eat>()
             .task::<crate::slots::Wide>()
             .task::<Chore>()
             .task::<Talk>()

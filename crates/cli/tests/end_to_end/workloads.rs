@@ -213,3 +213,9 @@ fn the_demo_kills_twice_and_leaves_nothing_behind() {
     assert_eq!(got, [50_000.0, 1.0, 1.0, 0.0]);
     assert_eq!(std::fs::read_dir(turn.path("")).unwrap().count(), 0);
 }
+
+#[test]
+fn tasks_that_take_memory_unannounced_end_well_beside_one_that_grows_without_end() {
+    let report = weather("memory,hog");
+    assert_eq!(report["machines_lost_to_memory"], 0, "{report}");
+}

@@ -16,9 +16,9 @@ use std::ops::{Deref, Range};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use allback_protocol::TableId;
@@ -26,14 +26,22 @@ use allback_protocol::tables::Digest;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 
+use super::Counted;
 use super::bus_error::Explained;
 use super::lock;
 use super::machine::{Offer, Tier};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
+static PRIVATE_BYTES: LazyLock<Arc<AtomicU64>> = LazyLock::new(Arc::default);
+
+/// How much of this process's own memory holds copies of tables.
+pub fn private_bytes() -> u64 {
+    PRIVATE_BYTES.load(Relaxed)
+}
+
 pub(super) enum Backing {
     /// Memory that only this process sees.
-    Private(MmapRaw),
+    Private(MmapRaw, #[expect(dead_code, reason = "it counts until it is dropped")] Counted),
     Sealed(MmapRaw, File),
     Disk(OnDisk),
 }
@@ -77,7 +85,10 @@ pub(super) fn allow_many() -> u64 {
 
 impl Backing {
     pub fn private(len: u64) -> io::Result<Backing> {
-        Ok(Backing::Private(MmapMut::map_anon(len as usize)?.into()))
+        Ok(Backing::Private(
+            MmapMut::map_anon(len as usize)?.into(),
+            Counted::new(&PRIVATE_BYTES, len),
+        ))
     }
 
     /// A file in memory, and the only mapping through which it can ever be written.
@@ -108,14 +119,14 @@ impl Backing {
 
     pub fn memory(&self) -> &MmapRaw {
         match self {
-            Backing::Private(memory) | Backing::Sealed(memory, _) => memory,
+            Backing::Private(memory, _) | Backing::Sealed(memory, _) => memory,
             Backing::Disk(disk) => &disk.0.memory,
         }
     }
 
     pub fn file(&self) -> Option<&File> {
         match self {
-            Backing::Private(_) => None,
+            Backing::Private(..) => None,
             Backing::Sealed(_, file) => Some(file),
             Backing::Disk(disk) => disk.file(),
         }

@@ -5,10 +5,11 @@ use std::path::Path;
 
 /// The memory of a machine or of a control group, in bytes.
 #[derive(Debug, PartialEq, Eq)]
-struct Pool {
-    all: u64,
+pub struct Pool {
+    /// How much there is.
+    pub all: u64,
     /// What is free, or holds pages of files that the kernel may drop.
-    left: u64,
+    pub left: u64,
     locked: u64,
 }
 
@@ -34,7 +35,8 @@ pub(super) fn memory_to_lock() -> u64 {
         .unwrap_or(0)
 }
 
-fn pools() -> Vec<Pool> {
+/// Those that this process takes its memory from.
+pub fn pools() -> Vec<Pool> {
     let read = |path| fs::read_to_string(path).unwrap_or_default();
     let (figures, groups) = (read("/proc/meminfo"), read("/proc/self/cgroup"));
     let bytes = |name| figure(&figures, name).map(|kib| kib << 10);
@@ -49,17 +51,22 @@ fn pools() -> Vec<Pool> {
 
 /// The group on this `line` of `/proc/self/cgroup` and those above it, as far as they have limits.
 fn limited_groups(root: &Path, line: &str) -> Option<Vec<Pool>> {
-    let (folder, limit, used, prefix, group) = match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => ("", "memory.max", "memory.current", "", group),
-        ("memory", group) => {
-            ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_", group)
+    let (folder, limits, used, prefix, group) = match line.split_once(':')?.1.split_once(":/")? {
+        // Above `high` nothing is killed, but everything crawls.
+        ("", group) => ("", &["memory.max", "memory.high"][..], "memory.current", "", group),
+        (names, group) if names.split(',').any(|it| it == "memory") => {
+            (names, &["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_", group)
         }
         _ => return None,
     };
     let pool = |group: &Path| {
         let read = |name| fs::read_to_string(root.join(folder).join(group).join(name)).ok();
         let number = |name| read(name)?.trim().parse::<u64>().ok();
-        let (all, used, figures) = (number(limit)?, number(used)?, read("memory.stat"));
+        let all = limits.iter().copied().filter_map(number).min()?;
+        let (used, figures) = (number(used)?, read("memory.stat"));
+        // A container does not see the groups above its own, but the first version tells their least limit.
+        let above = figures.as_ref().and_then(|it| figure(it, "hierarchical_memory_limit"));
+        let all = all.min(above.unwrap_or(all));
         let bytes = |name| figure(figures.as_ref()?, &format!("{prefix}{name}"));
         let of_files: u64 = ["active_file", "inactive_file"].into_iter().filter_map(bytes).sum();
         let left = all.saturating_sub(used.saturating_sub(of_files));
@@ -90,4 +97,20 @@ fn every_group_above_a_process_counts_and_pages_of_files_are_left_to_take() {
     assert_eq!(limited_groups(root.path(), "0::/job/step"), Some(vec![job, top()]));
     assert_eq!(limited_groups(root.path(), "0::/"), Some(vec![top()]));
     assert_eq!(limited_groups(root.path(), "3:cpu:/job"), None);
+
+    fs::write(root.path().join("job/step/memory.high"), "30\n").unwrap();
+    let step = Pool { all: 30, left: 10, locked: 0 };
+    assert_eq!(limited_groups(root.path(), "0::/job/step").unwrap()[0], step);
+}
+
+#[test]
+fn a_limit_above_a_containers_own_group_counts() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("cpu,memory");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("memory.limit_in_bytes"), "9223372036854771712\n").unwrap();
+    fs::write(folder.join("memory.usage_in_bytes"), "20\n").unwrap();
+    fs::write(folder.join("memory.stat"), "hierarchical_memory_limit 50\n").unwrap();
+    let pools = limited_groups(root.path(), "4:cpu,memory:/pod/container");
+    assert_eq!(pools, Some(vec![Pool { all: 50, left: 30, locked: 0 }]));
 }

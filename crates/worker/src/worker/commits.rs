@@ -83,6 +83,7 @@ impl Worker {
             cleared: self.borrower.cleared(),
             taken_back: self.lender.take_counts(),
             hindrances: self.backoff.take_hindrances(),
+            outgrowths: std::mem::take(&mut self.outgrowths),
             reserved_ids: self.reserved_ids.len(),
             saved: self.saves.take_for_commit(),
             requests: self.take_requests(),

@@ -231,7 +231,11 @@ impl Worker {
                 self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
             self.was_fed |= !task.keyed;
-            if self.cancellations.covers(&task.label) || self.tasks.is_barred(&task.label) {
+            let is_too_wide = u32::from(task.label.extra_slots) >= self.timing.slots();
+            if is_too_wide
+                || self.cancellations.covers(&task.label)
+                || self.tasks.is_barred(&task.label)
+            {
                 self.tasks.refuse(id);
             } else {
                 self.tasks.deliver(id, task);

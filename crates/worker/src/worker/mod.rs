@@ -4,6 +4,7 @@ mod ahead;
 mod commits;
 mod driver;
 mod loans;
+mod memory;
 mod notice;
 mod offers;
 mod readers;
@@ -25,6 +26,7 @@ use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Cleared;
 use allback_protocol::message::{Crowding, Profile};
 use allback_protocol::nesting::Extent;
+use allback_protocol::size::Outgrowth;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, TableId, WorkerId};
@@ -74,6 +76,9 @@ pub struct Worker {
     bounds: Arc<Bounds>,
     reserved_ids: ReservedIds,
     backoff: Backoff,
+    /// For the next commit: the runs that were stopped for their memory.
+    outgrowths: Vec<Outgrowth>,
+    last_outgrowth: Option<Outgrowth>,
     crowding: Crowding,
     /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
     overdue_homes: BTreeSet<BankId>,
@@ -205,6 +210,8 @@ impl Worker {
             watch: Watch::default(),
             bounds: Arc::default(),
             reserved_ids: ReservedIds::default(),
+            outgrowths: Vec::new(),
+            last_outgrowth: None,
             crowding: Crowding::default(),
             overdue_homes: BTreeSet::new(),
             full_homes: BTreeSet::new(),
@@ -329,7 +336,7 @@ impl Worker {
         let room = self.tasks.room();
         let width = self.slots.width(&self.timing, self.tasks.abandoned() + room.extra_slots());
         match self.lifecycle.is_working() {
-            true if room.admits_small() => width,
+            true if room.admits_small() && !self.tasks.lacks_memory() => width,
             true => width.min(self.begun()),
             false => 0,
         }

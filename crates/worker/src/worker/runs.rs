@@ -3,6 +3,7 @@
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
+use allback_protocol::size::Needs;
 use allback_protocol::standing::Blame;
 use allback_sched::{Occupancy, Outlets, Situation};
 
@@ -26,7 +27,8 @@ impl Worker {
     }
 
     pub(super) fn can_start_large(&self, now: Time) -> bool {
-        let others = || Occupancy {
+        let others = |needs: Needs| Occupancy {
+            has_memory: self.tasks.memory.has_room_for(u64::from(needs.reserved_mib) << 20),
             runs: self.tasks.running(),
             in_slots: self.tasks.running().saturating_sub(self.slots.waiting()),
             has_small: self.tasks.startable(1) > 0,

@@ -281,6 +281,19 @@ impl Identity {
         })
     }
 
+    /// Uses the state once it shows what each thread is really running.
+    pub fn with_all_runs<R>(self: &Arc<Self>, work: impl FnOnce(&mut Worker, Time) -> R) -> R {
+        self.visit(|state, now| {
+            self.pool.iter().for_each(|pool| pool.harvest(&mut state.worker, now));
+            work(&mut state.worker, now)
+        })
+    }
+
+    /// What its bank knows it by before it has a name.
+    pub fn nonce(&self) -> u64 {
+        *self.nonces.end()
+    }
+
     /// Has the driver take its turn now.
     pub fn stir(&self) {
         self.stir.notify_one();

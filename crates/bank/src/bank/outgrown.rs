@@ -1,0 +1,95 @@
+//! Learns how much memory tasks need, and gives up on those that no worker has enough for.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::WorkerId;
+use allback_protocol::commit::Hindrance;
+use allback_protocol::message::Profile;
+use allback_protocol::size::{Class, Needs, Outgrowth, Size};
+
+use super::Bank;
+use super::held_tasks::HeldTasks;
+use super::retries::Replacement;
+
+/// One entry gives up on so many tasks of each job.
+const FAILED_AT_ONCE: usize = 16;
+
+impl HeldTasks {
+    pub(super) fn note_outgrowth(&mut self, outgrowth: Outgrowth) {
+        let Outgrowth { task, reserved_mib, outgrown_mib, is_replaceable, reason } = outgrowth;
+        let Some(held) = self.get_mut(&task) else { return };
+        let (history, hindrance) =
+            (held.history.get_or_insert_default(), Hindrance::new(task, reason));
+        history.outgrowth = hindrance.reason.clone();
+        history.replacement = history.replacement.or(is_replaceable.then_some(Replacement::Named));
+        let needs = &mut history.needs;
+        needs.reserved_mib = needs.reserved_mib.max(reserved_mib);
+        needs.stops = needs.stops.saturating_add(1);
+        let least = outgrown_mib.map_or(0, |mib| mib.saturating_add(1));
+        needs.least.memory_mib = needs.least.memory_mib.max(least);
+        self.note_hindrance(hindrance);
+    }
+}
+
+impl Bank {
+    /// Takes a newcomer's word for what the process before it was running, if that has not been fenced yet.
+    pub(super) fn hear_last_words(&mut self, newcomer: &mut Profile) {
+        let Some(killed) = newcomer.memory.killed.take().filter(|_| !newcomer.is_client()) else {
+            return;
+        };
+        match self.identities.with_nonce(killed.nonce) {
+            Some(worker) => {
+                self.identities.committing(worker).tasks.note_outgrowth(killed.outgrowth)
+            }
+            None => newcomer.memory.killed = Some(killed),
+        }
+    }
+
+    /// Such word may come after the fence, when the task could be anywhere. If it is to blame, it will be on a worker
+    /// that is fenced again. So that is when to look for word of the time before.
+    pub(super) fn recall_last_words(&mut self, fenced: WorkerId) {
+        let killed =
+            self.identities.live.values().filter_map(|it| it.profile.memory.killed.as_ref());
+        let mut words = BTreeMap::from_iter(
+            killed.map(|it| ((it.nonce, it.outgrowth.task), it.outgrowth.clone())),
+        );
+        let Some(identity) = self.identities.live.get_mut(&fenced) else { return };
+        let mut found = Vec::new();
+        for (&task, held) in identity.tasks.iter_mut() {
+            let last = held
+                .history
+                .get_or_insert_default()
+                .last_fence
+                .replace((identity.profile.nonce, task));
+            found.extend(last.and_then(|it| words.remove(&it)).map(|it| Outgrowth { task, ..it }));
+        }
+        found.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
+    }
+
+    /// The tasks that wait though workers have their type and their slots, because they have outgrown all of those.
+    pub(crate) fn outgrown(&self) -> impl Iterator<Item = Class> {
+        self.queues.unmatched().map(|(class, _)| class).filter(|&class| {
+            let size = class.size.map(|size| Size { memory_mib: 0, ..size });
+            !self.queues.can_run_anywhere(class)
+                && self.queues.can_run_anywhere(Class { size, ..class })
+        })
+    }
+
+    pub(super) fn fail_outgrown(&mut self, class: Class) {
+        let tasks = self.queues.of_class(class).filter(|_| self.outgrown().any(|it| it == class));
+        let jobs = Vec::from_iter(tasks.into_iter().flat_map(|it| it.in_memory().jobs()));
+        for job in jobs.repeat(FAILED_AT_ONCE) {
+            let Some(mut task) = self.queues.pop_of_class(class, job) else { continue };
+            let history = task.history.get_or_insert_default();
+            let error = format!(
+                "{}. It does not fit even alone on a worker with {} MiB for its tasks, and none has more",
+                history.outgrowth,
+                history.needs.least.memory_mib - 1,
+            );
+            // If it is tried again, it may have been mended.
+            let least = Size { memory_mib: 0, ..history.needs.least };
+            history.needs = Needs { least, ..history.needs };
+            self.fail_for_good(task, error);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Tasks that take memory without saying so. None takes over 1 GiB, even if nothing stops it.
+
+use std::hint::black_box;
+use std::process::Command;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use allback::{Client, Context, Job, Task, TaskError};
+use serde::{Deserialize, Serialize};
+
+use crate::harness::*;
+use crate::tasks::{Do, Gate};
+
+const FLAGS: &str = "--workers 1 --banks 1 --slots 4 ALLBACK_TASK_MEMORY=300MiB";
+
+/// Each size is in MiB. No task looks whether it is cancelled.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Eat {
+    Each(Vec<Eat>),
+    Itself(usize),
+    OnAnotherThread(usize),
+    InAProcess(usize),
+    OrElseCount(usize),
+    OrOnFailureCount(usize),
+    AndWait(usize, Gate),
+}
+
+impl Task for Eat {
+    const NAME: &'static str = "eat";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Eat::Each(children) => children.iter().try_for_each(|child| cx.spawn(child))?,
+            Eat::Itself(mib) => drop(eat(mib)),
+            Eat::OnAnotherThread(mib) => drop(thread::spawn(move || eat(mib)).join()),
+            Eat::InAProcess(mib) => {
+                let code = format!("{EAT}\neat({mib})");
+                assert!(Command::new("python3").args(["-c", &code]).status()?.success());
+            }
+            Eat::OrElseCount(mib) => {
+                cx.limit(Duration::MAX, &Do::Count)?;
+                eat(mib);
+            }
+            Eat::OrOnFailureCount(mib) => {
+                cx.on_failure(&Do::Count)?;
+                eat(mib);
+            }
+            Eat::AndWait(mib, gate) => {
+                let _eaten = eat(mib);
+                Do::Wait(gate).run(cx)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn eat(mib: usize) -> Vec<u8> {
+    let mut eaten = Vec::with_capacity(mib << 20);
+    for taken in 1..=mib {
+        black_box(&mut eaten).resize(taken << 20, 1);
+        sleep(Duration::from_millis(1));
+    }
+    sleep(Duration::from_millis(200));
+    eaten
+}
+
+const EAT: &str = r#"
+import json, os, sys, time
+def eat(mib):
+    eaten = [time.sleep(0.001) or b"x" * (1 << 20) for _ in range(mib)]
+    time.sleep(0.2)
+"#;
+
+const PROVER: &str = r#"
+print("allback 2 each eat", flush=True)
+for line in sys.stdin:
+    (_, task, name, *_), argument = line.split(), json.loads(line.split(" : ")[1])
+    if name == "each":
+        print(*(f"{task} spawn eat : {mib}" for mib in argument), sep="\n")
+    elif not os.fork():
+        eat(argument)
+        os._exit(0)
+    else:
+        assert os.wait()[1] == 0
+    print(task, "done", flush=True)
+"#;
+
+/// Two jobs, of which the second has a task that fits nowhere. It must cost the first nothing but time.
+fn expect_only_the_second_to_fail(client: &Client, fitting: &Job, tasks: u64, hog: &Job) {
+    let reason = failure(hog);
+    assert!(reason.contains("task `eat`") && reason.contains("MiB of memory"), "{reason}");
+    assert!(reason.contains("a worker with 300 MiB"), "{reason}");
+    assert_eq!(done(fitting).tally.finished, tasks);
+    assert_eq!(total(client, |bank| bank.totals.fenced), 0);
+}
+
+#[test]
+fn rust_tasks_take_turns_and_only_one_that_fits_nowhere_fails() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, FLAGS);
+    let client = up.client();
+    for (n, eat) in [Eat::Itself, Eat::OnAnotherThread, Eat::InAProcess].into_iter().enumerate() {
+        let tasks = Eat::Each([200, 40, 200, 200, 40].map(eat).into());
+        let fitting = client.submit(&format!("fitting {n}"), &tasks).unwrap();
+        let hog = client.submit(&format!("hog {n}"), &eat(1000)).unwrap();
+        expect_only_the_second_to_fail(&client, &fitting, 6, &hog);
+    }
+}
+
+#[test]
+fn provers_take_turns_with_their_children_and_only_one_that_fits_nowhere_fails() {
+    let (turn, prover) = (Turn::take(), format!("{EAT}{PROVER}"));
+    let up = Up::with_program(&turn, FLAGS, &[ALLBACK, "worker", "--", "python3", "-c", &prover]);
+    let client = up.client();
+    let fitting = client.submit_json("fitting", "each", "[200, 40, 200, 200, 40, 200]").unwrap();
+    let hog = client.submit_json("hog", "eat", "1000").unwrap();
+    expect_only_the_second_to_fail(&client, &fitting, 7, &hog);
+}
+
+#[test]
+fn a_task_that_outgrows_its_worker_is_replaced_if_it_says_how_and_else_goes_to_a_larger() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, FLAGS);
+    let client = up.client();
+    for (name, task) in
+        [("limit", Eat::OrElseCount(1000)), ("failure", Eat::OrOnFailureCount(1000))]
+    {
+        assert_eq!(done(&client.submit(name, &task).unwrap()).counters["tasks"], 1);
+    }
+    let mut larger = crate::time_limits::lone_worker(&up);
+    let _larger = Process::start(larger.env("ALLBACK_TASK_MEMORY", "600MiB"));
+    eventually("it has joined", || total(&client, |bank| bank.workers.len() as u64) == 2);
+    done(&client.submit("large", &Eat::Each(vec![Eat::Itself(400); 4])).unwrap());
+}
+
+#[test]
+fn a_killed_workers_successor_names_the_largest_run_but_an_operators_kills_fail_no_job() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, FLAGS);
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let job = client.submit("large", &Eat::AndWait(270, gate.clone())).unwrap();
+    let mut killed = Vec::new();
+    while killed.len() < 5 {
+        eventually("it runs again", || gate.arrived().len() > killed.len());
+        killed.extend(gate.arrived().into_iter().find(|pid| !killed.contains(pid)));
+        signal(killed[killed.len() - 1], libc::SIGKILL);
+    }
+    let words = "task `eat` at depth 0 was running when its worker was killed";
+    eventually("the status names it", || up.run("status large").stdout.contains(words));
+    gate.open();
+    done(&job);
+}
+
+#[test]
+fn too_little_task_memory_is_refused() {
+    run(&mut allback("worker --join 127.0.0.1:1 --task-memory 8")).assert_error("at least 16MiB");
+}

@@ -1,0 +1,116 @@
+//! Runs that take too much memory. Whoever can measure them calls this.
+
+use allback_protocol::commit::Hindrance;
+use allback_protocol::link::Time;
+use allback_protocol::size::Outgrowth;
+use allback_protocol::task::Place;
+use allback_sched::memory::{Finding, Lessons, Orders, Reading, RunId};
+
+use super::{Stage, Worker};
+use crate::tasks::{State, Step};
+use crate::{Call, Run};
+
+/// Gives the name by which people know a task.
+pub type Namer<'a> = &'a dyn Fn(&Call) -> String;
+
+impl Worker {
+    /// The name that readings have for `run`. A worker without a limit has none.
+    pub fn run_id(&self, run: &Run) -> Option<RunId> {
+        self.tasks.memory.id(run.0)
+    }
+
+    /// Those of all runs, with when each began.
+    pub fn run_ids(&self) -> impl Iterator<Item = (RunId, Time)> {
+        self.tasks.memory.runs()
+    }
+
+    /// Whether that run goes on, though nothing that it does will count.
+    pub fn is_abandoned_run(&self, run: RunId) -> bool {
+        self.tasks.memory.id(run.at) == Some(run) && self.tasks[run.at].state == State::Abandoned
+    }
+
+    /// Whether it needs readings though nothing runs.
+    pub fn awaits_readings(&self) -> bool {
+        self.tasks.memory.awaits_readings()
+    }
+
+    /// What it has learnt of its tasks' memory.
+    pub fn lessons(&mut self) -> &mut Lessons {
+        self.tasks.memory.lessons()
+    }
+
+    /// Takes a reading, and stops the run that must be stopped. The other orders are the caller's to follow.
+    pub fn handle_reading(&mut self, reading: &Reading, name: Namer, now: Time) -> Orders {
+        let were_held = Vec::from_iter(self.tasks.memory.held());
+        let orders = self.tasks.read_memory(reading, now);
+        // A run gets its time, so a hold must not count toward its limit.
+        let released = were_held.into_iter().filter(|&at| orders.hold.iter().all(|it| it.at != at));
+        released.for_each(|at| self.tasks.stopwatch.resume(at, now));
+        orders.hold.iter().for_each(|run| self.tasks.stopwatch.hold(run.at, now));
+        if let Some(RunId { at, .. }) = orders.stop
+            && let Some(finding) = self.tasks.memory.finding(at)
+        {
+            self.outgrow(at, finding, "was stopped", name, now);
+        }
+        orders
+    }
+
+    /// The kernel has killed the process of `run` for lack of memory.
+    pub fn handle_kill(&mut self, run: &Run, name: Namer, now: Time) {
+        if let Some(finding) = self.tasks.memory.finding_of_a_kill(run.0) {
+            self.outgrow(run.0, finding, "was killed by the kernel", name, now);
+        }
+    }
+
+    /// What the next process should report if this one is killed now: for lack of memory, or by anyone else.
+    pub fn last_words(&self, name: Namer) -> Option<[Outgrowth; 2]> {
+        let (memory, at) = (&self.tasks.memory, self.tasks.memory.largest()?);
+        let by_anyone = Finding { outgrown_mib: None, ..memory.finding(at)? };
+        Some([
+            self.outgrowth(
+                at,
+                memory.finding_of_a_kill(at)?,
+                "had the kernel kill its worker",
+                name,
+            )?,
+            self.outgrowth(at, by_anyone, "was running when its worker was killed", name)?,
+        ])
+    }
+
+    /// What it has said, or has yet to say, of the last run that it stopped.
+    pub fn last_outgrowth(&self) -> Option<&Outgrowth> {
+        self.last_outgrowth.as_ref()
+    }
+
+    fn outgrow(&mut self, at: usize, finding: Finding, what: &str, name: Namer, now: Time) {
+        let is_running = matches!(self.tasks[at].state, State::Running { .. });
+        if !is_running || self.lifecycle.stage() >= Stage::Leaving || !self.tasks.can_part(at) {
+            return;
+        }
+        let call = &self.tasks[at].call;
+        let (task, job, mib) = (name(call), call.label.job, finding.taken_mib);
+        tracing::info!(task, %job, mib, "memory is short, and a run {what}");
+        if finding.outgrown_mib.is_some() && self.tasks.stopwatch.instead(at).is_some() {
+            self.tasks.time_out(at, now);
+        } else {
+            self.last_outgrowth = self.outgrowth(at, finding, what, name);
+            self.outgrowths.extend(self.last_outgrowth.clone());
+            self.away_key = self.away_key.wrapping_add(1);
+            let task = self.tasks.part_from_run(at);
+            self.tasks.take_step(task, Step::PassTo(Place::Away(self.away_key)), now);
+        }
+        self.settle_loans(now);
+    }
+
+    /// Nothing can be said of a task that no bank knows yet. Its next run comes through one.
+    fn outgrowth(&self, at: usize, finding: Finding, what: &str, name: Namer) -> Option<Outgrowth> {
+        let Finding { taken_mib, reserved_mib, outgrown_mib } = finding;
+        let (task, call) = (self.tasks[at].id?, &self.tasks[at].call);
+        let (name, depth) = (name(call), call.label.depth);
+        let reason =
+            format!("task `{name}` at depth {depth} {what}, with {taken_mib} MiB of memory");
+        let Hindrance { reason, .. } = Hindrance::new(task, reason);
+        let is_replaceable = self.tasks[at].failure.is_replaceable;
+        Some(Outgrowth { task, reserved_mib, outgrown_mib, is_replaceable, reason })
+    }
+}

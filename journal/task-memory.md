@@ -1,0 +1,62 @@
+# Tasks' memory
+
+In `allback bench weather --kinds memory`, tasks take 5 to 200 MB without saying so, eight at a time, on machines that have 320 MB for them. That lost 78 machines, and gave no verdict.
+A task that grew without end was tried for ever, since a SIGKILL blames nobody.
+
+## Who limits it
+
+| | |
+|---|---|
+| Users say what each task needs | They do not know. A solver's memory varies 40-fold within one job. |
+| `RLIMIT_AS` | It counts mapped tables and what a runtime only reserves, and a task that meets it merely seems to crash. |
+| A control group for each run | Most workers may not make one, and threads cannot be in different ones for memory. |
+| **The worker measures, and stops a run itself** | It works anywhere, and knows which task it was. It can be too late, so it also leaves word for its successor. |
+
+A task that was stopped is from then on [large](wide-tasks.md), with two figures. What to keep free for it is a guess, and a worker that has less runs it alone. What it has outgrown is proven, and sends it to a larger worker.
+Only the second can fail a job. It takes a run that was alone, after an earlier stop, and that took seven eighths of the limit itself. That part halves with every third stop, down to an eighth, since some memory may be another's in every try.
+
+## Hold first, then stop
+
+These are times over the bound in a model of one worker (`crates/sched/src/memory/tests.rs`), with two seeds of the benchmark's tasks. A restart costs 0.1 s there.
+
+| | threads | processes |
+|---|---|---|
+| Stop the largest, and learn what a type takes | 1.57, 1.43 | 1.44, 1.30 |
+| Hold threads that grow, and learn nothing | 1.46, 1.37 | |
+| Both | 1.30, 1.30 | |
+| Also promise a run its type's median and not its mean, and leave the largest room for its type's peak | 1.27, 1.23 | 1.41, 1.31 |
+| **Also hold processes** | | 1.23, 1.20 |
+
+Holding was meant only for threads, whose stop costs a restart. To kill a process seemed cheap. But the largest run tends to be the longest, so each kill loses much work.
+Learning matters most where tasks are alike: with 100 tasks of which two fit, it takes 2 restarts or 6 kills, in place of 105 or 98. With small and varied processes it loses: 1.30 against 1.17, or 1.18 with the median.
+
+Three more trials, over 30,000 tasks and with restarts of 0.4 s, from 1.33 and 84 restarts:
+
+- Holding earlier, as the banker's algorithm would, seemed sure to give fewer jams. It gave more: 1.46 and 130. Small runs pass, and the large ones pile up.
+- Starting nothing that takes memory while any run is held: 1.32 and 76.
+- Letting the largest use the last thirty-second of the limit: 1.28 and 57. It now gets three quarters of that.
+
+A thread is held in the handler of a signal, perhaps with a lock that the worker needs. So a hold lapses after 0.1 s unless the driver's own thread renews it.
+
+## Which thread is large
+
+| | |
+|---|---|
+| A counting allocator | The allocator is the user's, and a solver in C does not use Rust's. |
+| Run every neighbour alone in turn | Each stop would cost eight runs alone. |
+| **Divide each rise of the process by its threads' page faults** | Nothing is added to a task's path. It misses memory that an allocator uses again, and threads that a task starts. A wrong guess costs only time, since proof takes a run alone. |
+
+## Measuring processes
+
+Proportional sizes count shared pages once, but the kernel must visit every page for them. So they are read only when a run has two sizeable processes. A command that is being started has its caller's very memory, and each is
+given all of it. `kcmp` told that, but containers forbid it. Such a child has not executed a program and has had almost no faults, which `/proc` shows to anybody.
+
+## Several workers on one machine
+
+To divide the machine among them would fail a task that needs a tenth of it, on 32 workers. A shared ledger would miss other programs, and other containers. So each watches what is left, and stops its largest run once that falls below a margin
+that rises with the run's size. The largest on the machine then goes first, and nobody confers.
+
+## If the kernel is quicker
+
+The note names a task by its id at the dead worker. Its successor may join after the fence, when the task could be anywhere. So the bank looks for the note when that task is next on a worker that is fenced, which for a culprit is soon.
+`oom_kill` in `/proc/vmstat` tells the kernel's kill from an operator's. A control group's own count would be gone with its container.
