@@ -67,9 +67,9 @@ pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
         }
         serve(&cluster, client, monitor, slurm, out)
     });
-    drop(allocations);
+    let cancelled = allocations.as_ref().map_or(Ok(()), Allocations::stop);
     owner.stop(&mut interrupts);
-    served.map(|_| Exit::Success)
+    cancelled.and(served).map(|_| Exit::Success)
 }
 
 /// The flags for workers go to those that run the tasks.
