@@ -86,7 +86,7 @@ impl Notice {
         identity.stir();
         let has_nothing_to_stay_for = async {
             out_of_touch(identity).await;
-            // Its bank may only be choosing a leader, and then its tasks can go on as well.
+            // Its bank may be back in time, so it stays for as long as any copy is awaited.
             while awaited(identity) > 0 || identity.close_disk() > 0 {
                 sleep(LOOK_INTERVAL).await;
                 out_of_touch(identity).await;

@@ -129,6 +129,9 @@ impl Processes {
     pub fn give_notice(&self) {
         let mut state = self.0.lock();
         state.restarting = Restarting::Never;
+        // One that has died and waits for its restart hands nothing over.
+        let dead = state.due.iter().map(|&(_, number)| state.all[number].program.name.clone());
+        state.failed_to_drain = dead.collect();
         state.running.keys().for_each(|&pid| os::signal(pid, libc::SIGTERM));
     }
 
