@@ -66,6 +66,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Why a worker's memory rose](flat-memory.md): no leak, but threads that never ended.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
+- [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
+- [Fewer domains than copies](fewer-domains.md): one way to count copies for puts, repairs and leaving.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.
 - [Small copies share files](packs.md): holes or compaction, whichever is less work, and why no library.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.

@@ -76,8 +76,11 @@ impl Notice {
     /// Has the identity leave once there is notice. Returns only if its bank does not hear that.
     pub async fn serve(&self, identity: &Arc<Identity>) {
         self.until(|stage| stage.is_given).await;
-        tracing::info!("draining");
         identity.is_signalled.store(true, Relaxed);
+        if is_cluster_stopped(identity) {
+            return tracing::info!("the cluster is stopped, and needs its data folders to go on");
+        }
+        tracing::info!("draining");
         let copies = self.store.copies();
         identity.with(|state, _| {
             state.worker.await_orphans();
@@ -106,6 +109,7 @@ impl Notice {
     /// How the process is to end now that `identity` has, unless it is to join anew.
     pub fn outcome(&self, identity: &Arc<Identity>) -> Option<Result<(), Error>> {
         let copies = self.is_given().then(|| identity.close_disk())?;
+        let copies = if is_cluster_stopped(identity) { 0 } else { copies };
         (copies == 0 || self.stage.borrow().is_over).then(|| self.conclude(copies))
     }
 
@@ -142,6 +146,10 @@ async fn out_of_touch(identity: &Arc<Identity>) {
     while identity.with(|state, now| state.worker.has_lease(now)) {
         sleep(LOOK_INTERVAL).await;
     }
+}
+
+fn is_cluster_stopped(identity: &Arc<Identity>) -> bool {
+    identity.with(|state, _| state.worker.is_cluster_stopped())
 }
 
 fn awaited(identity: &Arc<Identity>) -> usize {

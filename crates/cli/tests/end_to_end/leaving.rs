@@ -139,6 +139,18 @@ fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
 }
 
 #[test]
+fn the_workers_of_a_stopped_cluster_end_at_once() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 2 --replicas 1");
+    fleet.add(3, "--drain-timeout 1h");
+    let _tables = fleet.put(5);
+    fleet.up.run("stop --json").json();
+    give_notice(&fleet.machines);
+    within(20, "they have ended", || fleet.machines.iter().all(|it| is_gone(it.process.pid())));
+    see_off(fleet.machines);
+}
+
+#[test]
 fn drain_ends_the_workers_of_the_hosts_that_it_names() {
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 2 --replicas 1");

@@ -26,6 +26,7 @@ impl Worker {
         match message.filter(|_| self.lifecycle.stage() != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
+                self.is_cluster_stopped = false;
                 self.tasks.set_throttled(Vec::new());
                 self.tasks.set_barred(Vec::new());
                 self.crowding = Default::default();
@@ -107,6 +108,8 @@ impl Worker {
                 self.events.push_back(Event::FirstBank(replicas))
             }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
+            // One that had notice before may be about to lose its disk, of which the operator knows nothing.
+            Some(FromBank::Stopped) => self.is_cluster_stopped = self.hand_over.is_none(),
             Some(FromBank::Notice) => self.events.push_back(Event::Notice),
             Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),

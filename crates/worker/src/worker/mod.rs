@@ -62,6 +62,7 @@ pub struct Worker {
     awaits_orphans: bool,
     /// Once it has been given notice.
     hand_over: Option<HandOver>,
+    is_cluster_stopped: bool,
     slots: Slots,
     waits: waiting::Waits,
     cancellations: Cancellations,
@@ -201,6 +202,7 @@ impl Worker {
             lifecycle: Lifecycle::default(),
             awaits_orphans: false,
             hand_over: None,
+            is_cluster_stopped: false,
             slots: Slots::default(),
             waits: Default::default(),
             cancellations: Cancellations::default(),

@@ -26,6 +26,11 @@ impl Worker {
         self.hand_over.as_ref().map_or(0, HandOver::awaited)
     }
 
+    /// Whether an operator has stopped the whole cluster, and so means to keep every disk.
+    pub fn is_cluster_stopped(&self) -> bool {
+        self.is_cluster_stopped
+    }
+
     /// Its last task has ended. Until now its disk had to stay open: their puts may have had no other.
     pub(super) fn end_drain(&mut self) {
         match &self.hand_over {
