@@ -19,6 +19,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
 - [A replica that only lost its process](resuming.md): a mark in shared memory, and a disk that is declared gone.
 - [Data that always opens](portable-state.md): a barrier in each log, and a state with field names.
+- [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.

@@ -9,7 +9,7 @@ use allback_consensus::{
 };
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
-use allback_replica::Bridge;
+use allback_replica::{Bridge, Error};
 use fastrand::Rng;
 
 use crate::Machine;
@@ -41,6 +41,7 @@ pub(crate) struct Replica {
     bank: BankId,
     consensus: Consensus,
     bridge: Bridge,
+    disagreement: Option<String>,
     started: Time,
     /// Draws the queries that the checker puts to it, and nothing else.
     queries: Rng,
@@ -57,6 +58,7 @@ impl Replica {
         }
         Replica {
             restarts_at: None,
+            disagreement: None,
             bank: config.bank,
             queries: Rng::with_seed(!server.seed),
             consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
@@ -120,7 +122,7 @@ impl Replica {
 
         folder.token = Some(self.consensus.token());
 
-        let halt = self.server.halted().map(ToString::to_string);
+        let halt = self.server.halted().map(ToString::to_string).or(self.disagreement.take());
         if let Some(reason) = halt.or(self.consensus.halted().map(ToString::to_string)) {
             shared.checker().halted(self.bank, &reason);
             return None;
@@ -164,8 +166,10 @@ impl Replica {
     fn run_server(&mut self, machine: Machine, shared: &Shared, now: Time) {
         while let Some(output) = self.outputs.pop_front() {
             let told = self.bridge.tell(&mut self.server, output.clone(), now);
-            if let Some(answer) = told.expect("a snapshot could not be restored") {
-                answer.give_to(&mut self.consensus);
+            match told {
+                Ok(answer) => answer.into_iter().for_each(|it| it.give_to(&mut self.consensus)),
+                Err(Error::Disagrees(how)) => return self.disagreement = Some(how.to_string()),
+                Err(error) => panic!("{error}"),
             }
             match output {
                 Output::Apply(entry) => {

@@ -435,6 +435,7 @@ impl World {
             _ => None,
         };
         let config = consensus::Config {
+            logic: 0,
             bank,
             address: address(machine),
             domain: address(machine),

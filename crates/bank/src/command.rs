@@ -71,6 +71,11 @@ pub(crate) enum Command<'a> {
     Clock {
         unix_ms: u64,
     },
+    /// The leader's [checksum](crate::bank::checksum) after so many entries. It comes first in an entry.
+    Checksum {
+        position: u64,
+        checksum: u32,
+    },
     /// The first command that counts.
     Found {
         nonce: u64,

@@ -10,6 +10,14 @@ mod command;
 mod server;
 
 pub use bank::blobs::MissingBlob;
+pub use bank::checksum::Disagreement;
 pub use bank::{Bank, Halt, portable};
 pub use command::Rules;
 pub use server::{BadSnapshot, Inquiry, Role, Server, ServerConfig, Settings};
+
+/// A hash of the sources of this crate, and of all that its state machine is made of.
+pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"))
+    ^ allback_catalog::SOURCE_HASH
+    ^ allback_credit::SOURCE_HASH
+    ^ allback_protocol::SOURCE_HASH
+    ^ allback_sched::SOURCE_HASH;

@@ -20,3 +20,6 @@ mod tree;
 
 pub use catalog::{Catalog, Change, Record};
 pub use placer::{Action, Placer};
+
+/// A hash of this crate's sources. Replicas work together only if theirs are the same.
+pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));

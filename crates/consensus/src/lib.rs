@@ -49,6 +49,8 @@ pub use wire::{Declaration, Seat};
 pub struct Config {
     /// The bank that it serves.
     pub bank: BankId,
+    /// Names the code that applies its entries. It ignores replicas that have other code.
+    pub logic: u64,
     /// Where the other replicas reach it, spelled as it was when the bank was created.
     pub address: Address,
     /// Its failure domain.
@@ -147,3 +149,6 @@ impl Default for Settings {
         }
     }
 }
+
+/// A hash of this crate's sources. Replicas work together only if theirs are the same.
+pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));

@@ -407,7 +407,7 @@ mod tests {
 
     fn following(leader: Option<Address>) -> Peers {
         Peers::new(Presence {
-            name: Name { bank: BankId(0), lineage: None, address: "me".into(), id: 1 },
+            name: Name { bank: BankId(0), logic: 0, lineage: None, address: "me".into(), id: 1 },
             domain: String::new(),
             term: 1,
             leader,

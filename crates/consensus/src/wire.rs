@@ -68,6 +68,7 @@ pub enum Lane {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Name {
     pub bank: BankId,
+    pub logic: u64,
     /// None while the replica is blank.
     pub lineage: Option<u64>,
     pub address: Address,
@@ -210,9 +211,10 @@ impl Seat {
 }
 
 impl Name {
-    /// Whether both serve the same creation of the same bank, as far as either knows.
+    /// Whether both serve the same creation of the same bank, as far as either knows, and with the same logic.
     pub fn is_kin(&self, other: &Name) -> bool {
-        self.bank == other.bank && self.lineage.zip(other.lineage).is_none_or(|(a, b)| a == b)
+        (self.bank, self.logic) == (other.bank, other.logic)
+            && self.lineage.zip(other.lineage).is_none_or(|(a, b)| a == b)
     }
 }
 

@@ -207,6 +207,17 @@ fn a_bank_that_is_created_again_does_not_mix_with_the_first() {
 }
 
 #[test]
+fn a_replica_with_other_logic_gets_no_entry_and_no_seat() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.machines[0].logic = 1;
+    cluster.restart_on(0, Saved::default());
+    cluster.expect_progress(ms(1000));
+    cluster.run(ms(5000));
+    assert!(cluster.process(0).state.is_empty() && !cluster.process(0).consensus.is_voter());
+    assert_eq!(cluster.machines[0].disk.saved, Saved::default());
+}
+
+#[test]
 fn a_leader_halts_when_shown_a_committed_entry_that_it_lacks() {
     let mut cluster = healthy(1, 3, 1);
     cluster.may_halt = true;

@@ -48,3 +48,6 @@ pub use share::{AccountId, BankId, Credit, Issuer, Share};
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/concepts.md")]
 struct Concepts;
+
+/// A hash of this crate's sources. Replicas work together only if theirs are the same.
+pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));

@@ -204,7 +204,7 @@ impl Wait {
             }
             Need::RightFolder(address) => format!(
                 "bank {bank} has no leader: the replica at {address} belongs to another bank, or \
-                 to one that was created separately"
+                 to one that was created separately, or is of another build"
             ),
             Need::LostDisks(blank) => format!(
                 "confirmed data may be lost, so the bank stays stopped: {} have no data, and they \

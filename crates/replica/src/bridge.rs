@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use allback_bank::{BadSnapshot, Role, Server};
+use allback_bank::{Role, Server};
 use allback_consensus::{Barrier, Consensus, Output, Term, Ticket};
 use allback_protocol::link::{Address, Time};
 use bytes::Bytes;
+
+use crate::Error;
 
 /// Freeing so much of the disk is worth a snapshot.
 const SHED_BYTES: u64 = 256 << 20;
@@ -36,9 +38,10 @@ impl Bridge {
         server: &mut Server,
         output: Output,
         now: Time,
-    ) -> Result<Option<Request>, BadSnapshot> {
+    ) -> Result<Option<Request>, Error> {
         match output {
             Output::Apply(entry) => {
+                server.bank().verify(&entry)?;
                 server.apply(&entry, now);
                 self.note_forgotten_keys(server, now);
                 let is_due = self.has_shed_blobs(server) | self.has_gained_blobs(server);

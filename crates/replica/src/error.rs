@@ -30,18 +30,18 @@ pub enum Error {
     },
     /// Another release has written the folder's log, and was not stopped at a barrier.
     #[error(
-        "the log in {} is of version {found}, and this release replays only version {wanted}. It \
-         was left as it is. Start the cluster with the release that wrote it (for version 8, the \
-         bridge that CHANGELOG.md names), run `allback stop`, and then start this release",
+        "another build has written the log in {} (its logic is {found:x}, and this one's {wanted:x}). It \
+         was left as it is. Start the cluster with that build (for logic 8, with the bridge that \
+         CHANGELOG.md names), run `allback stop`, and then start this one",
         dir.display()
     )]
     OtherVersion {
         /// The folder.
         dir: PathBuf,
-        /// The version that it has.
-        found: u32,
+        /// The logic that wrote it.
+        found: u64,
         /// The one that this release has.
-        wanted: u32,
+        wanted: u64,
     },
     /// The portable state is whole, but has something that this release does not know.
     #[error(
@@ -104,6 +104,9 @@ pub enum Error {
     /// The log has lost entries that were committed.
     #[error(transparent)]
     Diverged(#[from] Diverged),
+    /// The same entries have given this replica another state than its leader.
+    #[error(transparent)]
+    Disagrees(#[from] allback_bank::Disagreement),
     /// The bank has lost state that it acknowledged.
     #[error(transparent)]
     Halted(#[from] Halt),

@@ -94,6 +94,7 @@ impl Replication {
         let bank = BankId(options.bank);
         let mut config = Config {
             bank,
+            logic: crate::LOGIC,
             address,
             domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),

@@ -37,3 +37,6 @@ pub use room::{Elders, Occupancy, Room};
 pub use soonest::Soonest;
 pub use spread::{Spread, WaitingReaders};
 pub use task_stats::TaskStats;
+
+/// A hash of this crate's sources. Replicas work together only if theirs are the same.
+pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));

@@ -419,6 +419,11 @@ impl Channels {
         }
     }
 
+    /// For each lane of each channel, all that has been sealed.
+    pub(super) fn prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.outboxes().map(|it| it.batches.back().map_or(it.trimmed, |(prefix, _)| *prefix))
+    }
+
     fn outboxes(&self) -> impl Iterator<Item = &Outbox> {
         self.by_bank.values().chain(self.parked.values()).flat_map(|channel| &channel.outboxes)
     }

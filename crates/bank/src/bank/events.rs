@@ -39,8 +39,13 @@ impl Events {
         Stamp((self.unix_ms / 1000) as u32)
     }
 
+    /// How many there have ever been.
+    pub(super) fn count(&self) -> u64 {
+        self.forgotten + self.latest.len() as u64
+    }
+
     pub(super) fn push(&mut self, kind: EventKind) {
-        let seq = self.forgotten + self.latest.len() as u64;
+        let seq = self.count();
         self.latest.push_back(Event { bank: self.bank, seq, unix_ms: self.unix_ms, kind });
         if self.latest.len() > REMEMBERED {
             self.latest.pop_front();

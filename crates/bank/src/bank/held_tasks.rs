@@ -30,6 +30,8 @@ pub(crate) struct HeldTasks {
     /// How many are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
     keyed: u32,
+    #[serde(default)]
+    trail: u64,
 }
 
 impl HeldTasks {
@@ -61,6 +63,11 @@ impl HeldTasks {
     /// How many tasks have ever been delivered to the worker.
     pub fn delivered(&self) -> u64 {
         self.delivered
+    }
+
+    /// A hash of all the tasks that it has ever held, in their order, for the [checksum](super::checksum).
+    pub(super) fn trail(&self) -> u64 {
+        self.trail
     }
 
     /// How many it has ever logged for itself.
@@ -112,6 +119,10 @@ impl HeldTasks {
 
     /// The number is new, or that of a task which was just removed and is not keyed any more.
     pub(super) fn insert(&mut self, id: TaskId, task: Task) {
+        let (_, _, units) = task.job.credit();
+        for word in [task.mark.0.into(), units as u64, task.payload.len() as u64] {
+            self.trail = (self.trail.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        }
         self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend(task.trouble().map(|_| id));

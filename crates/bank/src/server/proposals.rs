@@ -118,7 +118,8 @@ impl Proposals {
         if most >= LINGER_RANGE.0 {
             self.linger_until = now + most.min(LINGER * next_entry.callers.saturating_sub(1));
         }
-        let mut entry = Vec::with_capacity(next_entry.commands.len() + 16);
+        let mut entry = Vec::with_capacity(next_entry.commands.len() + 32);
+        bank.checksum().inspect(|checksum| codec::append(&mut entry, checksum));
         if !std::mem::replace(&mut self.has_told_time, true) {
             codec::append(&mut entry, &Command::NewClock);
         }

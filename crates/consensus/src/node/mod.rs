@@ -118,7 +118,13 @@ impl Consensus {
         let log = Log::new(term, vote, commit, applied, entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&raft_config, log, &logger).expect("the settings are valid");
-        let name = Name { bank: config.bank, lineage: None, address: config.address.clone(), id };
+        let name = Name {
+            bank: config.bank,
+            logic: config.logic,
+            lineage: None,
+            address: config.address.clone(),
+            id,
+        };
         let mut consensus = Consensus {
             peers: Peers::new(Presence {
                 name,
@@ -351,7 +357,13 @@ impl Consensus {
         let address = self.config.address.clone();
         let seats = self.configuration.voters.iter().filter(|_| self.is_leader());
         Presence {
-            name: Name { bank: self.config.bank, lineage, address, id: self.id() },
+            name: Name {
+                bank: self.config.bank,
+                logic: self.config.logic,
+                lineage,
+                address,
+                id: self.id(),
+            },
             domain: self.config.domain.clone(),
             term: self.term(),
             leader: self.leader_address().cloned(),

@@ -51,6 +51,7 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     pub domain: String,
+    pub logic: u64,
     /// Whom it is told of when it starts, if not of all machines.
     pub peers: Option<Vec<String>>,
     pub paused: bool,
@@ -138,6 +139,7 @@ impl Cluster {
         }
         let config = Config {
             bank: BankId(0),
+            logic: machine.logic,
             address: address(n),
             domain: machine.domain.clone(),
             peers: machine.peers.clone().unwrap_or(peers),

@@ -12,18 +12,17 @@ use serde::{Deserialize, Serialize};
 use super::end::{self, End};
 use super::files::{END, LOG, ReadError, SNAPSHOT, file, numbers};
 use super::{segment, snapshot};
+use crate::LOGIC;
 use crate::error::{At, Error};
 
-/// Raise this whenever the encoding of the log, of a command, of a snapshot or of a blob changes.
-pub const VERSION: u32 = 9;
-/// Every record begins so, inside its checksum. So damage is never taken for another version, nor
-/// another version for damage. Those of version 1 began with nothing of the kind.
-pub const FORMAT: ([u8; 7], u32) = (*b"allback", VERSION);
+/// Every record begins so, inside its checksum. So damage is never taken for other logic, nor other logic
+/// for damage. Before there was a hash, the number was a version from 2 to 8, and version 1 had none.
+pub const FORMAT: ([u8; 7], u64) = (*b"allback", LOGIC);
 
 /// What one sync adds to the log.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    pub format: ([u8; 7], u32),
+    pub format: ([u8; 7], u64),
     pub bank: BankId,
     /// How much of the segment before this one is log, so that a lost end shows.
     pub previous_bytes: u64,
@@ -66,8 +65,8 @@ pub fn read(dir: &Path, blob_bytes: u64) -> Result<Found, ReadError> {
             fs::remove_file(&path).at(&path)?;
             break;
         }
-        if let Some(found) = records.iter().map(|it| version_of(it)).find(|&it| it != VERSION) {
-            return Err(Error::OtherVersion { dir: dir.into(), found, wanted: VERSION }.into());
+        if let Some(found) = records.iter().map(|it| logic_of(it)).find(|&it| it != LOGIC) {
+            return Err(Error::OtherVersion { dir: dir.into(), found, wanted: LOGIC }.into());
         }
         let damaged = || ReadError::Damaged(path.clone());
         let records = records.iter().map(|record| codec::decode(record).map_err(|_| damaged()));
@@ -107,18 +106,18 @@ pub fn read(dir: &Path, blob_bytes: u64) -> Result<Found, ReadError> {
     Ok(found)
 }
 
-/// Fails if the log begins with a sound record of another version.
+/// Fails if the log begins with a sound record of other logic.
 pub fn check_version(dir: &Path) -> Result<(), Error> {
     let Some(&number) = numbers(dir, LOG)?.first() else { return Ok(()) };
     let (records, _) = segment::read(&file(dir, LOG, number), number).unwrap_or_default();
-    match records.first().map_or(VERSION, |record| version_of(record)) {
-        VERSION => Ok(()),
-        found => Err(Error::OtherVersion { dir: dir.into(), found, wanted: VERSION }),
+    match records.first().map_or(LOGIC, |record| logic_of(record)) {
+        LOGIC => Ok(()),
+        found => Err(Error::OtherVersion { dir: dir.into(), found, wanted: LOGIC }),
     }
 }
 
-fn version_of(record: &[u8]) -> u32 {
-    match codec::decode_first::<([u8; 7], u32)>(record) {
+fn logic_of(record: &[u8]) -> u64 {
+    match codec::decode_first::<([u8; 7], u64)>(record) {
         Ok(((name, version), _)) if name == FORMAT.0 => version,
         _ => 1,
     }
@@ -132,8 +131,8 @@ pub fn note_last_index(segments: &mut VecDeque<(u64, u64)>, append: &Append) {
 
 #[test]
 fn a_log_of_another_version_is_refused_and_left_as_it_is() {
-    let later = codec::encode(&(FORMAT.0, VERSION + 1)).to_vec();
-    for (record, version) in [(vec![0, 0, 0, 0, 1, 0, 0], 1), (later, VERSION + 1)] {
+    let later = codec::encode(&(FORMAT.0, 9_u32)).to_vec();
+    for (record, version) in [(vec![0, 0, 0, 0, 1, 0, 0], 1), (later, 9)] {
         let dir = tempfile::tempdir().unwrap();
         let path = file(dir.path(), LOG, 1);
         let mut bytes = [0; 8];

@@ -1,0 +1,36 @@
+# Replicas that must agree
+
+## The problem
+
+A bank's replicas were restarted one by one, under a search, onto a build that differed only in the order in which it hands out
+ready tasks. In 4 of 14 runs the job was `done` and wrong, with such counts as 8,930 and 10,633 for 9,000 tasks. Worker and bank name a
+delivery by its number, and each replica works out the placement for itself. So a new leader took "number 17 has finished" for another task.
+All the credit came back, and nothing compared the replicas.
+
+The versions that should have kept the builds apart were raised by hand. They had been forgotten three times.
+
+## Other logic
+
+| | why not |
+|---|---|
+| A number, with a rule to raise it | That is what failed. |
+| The commit, or a hash of the program | A packaged crate has no commit, and the wheel's program differs from one built of the same sources. |
+| A hash of the outcome of a fixed log | It misses whatever that log does not reach. |
+| **A hash of the sources,** made by each crate's build script | chosen |
+
+It is in every record of the log, and in the name by which replicas know their kin. So neither a disk nor a leader can bring an entry of other
+logic, and entries need no stamp of their own. The price is that even a changed comment needs [`allback stop`](portable-state.md).
+It does not cover the versions of libraries. The checksum is there for that, and for bad memory.
+
+## The checksum
+
+Each entry begins with the leader's checksum, and a follower compares before it applies. A hash of the whole state would take seconds, so it
+covers a summary: each worker's tasks in the order of their numbers, every sealed batch, and sizes and totals.
+
+It has two limits. A leader answers before anyone has compared, and the followers then exit, so a fault of the leader stops the bank a few
+entries late. And if a leader dies, its last three entries are never compared with its own state. To close these, a leader would have to wait for a follower to apply each
+entry, which takes 20 ms where a hop now takes one. A task that is lost in that gap still leaves its mark, and fails its job.
+
+## Sizes
+
+`size_of` was in three sums of the state. They are constants now, since another compiler or one more field would change them.
