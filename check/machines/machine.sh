@@ -75,7 +75,10 @@ start_worker() {
     local record=("$here/allback-check" record --record "$CHECK_RECORD" --node)
     case $cluster in
     rust) serve "$host" "${record[@]}" "$host" worker "${flags[@]}" ;;
-    python) serve "$host" "$here/allback" worker --python "$here/load.py" "${flags[@]}" ;;
+    python)
+        serve "$host" env "CHECK_NODE=$host-prover" "${record[@]}" "$host" \
+            exec "$here/allback" worker --python "$here/load.py" "${flags[@]}"
+        ;;
     provers)
         serve "$host" "${record[@]}" "$host" exec "$here/allback" worker "${flags[@]}" \
             -- "${record[@]}" "$host-prover" prover

@@ -105,6 +105,10 @@ fn main() -> ExitCode {
         .init();
     let passed = match Command::parse() {
         Command::Run(options) => rig::suite::run(&options),
+        // A worker's error gives exit code 1, as it does when a user's `main` returns it.
+        Command::Record { options, part: part @ Part::Worker { .. } } => {
+            Ok(part.run(&options).inspect_err(|error| eprintln!("error: {error:#}")).is_ok())
+        }
         Command::Record { options, part } => part.run(&options).map(|()| true),
         Command::Judge { dir, skew_ms } => Reader::new(&dir).read().map(|lines| {
             let report = judge::judge(&lines, skew_ms * 1000);

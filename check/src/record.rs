@@ -129,6 +129,19 @@ pub enum Entry {
         run: RunNumber,
         replaced: RunNumber,
     },
+    /// A run is of the task that its original named with `on_failure`.
+    StandsIn {
+        run: RunNumber,
+    },
+    /// A run is of a task that asked for so many slots.
+    Takes {
+        run: RunNumber,
+        slots: u32,
+    },
+    /// A worker's runs together have so much memory, which is over its limit.
+    Gorged {
+        mb: u64,
+    },
 
     /// One table was put with a reference to another.
     Contains {
@@ -196,6 +209,16 @@ pub enum Entry {
     /// A job whose `submit` did not return exists all the same.
     Found {
         job: JobNumber,
+    },
+    /// A job is said to have nothing left but so many parked tasks.
+    Stalled {
+        job: JobNumber,
+        parked: u64,
+    },
+    /// Its tasks were mended at `since`, and `retry` has returned.
+    Retried {
+        job: JobNumber,
+        since: Time,
     },
     Cancelling {
         job: JobNumber,
@@ -312,6 +335,22 @@ pub enum Entry {
         bank: u16,
         from: Time,
     },
+    /// `allback stop` has returned, and the replicas are about to be started again.
+    Stopped {
+        returned: Time,
+        succeeded: bool,
+        /// Whether some replica was killed meanwhile.
+        disturbed: bool,
+        /// The exit code of each of the others, unless it still runs.
+        exits: Vec<(String, Option<i32>)>,
+    },
+    Departed(Departure),
+    /// The zone of each copy of each table, long after the number of zones last changed.
+    Spread {
+        since: Time,
+        zones: usize,
+        copies: BTreeMap<String, Vec<usize>>,
+    },
     /// A machine that had vanished is about to be heard again.
     Back {
         node: String,
@@ -392,6 +431,12 @@ pub enum Shape {
     Limited,
     /// Its first task never returns. If it is the only one it has a limit, and otherwise is cancelled.
     Hung,
+    /// Some leaves err until they are parked, and the client mends them.
+    Parked,
+    /// Some tasks err always or mostly, and name a replacement.
+    Fallback,
+    /// Its tasks take one slot or several.
+    Wide,
 }
 
 impl Shape {
@@ -429,6 +474,8 @@ pub enum End {
     Completed,
     /// With an error or a panic of its own.
     Erred,
+    /// With an error for which its machine or an outage is to blame.
+    Ailed,
     /// The runtime told it to stop, which must never count against it.
     Stopped,
 }
@@ -518,7 +565,22 @@ pub struct Bank {
     /// The replicas that vote and are heard.
     pub seated: Vec<String>,
     pub worker_pids: Vec<u32>,
+    /// Those that are kept from some type of task.
+    pub barred_pids: Vec<u32>,
     pub tables_live: u64,
+}
+
+/// A worker that got SIGTERM is gone.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Departure {
+    pub node: String,
+    pub signalled: Time,
+    /// None if its notice ran out, and it was killed.
+    pub code: Option<i32>,
+    /// How many workers stay.
+    pub staying: usize,
+    /// For each table that it had, how many of those have a copy now.
+    pub elsewhere: BTreeMap<String, usize>,
 }
 
 /// A fault. From `to` on, the cluster counts as healed of it.

@@ -1,4 +1,4 @@
-//! A worker's storage that fails reads for a while, or is slow, as a shared file server may be.
+//! A worker that is alive and unwell: its storage or its tasks fail for a while, or are slow.
 //!
 //! No file system does either on demand, so this program has its own `pread64` and `pwrite64`, which
 //! the runtime's files then use. They change no byte.
@@ -19,6 +19,10 @@ pub enum Trouble {
     Unreadable,
     /// Saved copies are read and written at the 2 MB/s that P5 asks of a disk.
     Slow,
+    /// Every step of a job errs.
+    Broken,
+    /// Every step takes 30 times as long.
+    Crawling,
 }
 
 static IS_UNREADABLE: AtomicBool = AtomicBool::new(false);
@@ -32,8 +36,17 @@ impl Trouble {
         nodes.iter().try_for_each(|node| fs::write(self.flag(node), ""))?;
         meanwhile()?;
         nodes.iter().try_for_each(|node| fs::remove_file(self.flag(node)))?;
-        ensure!(fs::exists(MET)?, "no worker has met the trouble with its storage");
+        ensure!(fs::exists(MET)?, "no worker has met its trouble");
         Ok(())
+    }
+
+    /// Whether this worker has the trouble at this very moment.
+    pub fn strikes(self) -> bool {
+        let is_on = fs::exists(self.flag(record::node())).unwrap_or(false);
+        if is_on {
+            fs::write(MET, "").ok();
+        }
+        is_on
     }
 
     fn flag(self, node: &str) -> String {

@@ -41,11 +41,13 @@ const PERIOD: Duration = Duration::from_millis(100);
 impl From<BankStatus> for Bank {
     fn from(bank: BankStatus) -> Bank {
         let seated = bank.replicas.into_iter().filter(|replica| replica.voter && replica.healthy);
+        let barred = bank.workers.iter().filter(|worker| !worker.barred.is_empty());
         Bank {
             id: bank.id.0,
             leader: bank.leader,
             seated: seated.map(|replica| replica.address).collect(),
             worker_pids: bank.workers.iter().map(|worker| worker.pid).collect(),
+            barred_pids: barred.map(|worker| worker.pid).collect(),
             tables_live: bank.tables_live,
         }
     }

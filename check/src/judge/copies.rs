@@ -1,10 +1,10 @@
-//! That a table which is pinned, or in a result, is on three disks.
+//! That a table which is pinned, or in a result, is on three disks, whoever leaves.
 
 use std::collections::{HashMap, HashSet};
 
 use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::{Entry, SECOND, Time};
+use crate::record::{Departure, Entry, Line, SECOND, Time};
 
 const COPIES: usize = 3;
 /// A `put` may have begun this long before its pin, and a fault since then may have taken a copy.
@@ -34,7 +34,14 @@ pub fn judge(history: &History, report: &mut Report) {
             Some((table, *first_held.get(table)?, job.readings.first()?.0, job.deleting?))
         })
     });
+    let is_count = |line: &&Line| matches!(line.entry, Entry::Departed(_) | Entry::Spread { .. });
+    let rigs_counts = Vec::from_iter(history.lines.iter().filter(is_count));
     for (table, put, from, to) in pins.into_iter().chain(results) {
+        for line in rigs_counts.iter().filter(|line| line.at < to) {
+            if let Some(what) = shortage(&line.entry, table, from) {
+                report.broken(Promise::P7, line.at, format!("table {table} {what}"));
+            }
+        }
         let since = put.saturating_sub(PUT_TAKES);
         let calm = history.timeline.longest_healed(since, to) == to - since;
         // The census looks at a worker's files between any two looks at its memory.
@@ -49,5 +56,30 @@ pub fn judge(history: &History, report: &mut Report) {
                 report.broken(Promise::P7, to, format!("table {table} had {copies} saved copies"));
             }
         }
+    }
+}
+
+/// What the rig found amiss with a table that was confirmed at `saved`.
+fn shortage(entry: &Entry, table: &str, saved: Time) -> Option<String> {
+    match entry {
+        Entry::Departed(Departure { node, signalled, code, staying, elsewhere })
+            if saved < *signalled =>
+        {
+            let wanted = match code {
+                Some(0) => (*staying).clamp(1, COPIES),
+                None => (*staying).min(1),
+                Some(_) => 0,
+            };
+            let copies = *elsewhere.get(table)?;
+            (copies < wanted)
+                .then(|| format!("had {copies} copies left when {node} ended with {code:?}"))
+        }
+        Entry::Spread { since, zones, copies } if saved < *since => {
+            let copies = copies.get(table).map_or(&[][..], Vec::as_slice);
+            let is_short =
+                copies.len() < COPIES || copies.iter().collect::<HashSet<_>>().len() < *zones;
+            is_short.then(|| format!("had copies in the zones {copies:?}, with {zones} zones up"))
+        }
+        _ => None,
     }
 }

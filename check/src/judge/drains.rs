@@ -6,12 +6,29 @@ use allback::Verdict;
 
 use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::{Entry, Event, Fault};
+use crate::record::{Departure, Entry, Event, Time};
 
 pub fn judge(history: &History, report: &mut Report) {
-    for drain in history.timeline.faults.iter().filter(|fault| fault.kind == "Drain") {
-        let Some(worker) = identity(history, drain) else { continue };
-        let mut broken = |what| report.broken(Promise::Service, drain.to, what);
+    let faults = history.timeline.faults.iter().filter(|fault| fault.kind == "Drain");
+    let mut drains =
+        Vec::from_iter(faults.flat_map(|it| it.nodes.iter().map(|node| (node, it.from, it.to))));
+    for line in history.lines {
+        let Entry::Departed(Departure { node, signalled, code, staying, .. }) = &line.entry else {
+            continue;
+        };
+        match (code, staying) {
+            (Some(0), _) => drains.push((node, *signalled, line.at)),
+            // The last workers must give up in time, and others may run out of notice.
+            (Some(1), 0) | (None, 1..) => {}
+            _ => {
+                let what = format!("{node} left with {code:?}, while {staying} workers stayed");
+                report.broken(Promise::Service, line.at, what);
+            }
+        }
+    }
+    for (node, from, to) in drains {
+        let Some(worker) = identity(history, node, from, to) else { continue };
+        let mut broken = |what| report.broken(Promise::Service, to, what);
         let is_fence = |entry: &Entry| match entry {
             Entry::Event { event: Event::Fenced { worker: fenced, .. }, .. } => fenced == worker,
             _ => false,
@@ -31,14 +48,14 @@ pub fn judge(history: &History, report: &mut Report) {
 }
 
 /// The identity under which a worker last joined before it was drained.
-fn identity<'a>(history: &'a History, drain: &Fault) -> Option<&'a str> {
-    let lives = history.processes.values().filter(|p| drain.nodes.iter().any(|n| n == p.node));
-    let life = lives.filter(|life| life.started < drain.from).max_by_key(|life| life.started)?;
+fn identity<'a>(history: &'a History, node: &str, from: Time, to: Time) -> Option<&'a str> {
+    let lives = history.processes.values().filter(|process| process.node == node);
+    let life = lives.filter(|life| life.started < from).max_by_key(|life| life.started)?;
     // A watcher that restarts hears old events again.
     let mut heard = HashSet::new();
     let joins = history.lines.iter().filter_map(|line| match &line.entry {
         Entry::Event { event: Event::Joined { worker, host, pid }, .. } if heard.insert(worker) => {
-            ((life.started..drain.to).contains(&line.at) && host == life.host && *pid == life.pid)
+            ((life.started..to).contains(&line.at) && host == life.host && *pid == life.pid)
                 .then_some(worker.as_str())
         }
         _ => None,

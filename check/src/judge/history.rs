@@ -57,6 +57,8 @@ pub struct Job<'a> {
     pub confirmed: Option<Time>,
     pub cancelling: Option<Time>,
     pub cancelled: Option<Time>,
+    /// When its parked tasks were mended, and when `retry` had returned.
+    pub retried: Option<(Time, Time)>,
     pub deleting: Option<Time>,
     pub deleted: Option<Time>,
     pub table: Option<&'a str>,
@@ -207,6 +209,7 @@ impl<'a> History<'a> {
                 let job = self.job(*job);
                 (job.accepted, job.since) = (true, at);
             }
+            Entry::Retried { job, since } => self.job(*job).retried = Some((*since, at)),
             Entry::Cancelling { job } => self.job(*job).cancelling = Some(at),
             Entry::Cancelled { job } => self.job(*job).cancelled = Some(at),
             Entry::Verdict { job, status } => self.job(*job).statuses.push((at, status)),

@@ -1,10 +1,11 @@
 //! P1, P2, P6, and P5 for verdicts.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use allback::Verdict;
 
 use super::DONE_WITHIN;
+use super::failures::may_be_given_up;
 use super::history::{History, Job, Run};
 use super::report::{Promise, Report, seconds};
 use crate::record::{Counted, End, JobNumber, Shape, Time};
@@ -46,12 +47,11 @@ impl Case<'_> {
                 self.report.jobs_written_off += 1;
             }
             Verdict::Failed { reason } => {
-                let mut errors: HashMap<u32, u32> = HashMap::new();
-                for run in self.runs.iter().filter(|run| run.end == Some(End::Erred)) {
-                    *errors.entry(run.index).or_default() += 1;
-                }
-                if reason.is_empty() || errors.values().all(|&errors| errors < 4) {
-                    self.broken(Promise::P6, at, format!("failed without four errors: {reason:?}"));
+                let mut erred = self.runs.iter().filter(|run| run.end == Some(End::Erred));
+                let is_bad = |run: &&Run| may_be_given_up(self.history, self.job, run.index, at);
+                if reason.is_empty() || !erred.any(is_bad) {
+                    let what = format!("failed without four errors over a second: {reason:?}");
+                    self.broken(Promise::P6, at, what);
                 }
             }
         }
@@ -193,6 +193,10 @@ impl Case<'_> {
         let done = matches!(job.first_verdict(), Some((_, Verdict::Done)));
         let useful = |run: &&&Run| run.began < read && !(done && run.end == Some(End::Stopped));
         for run in self.runs.iter().filter(useful).filter(|run| !run.straggles) {
+            // The clock does not run for parked tasks.
+            if let Some((_, retried)) = job.retried.filter(|&(mended, _)| mended < run.began) {
+                idle_since = idle_since.max(retried);
+            }
             stall = stall.max((history.timeline.longest_healed(idle_since, run.began), run.began));
             idle_since = idle_since.max(run.until);
         }

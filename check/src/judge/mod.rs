@@ -1,7 +1,9 @@
 //! The judge: it holds a record against each promise in `PROMISES.md`.
 
+mod ailments;
 mod copies;
 mod drains;
+mod failures;
 mod fences;
 mod history;
 mod jobs;
@@ -12,15 +14,18 @@ mod nesting;
 mod orphans;
 mod outages;
 pub mod report;
+mod resources;
 mod restarts;
 mod scopes;
 mod searches;
+mod stops;
 mod tables;
 #[cfg(test)]
 mod tests;
 mod timeline;
 
 use crate::record::{Entry, Line, SECOND, Time};
+pub use ailments::CLEARED_WITHIN;
 use history::History;
 use report::{Promise, Report};
 
@@ -52,6 +57,10 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     limits::judge(&history, &mut report);
     names::judge(&history, &mut report);
     restarts::judge(&history, &mut report);
+    stops::judge(&history, &mut report);
+    ailments::judge(&history, &mut report);
+    failures::judge(&history, &mut report);
+    resources::judge(&history, &mut report);
     for line in lines {
         judge_line(line, &history, &mut report);
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::FREED_WITHIN;
+use super::failures::FEWEST_ERRORS;
 use super::history::{History, bank_of};
 use super::report::{Promise, Report};
 use crate::record::{Entry, Event, Time, planned_failure};
@@ -64,8 +65,8 @@ fn clean_ups_are_given_up(history: &History, report: &mut Report) {
         let given_up = given_up.map(|(at, _)| at).min();
         report.clean_ups_given_up += u64::from(given_up.is_some());
         let at = given_up.unwrap_or(history.end);
-        if given_up.is_some() && errors.len() < 3 {
-            report.broken(Promise::Service, at, format!("clean-up {seed} was not tried 3 times"));
+        if given_up.is_some() && errors.len() < FEWEST_ERRORS {
+            report.broken(Promise::Service, at, format!("clean-up {seed} had too few tries"));
         } else if history.timeline.longest_healed(errors[0], at) > FREED_WITHIN {
             report.broken(Promise::Service, at, format!("clean-up {seed} was not given up"));
         }

@@ -6,11 +6,12 @@ use allback::Verdict;
 
 use super::judge;
 use super::report::Promise::{self, *};
-use crate::load::crash;
+use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::hostile::Attack;
+use crate::load::{WIDEST, crash};
 use crate::record::{
-    Bank, Conduct, Counted, End, Entry, Event, Fault, Found, Line, Members, Offer, Shape, Status,
-    Told, Ways, planned_failure,
+    Bank, Conduct, Counted, Departure, End, Entry, Event, Fault, Found, Line, Members, Offer,
+    Shape, Status, Told, Ways, planned_failure,
 };
 
 #[test]
@@ -257,15 +258,15 @@ fn a_deep_table_has_another_home() {
 }
 
 #[test]
-fn a_clean_up_is_given_up_after_three_errors_and_only_then() {
+fn a_clean_up_is_given_up_after_four_errors_and_only_then() {
     let errs = |times| {
         (0..times).fold(Record::sound(), |r, i| r.and(800 + i, Entry::CleanUpErrs { seed: 7 }))
     };
     let given_up = || event(3, Event::CleanupFailed { error: planned_failure(7) });
-    assert_eq!(errs(3).and(900, given_up()).broken(), []);
-    assert_eq!(errs(2).and(900, given_up()).broken(), [Service]);
+    assert_eq!(errs(4).and(900, given_up()).broken(), []);
+    assert_eq!(errs(3).and(900, given_up()).broken(), [Service]);
     assert_eq!(errs(0).and(900, given_up()).broken(), [Service]);
-    assert_eq!(errs(3).delayed(1_000, 30_000).broken(), [Service]);
+    assert_eq!(errs(4).delayed(1_000, 30_000).broken(), [Service]);
 }
 
 #[test]
@@ -568,6 +569,131 @@ fn a_search_without_roles_is_wrong() {
 }
 
 #[test]
+fn a_stop_fails_or_leaves_a_replica_or_is_followed_by_a_confirmation() {
+    let stopped = |returned, succeeded, disturbed, code| {
+        let exits = vec![("r".into(), code)];
+        Record::sound().and(900, Entry::Stopped { returned, succeeded, disturbed, exits }).broken()
+    };
+    assert_eq!(stopped(800_000, true, false, Some(8)), []);
+    assert_eq!(stopped(800_000, false, true, None), []);
+    assert_eq!(stopped(800_000, false, false, None), [Service]);
+    assert_eq!(stopped(800_000, true, true, None), [Service]);
+    assert_eq!(stopped(800_000, false, true, Some(1)), [Service]);
+    assert_eq!(stopped(5_000, true, false, Some(8)), [P7]);
+}
+
+#[test]
+fn a_worker_leaves_before_its_copies_are_replaced() {
+    let left = |code, staying, copies| {
+        let (node, elsewhere) = ("n".into(), BTreeMap::from([("0.2".into(), copies)]));
+        let departure = Departure { node, signalled: 810_000, code, staying, elsewhere };
+        Record::with_a_pin().and(850, Entry::Departed(departure))
+    };
+    assert_eq!(left(Some(0), 5, 3).broken(), []);
+    assert_eq!(left(Some(0), 5, 2).broken(), [P7]);
+    assert_eq!(left(Some(0), 0, 0).broken(), [P7]);
+    assert_eq!(left(Some(1), 0, 0).broken(), []);
+    assert_eq!(left(Some(1), 5, 3).broken(), [Service]);
+    assert_eq!(left(None, 5, 1).broken(), []);
+    assert_eq!(left(None, 5, 0).broken(), [P7]);
+    assert_eq!(left(None, 0, 0).broken(), [Service]);
+    let joined = event(6, Event::Joined { worker: "w0.7".into(), host: "h".into(), pid: 1 });
+    assert_eq!(left(Some(0), 5, 3).and(5, joined).and(150, began(30, 1)).broken(), [Service]);
+}
+
+#[test]
+fn a_table_is_not_spread_over_the_zones_that_are_up() {
+    let spread = |zones, at: &[usize]| {
+        let copies = BTreeMap::from([("0.2".into(), at.into())]);
+        Record::with_a_pin().and(850, Entry::Spread { since: 840_000, zones, copies }).broken()
+    };
+    assert_eq!(spread(2, &[0, 1, 1]), []);
+    assert_eq!(spread(2, &[0, 1]), [P7]);
+    assert_eq!(spread(2, &[1, 1, 1]), [P7]);
+    assert_eq!(spread(3, &[0, 1, 1]), [P7]);
+}
+
+#[test]
+fn a_sick_worker_is_not_named_or_not_spared_or_not_taken_back() {
+    let sick = |from: u64, to: u64| {
+        let (kind, nodes) = ("Sick".into(), vec!["n".into()]);
+        let fault = Fault { kind, nodes, from: from * 1000, to: to * 1000, beyond: false };
+        Record::sound().and(to, Entry::Fault(fault))
+    };
+    assert_eq!(sick(30, 90).and(50, barred()).broken(), []);
+    assert_eq!(sick(30, 90).broken(), [Service]);
+    assert_eq!(sick(30, 150).and(50, barred()).broken(), [Service]);
+    assert_eq!(sick(800, 900).and(850, barred()).broken(), [Service]);
+}
+
+#[test]
+fn a_healthy_worker_stays_barred() {
+    let until = |at| Record::sound().and(2_000, barred()).and(at, barred()).broken();
+    assert_eq!(until(70_000), []);
+    assert_eq!(until(80_000), [Service]);
+}
+
+#[test]
+fn a_job_fails_too_soon_or_for_a_sick_worker_or_for_the_runtimes_fault() {
+    assert_eq!(Record::erring(Shape::Doomed, 4, 400, End::Erred).fails("typo"), []);
+    assert_eq!(Record::erring(Shape::Doomed, 3, 600, End::Erred).fails("typo"), [P6]);
+    assert_eq!(Record::erring(Shape::Doomed, 9, 100, End::Erred).fails("typo"), [P6]);
+    assert_eq!(Record::erring(Shape::Doomed, 4, 400, End::Ailed).fails("typo"), [P6]);
+    let at_fault = "the runtime is at fault";
+    assert_eq!(Record::erring(Shape::Doomed, 4, 400, End::Erred).fails(at_fault), [P1]);
+}
+
+#[test]
+fn a_task_is_parked_too_soon_or_is_not_counted_or_ends_its_job() {
+    let erring = |errors| Record::erring(Shape::Parked, errors, 400, End::Erred);
+    let stalled = |errors, parked| erring(errors).and(3_000, Entry::Stalled { job: 2, parked });
+    assert_eq!(stalled(4, 1).broken(), []);
+    assert_eq!(stalled(3, 1).broken(), [P6]);
+    assert_eq!(stalled(4, 0).broken(), [P6]);
+    assert_eq!(stalled(4, 1).fails("typo"), [P6]);
+    let done = Event::Verdict { name: "check-2".into(), verdict: Verdict::Done };
+    assert_eq!(stalled(4, 1).and(4_000, event(3, done)).broken(), [P1]);
+}
+
+#[test]
+fn the_clock_of_a_parked_task_runs_from_its_retry() {
+    let retried = |at: u64| {
+        let retried = Entry::Retried { job: 1, since: at * 1000 };
+        Record::sound().delayed(200, 9_000).and(at, retried).broken()
+    };
+    assert_eq!(retried(8_000), []);
+    assert_eq!(retried(4_000), [P5]);
+}
+
+#[test]
+fn a_task_is_replaced_too_soon_or_not_at_all() {
+    let erring = |errors| Record::erring(Shape::Fallback, errors, 400, End::Erred);
+    let replaced = |errors| {
+        let began = Entry::Began { run: 99, job: 2, index: 0, worker: "w0.7".into() };
+        erring(errors).and(3_000, began).and(3_001, Entry::StandsIn { run: 99 }).broken()
+    };
+    assert_eq!(replaced(4), []);
+    assert_eq!(replaced(3), [P6]);
+    assert_eq!(erring(4).fails("typo"), [P6]);
+}
+
+#[test]
+fn runs_take_more_slots_or_memory_than_their_worker_has() {
+    let beside = |at, slots| {
+        Record::sound()
+            .and(201, Entry::Takes { run: 20, slots: WIDEST - 1 })
+            .and(at, Entry::Began { run: 30, job: 1, index: 1, worker: SECOND_WORKER.into() })
+            .and(at, Entry::Takes { run: 30, slots })
+    };
+    assert_eq!(beside(250, 1).broken(), []);
+    assert_eq!(beside(250, 2).broken(), [Service]);
+    assert_eq!(beside(350, 2).broken(), []);
+    let gorged = |mb| Record::sound().and(250, Entry::Gorged { mb }).broken();
+    assert_eq!(gorged(TASK_MEMORY_MB + 1), []);
+    assert_eq!(gorged(TASK_MEMORY_MB * 5 / 4), [Service]);
+}
+
+#[test]
 fn an_empty_record_proves_nothing() {
     assert_eq!(Record(Vec::new()).broken(), [Evidence]);
 }
@@ -592,8 +718,14 @@ impl Record {
             Counted { index: 0, run: 10, parent: None },
             Counted { index: 1, run: 20, parent: Some(10) },
         ];
-        let bank =
-            Bank { id: 0, leader: None, seated: vec![], worker_pids: vec![], tables_live: 0 };
+        let bank = Bank {
+            id: 0,
+            leader: None,
+            seated: vec![],
+            worker_pids: vec![],
+            barred_pids: vec![],
+            tables_live: 0,
+        };
         Record(vec![
             (0, Entry::Started { node: "n".into(), host: "h".into(), pid: 1 }),
             (10, submitting(1)),
@@ -625,6 +757,28 @@ impl Record {
                 status.counters.extend([("goal 0".into(), 1), ("goal 1".into(), 1)]);
             }
         })
+    }
+
+    /// The sound record, with table 0.2 pinned from 800 to 900.
+    fn with_a_pin() -> Record {
+        let pinned = Record::sound().and(800, Entry::Pinned { table: "0.2".into() });
+        pinned.and(900, Entry::Unpinning { table: "0.2".into() })
+    }
+
+    /// The sound record, and a second job whose only task has so many runs, `gap` apart.
+    fn erring(shape: Shape, runs: u64, gap: u64, end: End) -> Record {
+        let submitting = Entry::Submitting { job: 2, shape, size: 1, table: None };
+        (0..runs).fold(Record::sound().and(30, submitting), |record, i| {
+            let (run, at) = (50 + i, 100 + i * gap);
+            let began = Entry::Began { run, job: 2, index: 0, worker: "w0.7".into() };
+            record.and(at, began).and(at + 1, Entry::Ended { run, end, last: true })
+        })
+    }
+
+    /// What is broken if that second job then fails.
+    fn fails(self, reason: &str) -> Vec<Promise> {
+        let verdict = Verdict::Failed { reason: reason.into() };
+        self.and(4_000, event(3, Event::Verdict { name: "check-2".into(), verdict })).broken()
     }
 
     fn hears(self, told: Told) -> Record {
@@ -707,6 +861,14 @@ fn event(seq: u64, event: Event) -> Entry {
 
 fn announced(verdict: Verdict) -> Entry {
     event(1, Event::Verdict { name: "check-1".into(), verdict })
+}
+
+/// A status that names the sound record's one process.
+fn barred() -> Entry {
+    let (worker_pids, barred_pids) = (vec![1], vec![1]);
+    let bank =
+        Bank { id: 0, leader: None, seated: vec![], worker_pids, barred_pids, tables_live: 0 };
+    Entry::Banks { banks: vec![bank] }
 }
 
 fn freed() -> Entry {

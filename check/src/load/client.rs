@@ -17,10 +17,11 @@ use super::object::Unruly;
 use super::search::Seek;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
-use super::tree::Branch;
+use super::tree::{Branch, mended};
 use super::{
-    bounds, crash, editions, flood, graphs, is_expected, job_name, job_number, lemmas, lines, pace,
-    programs, prover, puts, questions, ring, stranded, swarm, tails, timed, tower, wander,
+    PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, is_expected, job_name,
+    job_number, lemmas, lines, pace, programs, prover, puts, questions, ring, stranded, swarm,
+    tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -123,6 +124,14 @@ pub enum Mix {
     Wandering,
     /// Shipped Python and provers, for some more workers that allow programs, beside short jobs
     Programs,
+    /// Like `Everything`, beside pins and a job with tables that last until the end
+    Hoard,
+    /// Jobs whose tasks are parked or replaced, beside innocent ones
+    BadTasks,
+    /// Tasks that take several slots
+    Wide,
+    /// Tasks that take much memory, beside short jobs
+    Gluttons,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -310,6 +319,18 @@ impl Mix {
             Mix::Programs => {
                 vec![Work::Jobs(Short), Work::Pins, Work::Trials("program", programs::trial)]
             }
+            Mix::Hoard => {
+                let lasting = vec![Work::Archive(ARCHIVE), Work::Once(hoard::trial)];
+                [Mix::Everything.lanes(), lasting].concat()
+            }
+            Mix::BadTasks => {
+                let bad = [jobs(&[Parked; 3]), jobs(&[Fallback; 3])].concat();
+                [jobs(&[Short, Short, Bushy, Doomed]), bad, vec![Work::Pins]].concat()
+            }
+            Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
+            Mix::Gluttons => {
+                vec![Work::Jobs(Short), Work::Pins, Work::Trials("glutton", glutton::trial)]
+            }
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -403,6 +424,7 @@ impl Load {
             Shape::Tower => rng.u32(70..150),
             Shape::Abandoned => rng.u32(1..=4),
             Shape::Hog => 1,
+            Shape::Parked | Shape::Fallback | Shape::Wide => rng.u32(5..60),
             Shape::Hung => 1 + u32::from(cancel),
             Shape::Graph => rng.u32(20..300),
             Shape::Bounded | Shape::Limited => rng.u32(10..100),
@@ -435,6 +457,7 @@ impl Load {
                 self.client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
             }
             _ if shape.is_search() => self.client.submit(&name, &Seek::root(job, shape, size)),
+            _ if shape == Shape::Parked => self.client.parking_failures().submit(&name, &root),
             _ => self.client.submit(&name, &root),
         };
         let Some(handle) = allowed("submit", submit()) else {
@@ -465,6 +488,8 @@ impl Load {
             if confirmed(job, || handle.cancel()).is_some() {
                 record::write(Entry::Cancelled { job });
             }
+        } else if shape == Shape::Parked {
+            mend(job, &handle);
         } else if rng.u8(..4) == 0 {
             // Read while the job runs, the stream must ride out faults without a gap or a repeat.
             self.read_results(job, &handle, false);
@@ -701,6 +726,23 @@ impl Load {
             }
             Err(error) => record::write(Entry::Surprise { what: format!("delete: {error}") }),
         }
+    }
+}
+
+/// Waits until only parked tasks are left, leaves time for a wrong `done`, and has them run again.
+fn mend(job: JobNumber, handle: &Job) {
+    let since = Instant::now();
+    while since.elapsed() < PATIENCE && confirmed(job, || handle.is_stalled()) == Some(false) {
+        sleep(Duration::from_millis(100));
+    }
+    if let Some(status) = confirmed(job, || handle.status()) {
+        record::write(Entry::Stalled { job, parked: status.parked.tasks });
+    }
+    sleep(Duration::from_millis(fastrand::u64(..1_500)));
+    let since = record::now();
+    std::fs::write(mended(job), "").expect("the rig has mounted /run");
+    if confirmed(job, || handle.retry()).is_some() {
+        record::write(Entry::Retried { job, since });
     }
 }
 

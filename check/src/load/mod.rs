@@ -8,8 +8,10 @@ pub mod client;
 pub mod crash;
 pub mod editions;
 mod flood;
+pub mod glutton;
 mod graphs;
 mod hindered;
+mod hoard;
 pub mod hostile;
 mod lemmas;
 mod library;
@@ -38,6 +40,9 @@ use crate::record::{self, Entry, JobNumber, SECOND};
 
 /// The size of a [`Large`](record::Shape::Large) job's table.
 pub const LARGE_TABLE_BYTES: usize = 96 << 20;
+
+/// The most slots that a task of a [`Wide`](record::Shape::Wide) job takes, and all that its workers have.
+pub const WIDEST: u32 = 8;
 
 /// How long a client waits for a job of which nothing says how soon it ends. It must not hang.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);

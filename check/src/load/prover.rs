@@ -97,7 +97,7 @@ fn serve(worker: u32) -> Result<std::convert::Infallible> {
         record::write(Entry::Ended { run: number, end, last: branch.is_last() });
         match end {
             End::Completed => say("done".into())?,
-            End::Erred => err()?,
+            End::Erred | End::Ailed => err()?,
             End::Stopped => kill_process(getpid(), Signal::KILL)?,
         }
     }

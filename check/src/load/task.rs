@@ -13,6 +13,7 @@ use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
 use super::{LARGE_TABLE_BYTES, is_expected, library, lines, loans, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
+use crate::trouble::Trouble;
 
 /// One task of a job.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +44,11 @@ impl Task for Step {
     const NAME: &'static str = "step";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        if self.branch.shape == Shape::Fallback && self.branch.is_bad() {
+            let mut branch = self.branch;
+            branch.duty = Duty::StandIn;
+            cx.on_failure(&Step { branch, tables: self.tables.clone(), ballast: String::new() })?;
+        }
         let mut run = Run::begin(self, cx);
         if run.step.branch.duty == Duty::Straggle {
             return run.straggle(cx);
@@ -59,6 +65,7 @@ impl Task for Step {
             Shape::Pruned | Shape::Ranked if run.rng.bool() => run.wait_twice(cx, length / 2),
             _ => {
                 sleep(length);
+                (1..30).take_while(|_| Trouble::Crawling.strikes()).for_each(|_| sleep(length));
                 run.finish(cx)
             }
         }
@@ -66,6 +73,10 @@ impl Task for Step {
 
     fn priority(&self) -> i32 {
         self.branch.priority()
+    }
+
+    fn slots(&self) -> u32 {
+        self.branch.slots()
     }
 }
 
@@ -97,6 +108,12 @@ impl Run {
         let (run, branch) = (fastrand::u64(..1 << 48), step.branch);
         let worker = cx.worker().to_string();
         record::write(Entry::Began { run, job: branch.job, index: branch.index, worker });
+        if branch.duty == Duty::StandIn {
+            record::write(Entry::StandsIn { run });
+        }
+        if branch.shape == Shape::Wide {
+            record::write(Entry::Takes { run, slots: branch.slots() });
+        }
         for table in &step.tables {
             record::write(Entry::Holds { run: Some(run), table: table.id() });
         }
@@ -106,6 +123,10 @@ impl Run {
             // A `put` may wait for seconds, and these tasks have few slots to share.
             Shape::Ranked => true,
             Shape::Tower => true,
+            // A run that waits for a table gives up its slots.
+            Shape::Wide => true,
+            // A flush would outlast the task, and its replacement would spawn that child again.
+            Shape::Fallback => branch.is_bad(),
             _ => false,
         };
         Run { step, number: run, rng, plain, end: End::Stopped }
@@ -284,6 +305,9 @@ impl Run {
         let is_tower = branch.shape == Shape::Tower && table.is_some();
         cx.emit(&Outcome { counted: branch.counted(run), table: table.cloned(), is_tower })?;
         cx.add("tasks", 1);
+        if branch.duty == Duty::StandIn {
+            cx.add("replaced", 1);
+        }
         cx.add_wrapping("runs", run);
         cx.max("index", branch.index.into());
         if let Some(scope) = branch.gathers {
@@ -305,6 +329,10 @@ impl Run {
 
     fn end(mut self, outcome: Result<(), Error>) -> Result<(), TaskError> {
         let errs = self.step.branch.errs();
+        if outcome.is_ok() && !errs && Trouble::Broken.strikes() {
+            self.end = End::Ailed;
+            return Err("the solver cannot be reached".into());
+        }
         self.end = match &outcome {
             Ok(()) if errs => End::Erred,
             Ok(()) => End::Completed,

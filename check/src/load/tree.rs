@@ -1,11 +1,12 @@
 //! The tree of a job, which tasks in Rust and provers grow alike.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::lines;
+use super::{WIDEST, lines};
 use crate::record::{Counted, JobNumber, Members, RunNumber, Shape};
 
 /// Task `index` of a job. Its subtree is the tasks `index..index + span`.
@@ -31,6 +32,8 @@ pub enum Duty {
     Cancel,
     /// It never finishes, so its job ends only if a sibling's cancel really drops it.
     Straggle,
+    /// It runs in place of a task that was given up.
+    StandIn,
 }
 
 impl Branch {
@@ -153,12 +156,42 @@ impl Branch {
 
     /// Whether this run is to err. It does so late, which shows whether its effects are dropped.
     pub fn errs(&self) -> bool {
-        (self.shape == Shape::Doomed && self.is_last()) || fastrand::u32(..500) == 0
+        let is_planned = match self.shape {
+            Shape::Parked => self.is_bad() && !mended(self.job).exists(),
+            // Some succeed at about the try at which they would be given up.
+            Shape::Fallback => self.is_bad() && (self.index == 1 || fastrand::u8(..8) > 0),
+            shape => shape == Shape::Doomed && self.is_last(),
+        };
+        is_planned || fastrand::u32(..500) == 0
+    }
+
+    /// Whether it is meant to be parked or replaced.
+    pub fn is_bad(&self) -> bool {
+        let is_chosen = self.is_last() || self.is_leaf() && self.index % 5 == 2;
+        match self.shape {
+            Shape::Parked => is_chosen,
+            // A replacement would not get a continuation's results.
+            Shape::Fallback if self.duty == Duty::StandIn || self.gathers.is_some() => false,
+            Shape::Fallback => is_chosen || self.index == 1,
+            _ => false,
+        }
+    }
+
+    pub fn slots(&self) -> u32 {
+        match self.shape {
+            Shape::Wide if self.index.is_multiple_of(3) => self.rng().fork().u32(2..=WIDEST),
+            _ => 1,
+        }
     }
 
     pub fn counted(&self, run: RunNumber) -> Counted {
         Counted { index: self.index, run, parent: self.parent }
     }
+}
+
+/// The file that ends the errors of a job with parked tasks.
+pub fn mended(job: JobNumber) -> PathBuf {
+    format!("/run/mended-{job}").into()
 }
 
 /// How a task spawns its children.

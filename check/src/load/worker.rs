@@ -6,8 +6,10 @@ use anyhow::Result;
 use super::crash::Saboteur;
 use super::editions;
 use super::flood::Flood;
+use super::glutton::Glutton;
 use super::graphs::Graph;
 use super::hindered::Unlucky;
+use super::hoard::Hoard;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
@@ -49,6 +51,8 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Talker>()
         .task::<Graph>()
         .task::<Wander>()
+        .task::<Hoard>()
+        .task::<Glutton>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,10 +15,11 @@ use fastrand::Rng;
 use super::disk::Disk;
 use super::node::{Node, Role};
 use super::{names, network, system};
-use crate::judge::FREED_WITHIN;
+use crate::judge::{CLEARED_WITHIN, FREED_WITHIN};
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
+use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
 use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
@@ -37,6 +38,8 @@ pub struct Layout {
     pub load: Load,
     /// Whether the nodes run under libfaketime.
     pub false_clocks: bool,
+    /// Whether node `i` is in zone `i % ZONES`. Otherwise each is a failure domain of its own.
+    pub zoned: bool,
 }
 
 /// What the workers and clients run.
@@ -65,7 +68,8 @@ pub struct Cluster {
 /// The port on which replicas and workers listen.
 const PORT: u16 = 7400;
 const CLIENTS: usize = 2;
-/// A prover goes by its worker's name and this.
+pub const ZONES: usize = 3;
+/// A prover or a process for Python's tasks goes by its worker's name and this.
 const PROVER: &str = "-prover";
 
 /// The address of node `i`, with its port.
@@ -235,6 +239,12 @@ impl Cluster {
         self.wait(30 * SECOND, |c| c.seen.banks.0 > first && c.is_whole())
     }
 
+    /// Waits until `status` names no worker as barred, or the time for that is up.
+    pub fn await_no_bars(&mut self) -> Result<()> {
+        let is_clear = |c: &Cluster| c.seen.answers.values().all(|it| it.barred_pids.is_empty());
+        self.wait(CLEARED_WITHIN + 2 * SECOND, is_clear).map(drop)
+    }
+
     /// Waits until some replica has tasks or marks in files.
     pub fn await_blobs(&mut self) -> Result<()> {
         let has_some = |disk: &Disk| !files_below(&disk.dir().join("volumes")).is_empty();
@@ -339,12 +349,18 @@ impl Cluster {
     }
 
     /// Waits for a command, which must succeed within a minute.
-    pub fn await_order(&mut self, mut order: Child) -> Result<()> {
+    pub fn await_order(&mut self, order: Child) -> Result<()> {
+        let status = self.await_exit(order)?;
+        ensure!(status.success(), "the operator's command failed: {status}");
+        Ok(())
+    }
+
+    /// Waits for a command, which must end within a minute.
+    pub fn await_exit(&mut self, mut order: Child) -> Result<ExitStatus> {
         for _ in 0..3_000 {
             self.sleep(SECOND / 50)?;
             if let Some(status) = order.try_wait()? {
-                ensure!(status.success(), "the operator's command failed: {status}");
-                return Ok(());
+                return Ok(status);
             }
         }
         anyhow::bail!("the operator's command hangs")
@@ -395,7 +411,7 @@ impl Cluster {
         for bank in 0..banks {
             let (first, peers) = (self.nodes.len(), seats(self.nodes.len()));
             for i in 0..replicas + spares {
-                let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+                let place = format!("--dir DIR --listen ADDRESS --domain DOMAIN --bank {bank}");
                 let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
                 let frontier = match load {
                     Load::Rust(Mix::Frontier) => format!("--frontier-mb {FRONTIER_MB}"),
@@ -419,13 +435,16 @@ impl Cluster {
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
             let dir = if load == Load::Rust(Mix::Wandering) { "RELATIVE" } else { "DIR" };
-            let place = format!("--dir {dir} --listen ADDRESS --domain NAME --bank {bank}");
+            let place = format!("--dir {dir} --listen ADDRESS --domain DOMAIN --bank {bank}");
             // Some share a cache and some do not, or no table would have to cross a cut.
             let number = usize::from(bank) * workers + i;
             let cache = format!("--cache-name m{} --memory-budget", number / 2);
             let cache = match load {
                 Load::Rust(Mix::Library) => format!("{cache} 8MiB --cache-dir DIR-cache"),
                 Load::Rust(Mix::SmallDisks) => format!("{cache} 400MiB --disk-budget {DISK_MB}MiB"),
+                Load::Rust(Mix::Gluttons) => {
+                    format!("{cache} 400MiB --task-memory {TASK_MEMORY_MB}MiB")
+                }
                 _ => format!("{cache} 400MiB"),
             };
             let flags = format!("{place} --slots {slots} --cores 2 {cache} {patient}");
@@ -446,7 +465,9 @@ impl Cluster {
                     "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
                 ),
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
-                Load::Python { .. } => format!("allback worker --python load.py {flags}"),
+                Load::Python { .. } => format!(
+                    "allback-check record {node} exec BIN/allback worker --python load.py {flags}"
+                ),
             };
             let worker = self.add(format!("worker-{bank}-{i}"), Role::Worker, bank, &line)?;
             let dir = with_dir(dir, &worker.disk()?.dir().to_string_lossy());
@@ -487,9 +508,13 @@ impl Cluster {
         let dir =
             node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
         let line = with_dir(line, &dir).replace("NAME", &node.name).replace("ADDRESS", &address(i));
+        let zone = format!("zone-{}", i % ZONES);
+        let line = line.replace("DOMAIN", if self.layout.zoned { &zone } else { &node.name });
         let bin = self.bin.display().to_string();
         let mut words = line.split_whitespace().map(|word| word.replace("BIN", &bin));
-        node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", &node.name);
+        // Under the worker's own name, the start of each Python process would pass for a restart.
+        let suffix = if role == Role::Worker { PROVER } else { "" };
+        node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", node.name.clone() + suffix);
         if self.layout.load == Load::Rust(Mix::Programs) {
             match role {
                 Role::Client => node.command.env("ALLBACK_JOIN", self.first_bank()),

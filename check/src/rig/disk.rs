@@ -134,6 +134,12 @@ impl Disk {
         names.filter(|name| name.starts_with("snapshot-") && !name.contains('.')).collect()
     }
 
+    /// Whether a replica has begun to write its state for `allback stop`.
+    pub fn has_portable_state(&self) -> bool {
+        let mut files = fs::read_dir(self.dir()).into_iter().flatten().flatten();
+        files.any(|file| file.file_name().to_string_lossy().contains("portable-state"))
+    }
+
     /// The tables of which it has a saved copy.
     pub fn copies(&self) -> BTreeSet<String> {
         let files = files_below(&self.dir().join("tables"));

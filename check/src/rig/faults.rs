@@ -6,11 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use super::cluster::{Cluster, Load, address};
+use super::cluster::{Cluster, Load, ZONES, address};
 use super::disk::Disk;
 use super::node::{Excuse, Role};
 use super::weather::Weather;
-use super::{cache, names, network};
+use super::{cache, names, network, operations};
 use crate::load::client::Mix;
 use crate::record::{self, Conduct, Entry, Reader, SECOND, Time, files_below};
 use crate::trouble::Trouble;
@@ -31,6 +31,24 @@ pub enum Fault {
     Replace(Who),
     /// SIGTERM.
     Drain(Who),
+    /// SIGTERM, and SIGKILL so much later. They lose their folders, unless they exit with an error.
+    Notice(Who, Ms),
+    /// Every worker in turn has 10 s of such notice, so many at once, with no rest in between.
+    Turnover(usize),
+    /// `allback stop`, and then a start of every replica and worker.
+    Stop,
+    /// The same, and these replicas are killed at the barrier.
+    StopAndKill(Who),
+    /// The same, and these replicas have been down for a second, so that they miss it.
+    StopWithout(Who),
+    /// A zone goes silent for good, which counts as healed. So much later, empty machines replace it.
+    LoseZone(usize, Ms),
+    /// Every task errs on these workers.
+    Sick(Who, Ms),
+    /// Every task errs everywhere, as if a service that they call were down.
+    ServiceDown(Ms),
+    /// Tasks take 30 times as long on these workers.
+    Sluggish(Who, Ms),
     /// SIGKILL, and every write that was not synced is lost, as is a replica's mark in shared memory.
     PowerLoss(Who),
     /// SIGSTOP, then SIGCONT.
@@ -154,6 +172,8 @@ pub enum Who {
     /// A worker whose disk has the largest pinned table.
     Keeper,
     AllWorkers,
+    /// A third of all workers, drawn at random.
+    Third,
     /// All workers but the bank's first.
     OtherWorkers,
     Leader,
@@ -226,6 +246,21 @@ impl Strike<'_> {
                 network::heal()
             }
             Fault::Drain(who) => self.hit(who, drain),
+            Fault::Notice(who, ms) => self.hit(who, |c, them| replace_workers(c, them, ms)),
+            Fault::Turnover(at_once) => {
+                let mut workers = self.cluster.all(Role::Worker);
+                self.cluster.rng.shuffle(&mut workers);
+                workers
+                    .chunks(at_once)
+                    .try_for_each(|them| self.record(them, |c| replace_workers(c, them, 10_000)))
+            }
+            Fault::Stop => self.stop(&[], &[]),
+            Fault::StopAndKill(who) => self.find(who).and_then(|them| self.stop(&[], &them)),
+            Fault::StopWithout(who) => self.find(who).and_then(|them| self.stop(&them, &[])),
+            Fault::LoseZone(zone, ms) => self.lose_zone(zone, ms),
+            Fault::Sick(who, ms) => self.ail(who, Trouble::Broken, ms),
+            Fault::ServiceDown(ms) => self.ail(Who::AllWorkers, Trouble::Broken, ms),
+            Fault::Sluggish(who, ms) => self.ail(who, Trouble::Crawling, ms),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
             Fault::Pause(who, ms) => self.pause(who, ms),
             Fault::Outage(ms) => self.pause(Who::BankNumber(self.cluster.banks - 1), ms),
@@ -290,10 +325,7 @@ impl Strike<'_> {
             Fault::AfterSnapshot(who) => self.after_snapshot(who),
             Fault::Rolling | Fault::RollingEmpty => self.rolling(),
             Fault::BrokenDisks(count) => self.broken_disks(count),
-            Fault::Storage(who, trouble, ms) => self.hit(who, |c, them| {
-                let nodes = Vec::from_iter(them.iter().map(|&i| c.nodes[i].name.clone()));
-                trouble.during(&nodes, || c.sleep(time(ms)))
-            }),
+            Fault::Storage(who, trouble, ms) => self.trouble(who, trouble, ms),
             Fault::Repaired(ms) => self.cluster.await_repair(time(ms), &[]).map(drop),
             Fault::Again(times, fault) => (0..times).try_for_each(|_| {
                 fault.inject(self.cluster).and_then(|()| self.cluster.sleep(SECOND / 2))
@@ -362,6 +394,42 @@ impl Strike<'_> {
                 Ok(())
             }
         }
+    }
+
+    fn trouble(&mut self, who: Who, trouble: Trouble, ms: Ms) -> Result<()> {
+        self.hit(who, |c, them| {
+            let nodes = Vec::from_iter(them.iter().map(|&i| c.nodes[i].name.clone()));
+            trouble.during(&nodes, || c.sleep(time(ms)))
+        })
+    }
+
+    fn ail(&mut self, who: Who, trouble: Trouble, ms: Ms) -> Result<()> {
+        self.trouble(who, trouble, ms).and_then(|()| self.cluster.await_no_bars())
+    }
+
+    fn stop(&mut self, absent: &[usize], victims: &[usize]) -> Result<()> {
+        self.hit(Who::Everything, |c, everything| {
+            if !absent.is_empty() {
+                c.kill(absent).and_then(|()| c.sleep(SECOND))?;
+            }
+            operations::stop(c, victims)?;
+            // An upgrade replaces the workers. Otherwise they wait, as in any outage.
+            if c.rng.bool() {
+                c.kill(&c.all(Role::Worker))?;
+            }
+            c.restart(everything)
+        })
+    }
+
+    fn lose_zone(&mut self, zone: usize, ms: Ms) -> Result<()> {
+        let mut them = [Role::Replica, Role::Worker].map(|role| self.cluster.all(role)).concat();
+        them.retain(|i| i % ZONES == zone);
+        self.record(&them, |c| start_cut(c, &them, Way::Both).and_then(|()| c.kill(&them)))?;
+        let c = &mut *self.cluster;
+        switch_off(c, &them).and_then(|()| disks(c, &them, Disk::empty))?;
+        c.sleep(time(ms)).and_then(|()| operations::note_spread(c, 1))?;
+        network::heal().and_then(|()| c.restart(&them))?;
+        c.sleep(time(ms)).and_then(|()| operations::note_spread(c, 0))
     }
 
     fn pause(&mut self, who: Who, ms: Ms) -> Result<()> {
@@ -646,6 +714,11 @@ impl Strike<'_> {
             Who::Workers(from, to) => workers[from..to].to_vec(),
             Who::Keeper => vec![c.keeper(&[])?],
             Who::AllWorkers => c.all(Role::Worker),
+            Who::Third => {
+                let mut all = c.all(Role::Worker);
+                c.rng.shuffle(&mut all);
+                all[..all.len() / 3].to_vec()
+            }
             Who::OtherWorkers => {
                 c.all(Role::Worker).into_iter().filter(|&i| i != workers[0]).collect()
             }
@@ -787,15 +860,24 @@ fn expect(holds: bool, otherwise: &str) {
 }
 
 fn drain(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
-    allow_exit(cluster, them, true);
-    signal(cluster, them, Signal::TERM)?;
-    if !cluster.wait(15 * SECOND, |c| them.iter().all(|&i| c.nodes[i].pid().is_none()))? {
-        record::write(Entry::Surprise {
-            what: "a node did not stop within 15 s of SIGTERM".into(),
-        });
+    let have_stopped = |c: &Cluster| them.iter().all(|&i| c.nodes[i].exit_code.is_some());
+    if cluster.nodes[them[0]].role == Role::Worker {
+        operations::give_notice(cluster, them, 15 * SECOND)?;
+    } else {
+        allow_exit(cluster, them, true);
+        signal(cluster, them, Signal::TERM)?;
+        cluster.wait(15 * SECOND, have_stopped)?;
     }
+    expect(have_stopped(cluster), "a node did not stop within 15 s of SIGTERM");
     allow_exit(cluster, them, false);
     cluster.kill(them).and_then(|()| cluster.restart(them))
+}
+
+fn replace_workers(cluster: &mut Cluster, them: &[usize], notice: Ms) -> Result<()> {
+    operations::give_notice(cluster, them, time(notice))?;
+    let mut lost = them.to_vec();
+    lost.retain(|&i| cluster.nodes[i].exit_code.is_none_or(|code| code == 0));
+    disks(cluster, &lost, Disk::empty).and_then(|()| cluster.restart(them))
 }
 
 fn power_loss(cluster: &mut Cluster, them: &[usize]) -> Result<()> {

@@ -10,6 +10,7 @@ mod faults;
 mod names;
 mod network;
 mod node;
+mod operations;
 pub mod scenarios;
 pub mod suite;
 mod weather;

@@ -1,6 +1,7 @@
 //! One process of a cluster, in its network namespace.
 
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -28,6 +29,8 @@ pub struct Node {
     pub bank: u16,
     pub disk: Option<Disk>,
     pub may_exit: Excuse,
+    /// How it has ended by itself since its last start. A signal counts as in a shell.
+    pub exit_code: Option<i32>,
     pub command: Command,
     log: PathBuf,
     /// The file in shared memory that lets a replica keep its vote, once it has been seen.
@@ -42,6 +45,8 @@ pub enum Excuse {
     /// An error which says that a file in its own folder is damaged.
     Damage,
     AnyError,
+    /// It was asked to go, and stays down. The judge is told how it ended.
+    Asked,
 }
 
 impl Excuse {
@@ -51,7 +56,7 @@ impl Excuse {
         match (self, code) {
             (Excuse::None, _) | (_, None | Some(101)) | (Excuse::Damage, Some(0)) => false,
             (Excuse::Damage, _) => last_words.contains("damaged") && dir.is_some_and(names_a_file),
-            (Excuse::AnyError, _) => true,
+            (Excuse::AnyError | Excuse::Asked, _) => true,
         }
     }
 }
@@ -77,6 +82,7 @@ impl Node {
             bank,
             disk,
             may_exit: Excuse::None,
+            exit_code: None,
             command,
             log,
             token: None,
@@ -111,6 +117,7 @@ impl Node {
             let log = File::options().create(true).append(true).open(&self.log)?;
             let command = self.command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             self.state = State::Running(command.spawn()?);
+            self.exit_code = None;
         }
         Ok(())
     }
@@ -155,7 +162,11 @@ impl Node {
                 let dir = self.disk.as_ref().map(Disk::dir);
                 let excused = self.may_exit.covers(status.code(), &how, dir);
                 record::write(Entry::Exited { node: self.name.clone(), how, excused });
-                self.state = State::Exited(record::now());
+                self.exit_code = status.code().or(status.signal().map(|signal| 128 + signal));
+                self.state = match self.may_exit {
+                    Excuse::Asked => State::Stopped,
+                    _ => State::Exited(record::now()),
+                };
             }
             State::Exited(at) if record::now() > *at + SECOND / 2 => self.start()?,
             _ => {}

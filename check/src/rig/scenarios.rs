@@ -9,6 +9,7 @@ use super::faults::Fault::{self, *};
 use super::faults::Harm::*;
 use super::faults::Who::*;
 use super::weather::Weather;
+use crate::load::WIDEST;
 use crate::load::client::Mix;
 use crate::load::pace::WITHOUT_NAMES_MS;
 use crate::record::{self, Entry, SECOND};
@@ -21,7 +22,7 @@ pub struct Scenario {
     faults: &'static [Fault],
 }
 
-/// The share that every test run includes. One after another, these take about four minutes.
+/// The share that every test run includes. One after another, these take about six minutes.
 #[rustfmt::skip]
 pub const QUICK: &[Scenario] = &[
     scenario("quick-last-moments", SHORT, 2, &[
@@ -42,6 +43,8 @@ pub const QUICK: &[Scenario] = &[
     ]),
     scenario("quick-loans", LOANS, 1, &[Datagrams(LOSSY, &Crash(Owner)), Split(Worker, AllBanks, 4_000)]),
     scenario("quick-nesting", NESTING, 1, &[RestartApart(2_000), LateSeat(2_000)]),
+    scenario("quick-stop-and-notice", mix(Mix::Hoard), 1, &[Stop, Turnover(3), StopAndKill(Leader), StopWithout(Follower)]),
+    scenario("quick-bad-tasks", mix(Mix::BadTasks), 1, &[ServiceDown(300), Crash(Leader), Sick(Worker, 6_000), Crash(Worker)]),
     scenario("quick-five", Layout { load: Load::Rust(Mix::Heavy), ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
 ];
 
@@ -50,6 +53,29 @@ pub const QUICK: &[Scenario] = &[
 pub const FULL: &[Scenario] = &[
     // On a busy machine it takes eight minutes to save a million tables.
     scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
+    scenario("zones-lost", Layout { zoned: true, ..FLEET }, 1, &[LoseZone(0, 25_000), LoseZone(1, 25_000), LoseZone(2, 25_000)]),
+    scenario("unwell-sick", FLEET, 1, &[Sick(Worker, 20_000), Again(5, &ServiceDown(300)), Crash(Leader), Sick(Third, 20_000)]),
+    scenario("unwell-slow", FLEET, 1, &[Sluggish(Worker, 20_000), Crash(Leader), Sluggish(Third, 20_000)]),
+    scenario("unwell-loans", LOANS, 1, &[Datagrams(LOSSY, &Sick(Owner, 10_000)), ServiceDown(300), Sluggish(Worker, 15_000)]),
+    scenario("stop-everything", mix(Mix::Hoard), 3, STOPS),
+    scenario("stop-goals", Layout { banks: 3, workers: 3, ..GOALS }, 1, STOPS),
+    scenario("stop-nesting", NESTING, 1, STOPS),
+    scenario("stop-bounds", BOUNDS, 1, STOPS),
+    scenario("stop-frontier", mix(Mix::Frontier), 1, STOPS_ON_DISK),
+    scenario("stop-seen-keys", mix(Mix::Marks), 1, STOPS_ON_DISK),
+    scenario("notice-third", FLEET, 8, &[Notice(Third, 10_000)]),
+    scenario("notice-turnover", FLEET, 1, &[Turnover(1), Turnover(3), Crash(Leader), Turnover(4), Turnover(6)]),
+    // Nobody is left to take their copies, so they must not say that their folders can go.
+    scenario("notice-everyone", mix(Mix::Hoard), 1, &[Notice(AllWorkers, 40_000)]),
+    // No client is killed, since one that restarts would not mend its parked tasks.
+    scenario("bad-tasks", mix(Mix::BadTasks), 1, &[
+        Calm(5_000), Crash(Worker), At(0, &Crash(Leader)), Crash(AllWorkers), Pause(Worker, 4_000), Stop,
+        Split(Bank, OtherBanks, 4_000), Drain(Worker), PowerLoss(AllBanks), At(0, &Disk(Leader, Empty)),
+    ]),
+    scenario("resources-slots", Layout { slots: WIDEST as usize, ..mix(Mix::Wide) }, 1, PROCESSES),
+    scenario("resources-memory", Layout { slots: 8, ..mix(Mix::Gluttons) }, 1, &[
+        Calm(25_000), Crash(Leader), Calm(5_000), Crash(Worker), Calm(10_000),
+    ]),
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
@@ -341,6 +367,14 @@ const ON_DISK: &[Fault] = &[
 ];
 
 #[rustfmt::skip]
+const STOPS: &[Fault] = &[
+    Stop, StopAndKill(Leader), StopWithout(Follower), Crash(Leader), StopAndKill(Follower), StopWithout(Leader),
+    StopAndKill(Bank),
+];
+const STOPS_ON_DISK: &[Fault] =
+    &[OnDisk(&Stop), OnDisk(&StopAndKill(Leader)), OnDisk(&StopWithout(Follower))];
+
+#[rustfmt::skip]
 const WEATHER: &[Fault] = &[
     Datagrams(LOSSY, &Crash(Worker)), Datagrams(LATE, &Split(Worker, AllBanks, 4_000)), Datagrams(VERY_LATE, &Calm(2_000)),
 ];
@@ -363,6 +397,7 @@ const USUAL: Layout = Layout {
     slots: 64,
     load: Load::Rust(Mix::Everything),
     false_clocks: false,
+    zoned: false,
 };
 const SHORT: Layout = Layout { load: Load::Rust(Mix::Short), ..USUAL };
 const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
@@ -379,6 +414,7 @@ const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
 const GOALS: Layout = mix(Mix::Goals);
 const BOUNDS: Layout = mix(Mix::Bounds);
 const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
+const FLEET: Layout = Layout { workers: 6, ..mix(Mix::Hoard) };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn mix(mix: Mix) -> Layout {
