@@ -39,6 +39,7 @@ One run each, by `how_long_a_whole_fleet_takes_to_hand_over`.
 Large tables take 1.4 to 1.5 times a plain copy. Small ones are far from it, at 13,000 copies a second. Home orders repairs once in 50 ms, and a disk took part in 8 at once: by that arithmetic the last row would
 have taken one to two minutes. A disk now takes 256 while a worker waits, and more for tables that have fewer copies, which go first. To move whole packs would be quicker still, but is a second mechanism.
 
+The replacement at the top of this page, with Python workers, now loses none of its 200 tables. Each three leave in 0.7 to 1.0 s, and all twelve at once in 1.9 s.
 `bench weather`, over its bound: `churn` hung, and takes 1.09 and 1.10 (seeds 2 and 3). `notice` took 1.10, and takes 1.07.
 
 ## What went wrong
