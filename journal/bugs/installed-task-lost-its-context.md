@@ -2,14 +2,14 @@
 
 **Found by** a tester of the clients. A job computed with 28 digits, but with 50 in the client or if it was shipped. A worker imports on its main thread and runs tasks on others, where every `ContextVar` was unset.
 
-Each of those threads now begins with the values that the imports have left, each as a copy of its own.
+Each of those threads was made to begin with the values that the imports have left, each as a copy of its own.
 
 The first fix copied only `decimal`'s context. A tester of it found that a worker's slots then shared any other value: with four slots, 11 of 12 tasks computed with another's `gmpy2` precision.
-Now all are copied deeply, but for what a module has under a name.
+Then all were copied deeply, but for what a module has under a name.
 
-**Tests.** `test_a_task_has_the_context_that_its_import_has_set` and `test_threads_do_not_share_what_an_import_has_put_in_a_context`.
+**Test.** `test_a_task_runs_on_the_thread_that_has_imported_it`.
 
-**Still open.** What an import puts in a `threading.local` is not seen by tasks: `known/programs/import_fills_a_thread_local.sh`. A module that a task imports late sets a `ContextVar` for that thread only. A value that cannot be copied, such as a connection, stays unset, as all once did. No fix was built for those two.
+That left out a `threading.local`, a late import, and any value that cannot be copied. **The copying is gone:** tasks now run [on the thread that imports them](../jobs-process.md).
 
 **Tried, and not kept,** for the `threading.local`. Each thread for tasks began with what the importing thread had in those that are globals of the user's modules. The script then saw 50. Each of three rules for what to copy broke a job that is right without it:
 

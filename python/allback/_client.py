@@ -218,8 +218,8 @@ class Client(Tables):
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
             program = _shipping.gather(task, named, folder, self._data, may_repeat)
-            type, tables = self._native.ship(*program, _pickling.word(task.name), list(tables))
-            return type, arguments, tables, task._priority, task._key
+            type, tables = self._native.ship(*program, task.name, list(tables))
+            return type, arguments, tables, task._priority, task._key, task._slots
         type = task._type_now()
         if task._is_defined:
             arguments += _unshipped.prove(task, named)
@@ -231,10 +231,10 @@ class Client(Tables):
                 raise AllbackError(
                     f"each worker has other code for {task.name}. {_unshipped.RESTART}"
                 )
-        return type, arguments, tables, task._priority, task._key
+        return type, arguments, tables, task._priority, task._key, task._slots
 
     def _can_run(self, type: tuple[str, str]) -> bool:
-        return self._native.can_run((type, b"", (), 0, None))
+        return self._native.can_run((type, b"", (), 0, None, 1))
 
     def _hashes(self) -> KeptHashes:
         is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"

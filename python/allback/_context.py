@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 # A forked child has a copy of its task's context, and what it did to that would be lost.
 process = object()
 os.register_at_fork(after_in_child=lambda: globals().update(process=object()))
+_kept: dict[Any, Any] = {}
 
 
 class _Scope:
@@ -96,6 +97,13 @@ class Context(Tables):
         if not seconds >= 0:
             raise ValueError(f"{seconds} is not a number of seconds")
         self._native.limit(seconds, call(instead, args, kwargs, self._proof))
+
+    def excuse(self) -> None:
+        """Says that this machine is at fault if the run raises, as when it lacks the solver.
+
+        The error then does not count toward failing the job, and the task runs again.
+        """
+        self._native.excuse()
 
     def wait_for(
         self, statement: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -196,21 +204,23 @@ class Context(Tables):
 
     @property
     def kept(self) -> dict[Any, Any]:
-        """What this worker's tasks keep between them.
+        """What this process's tasks keep between them.
 
         It is a cache, and no part of what counts exactly once. A run that fails leaves its changes
         here and the next run sees them, so never skip work because it is marked here as seen.
         The safe way is `spawn_once`.
-
-        Table references belong here and not in a global: this starts afresh when the worker is
-        fenced, which is when they become void.
         """
-        return self._native.kept()
+        return _kept
 
     @property
     def depth(self) -> int:
         """How many ancestors this task has."""
-        return self._native.depth()
+        return self._native.depth
+
+    @property
+    def slots(self) -> int:
+        """How many slots this task has, and so how many cores it may keep busy."""
+        return self._native.slots
 
     @property
     def worker(self) -> str:

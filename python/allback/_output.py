@@ -5,9 +5,10 @@ from __future__ import annotations
 import io
 import os
 import re
+import select
+import stat
 import sys
 import threading
-from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 # These name the descriptors of a `LocalCluster`'s own program, which its workers inherit.
 STDOUT, STDERR = "ALLBACK_PYTHON_STDOUT", "ALLBACK_PYTHON_STDERR"
 LONGEST_LINE = 1 << 16
+# How long a line waits for whoever reads a `LocalCluster`'s output.
+PATIENCE_MS = 1000
 CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 # Each thread's start of a line. Only whole ones are written, so that those of two tasks do not mix.
@@ -33,15 +36,13 @@ def indented(text: str) -> str:
     return printable(text).replace("\n  ", "\n").replace("\n", "\n  ")
 
 
-def capture(log: Callable[[str], None] | None = None) -> None:
-    """Replaces `sys.stdout` and `sys.stderr`. Their lines go to `log` as well."""
-    stdout, stderr = [1], [2]
-    if STDOUT in os.environ:
-        # The worker's own log is kept, so it gets a copy.
-        stdout, stderr = [int(os.environ[STDOUT]), 2], [int(os.environ[STDERR]), 2]
+def capture() -> None:
+    """Replaces `sys.stdout` and `sys.stderr`."""
     sys.stdout, sys.stderr = (
-        io.TextIOWrapper(_Lines(to, log), "utf-8", "backslashreplace", write_through=True)
-        for to in (stdout, stderr)
+        io.TextIOWrapper(
+            _Lines(own, os.getenv(name)), "utf-8", "backslashreplace", write_through=True
+        )
+        for own, name in [(1, STDOUT), (2, STDERR)]
     )
 
 
@@ -52,17 +53,38 @@ def end_lines() -> None:
             stream.write(b"\n")
 
 
+class _Screen:
+    """Where a `LocalCluster`'s program prints. While nobody reads that, lines go only to the logs."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = self._own = descriptor
+        self._patience_ms = PATIENCE_MS
+        with suppress(OSError):
+            if stat.S_ISFIFO(os.fstat(descriptor).st_mode) or os.isatty(descriptor):
+                # Another task may take the room first. It is opened anew, since the program's must block.
+                flags = os.O_WRONLY | os.O_NONBLOCK | os.O_NOCTTY
+                self._own = os.open(f"/proc/self/fd/{descriptor}", flags)
+
+    def show(self, lines: bytes) -> None:
+        room, rest = select.poll(), memoryview(lines)
+        room.register(self._own, select.POLLOUT)
+        while rest and room.poll(self._patience_ms):
+            with suppress(BlockingIOError):
+                rest = rest[os.write(self._own, rest[: select.PIPE_BUF]) :]
+        self._patience_ms = 0 if rest else PATIENCE_MS
+
+
 class _Lines(io.RawIOBase):
     name = "<output>"
 
-    def __init__(self, descriptors: list[int], log: Callable[[str], None] | None) -> None:
-        self._descriptors, self._log = descriptors, log
+    def __init__(self, descriptor: int, screen: str | None) -> None:
+        self._descriptor, self._screen = descriptor, _Screen(int(screen)) if screen else None
 
     def writable(self) -> bool:
         return True
 
     def fileno(self) -> int:
-        return self._descriptors[0]
+        return self._screen.descriptor if self._screen else self._descriptor
 
     def write(self, data: ReadableBuffer, /) -> int:
         key, new = (self, threading.get_ident()), bytes(data)
@@ -71,10 +93,10 @@ class _Lines(io.RawIOBase):
         if rest := text[end:]:
             unfinished[key] = rest
         if lines := text[:end]:
-            for descriptor in self._descriptors:
-                # A full disk or a closed terminal is no reason for a task to fail.
-                with suppress(OSError), open(descriptor, "wb", closefd=False) as file:
-                    file.write(lines)
-            if self._log:
-                self._log(lines.decode(errors="replace"))
+            # A full disk or a closed terminal is no reason for a task to fail.
+            with suppress(OSError), open(self._descriptor, "wb", closefd=False) as log:
+                log.write(lines)
+            if self._screen:
+                with suppress(OSError):
+                    self._screen.show(lines)
         return len(new)

@@ -8,11 +8,8 @@ import copyreg
 import functools
 import hashlib
 import io
-import json
-import math
 import pickle
 import pickletools
-import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, ClassVar
@@ -86,69 +83,6 @@ def loads(data: bytes, tables: Sequence[TableRef], main: str | None = None) -> A
     unpickler = _Unpickler(io.BytesIO(data))
     unpickler.tables, unpickler.main = tables, main
     return unpickler.load()
-
-
-@functools.lru_cache(1024)
-def word(text: str) -> str:
-    """Escapes what has a meaning in a prover's line."""
-    return re.sub(r"[\x00-\x20:@]", lambda it: f"\x1b{ord(it[0]):02x}", text)
-
-
-def to_line(data: bytes) -> bytes:
-    """A prover's arguments must have no newline."""
-    return data.replace(b"\x1b", b"\x1b1b").replace(b"\n", b"\x1b0a")
-
-
-def from_line(line: bytes) -> bytes:
-    return line.replace(b"\x1b0a", b"\n").replace(b"\x1b1b", b"\x1b")
-
-
-def key(data: bytes) -> str:
-    """A tag or a statement as a word that stands for just these bytes."""
-    return re.sub(rb"[^!-9;-~]", lambda it: b"\x1b%02x" % it[0][0], data).decode() or "\x1b"
-
-
-def from_prover(text: bytes, is_pickle: bool, tables: Sequence[TableRef]) -> Any:
-    """A result in a prover's line. Only the worker says what is a pickle: no JSON ever is."""
-    if is_pickle:
-        return loads(from_line(text), tables)
-    return {"value": json.loads(text), "tables": tables} if tables else json.loads(text)
-
-
-def is_plain(value: Any) -> bool:
-    """Whether JSON gives it back exactly as it is. Deeper data may be cyclic.
-
-    It must also fit in a result: a part that is shared is written out each time.
-    """
-    unread, room = [(value, 32)], MAX_PAYLOAD_BYTES
-    while unread:
-        value, depth = unread.pop()
-        room -= 1 + (len(value) if type(value) is str else 0)
-        if room < len(unread) or not _is_plain_itself(value):
-            return False
-        if type(value) in (list, dict):
-            if not depth:
-                return False
-            parts = value if type(value) is list else [*value, *value.values()]
-            unread += ((part, depth - 1) for part in parts)
-    return True
-
-
-def _is_plain_itself(value: Any) -> bool:
-    kind = type(value)
-    if kind is dict:
-        # With those keys, it could be mistaken for a result that is pickled or refers to tables.
-        has_plain_keys = all(type(key) is str and key not in ("tables", "$pickle") for key in value)
-        # With these, it would be refused as a table reference that was read as plain data.
-        is_mention = value.keys() == {"table_index", "len", "nesting"}
-        return has_plain_keys and not is_mention
-    if kind is list:
-        return True
-    if kind is str:
-        return bool(value.isascii() or value == value.encode(errors="ignore").decode())
-    if kind is int:
-        return bool(-(2**63) <= value < 2**64)
-    return math.isfinite(value) if kind is float else value is None or kind is bool
 
 
 def table(index: int) -> TableRef:

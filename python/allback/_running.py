@@ -1,6 +1,9 @@
-"""Runs one task, in a worker or in a shipped program's prover."""
+"""Runs tasks in a process that a worker has started."""
 
+import faulthandler
+import gc
 import json
+import os
 import posix
 import reprlib
 import sys
@@ -8,7 +11,7 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _job, _native, _output, _pickling, _unshipped
+from . import _context, _job, _native, _output, _pickling, _threads, _unshipped
 from ._context import Context
 from ._task import TASKS
 
@@ -20,12 +23,28 @@ _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = 100
 
 
+def connect() -> None:
+    """Joins the worker. It comes before any of the user's code is imported."""
+    _native.connect()
+    # The worker reads only standard error from now on.
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    os.dup2(2, 1)
+    faulthandler.enable()
+    _output.capture()
+    _threads.follow_starts()
+
+
+def serve(types: list[tuple[str, str]]) -> None:
+    """Runs the tasks of these names and shapes, until the worker ends this process."""
+    gc.freeze()
+    _native.serve(types, run)
+
+
 def run(
     native: _native.Context,
     name: str,
     arguments: bytes,
     tables: Sequence[_native.TableRef],
-    context: type[Context] = Context,
 ) -> str | None:
     """Returns its traceback if it fails."""
     # No JSON begins as a pickle does.
@@ -38,7 +57,7 @@ def run(
             args, kwargs, *_ = (
                 _pickling.loads(arguments, tables, script) if is_pickle else from_json(arguments)
             )
-            cx = context(native, proof)
+            cx = Context(native, proof)
             result = TASKS[name].function(cx, *args, **kwargs)
             if process is not _context.process:
                 end_child(SystemExit())

@@ -30,8 +30,8 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# A task's name and shape, its arguments, the tables in them, its priority and its key.
-Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None]
+# A task's name and shape, its arguments, the tables in them, its priority, its key and its slots.
+Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None, int]
 # A call. The continuation of a scope has the members of that, and a goal its role, if any, and key.
 Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
@@ -124,17 +124,22 @@ class Task(Generic[P]):
         self.version = version
         self._priority: float = 0
         self._key: int | None = None
+        self._slots = 1
         self._is_defined = False
         self._module = function.__module__
 
-    def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
+    def options(
+        self, *, priority: float = 0, key: int | str | bytes | None = None, slots: int = 1
+    ) -> Task[P]:
         """The same task, to be spawned with these options.
 
         Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
-        keys go to the same worker, unless that one is gone or swamped.
+        keys go to the same worker, unless that one is gone or swamped. A task that keeps several
+        cores busy should take as many `slots`.
         """
         other = copy.copy(self)
         other._priority, other._key = priority, None if key is None else _number(key)
+        other._slots = slots
         return other
 
     def _replaces(self, old: Task[...]) -> bool:
@@ -161,7 +166,7 @@ class Task(Generic[P]):
             raise AllbackError(
                 f"another task called {self.name} has been made since this one: use task(name=...)"
             )
-        return newest.options(priority=self._priority, key=self._key)
+        return newest.options(priority=self._priority, key=self._key, slots=self._slots)
 
     def _redefines(self, old: Task[...]) -> bool:
         """In a notebook: whether a new `def` has put it in the place of `old`.
@@ -184,7 +189,7 @@ class Task(Generic[P]):
         return other
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _find, (self.name, self._priority, self._key)
+        return _find, (self.name, self._priority, self._key, self._slots)
 
     def __repr__(self) -> str:
         return f"<task {self.name}>"
@@ -212,7 +217,7 @@ def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: 
         checked(task)
         raise
     arguments, tables = _pickling.dumps((args, kwargs))
-    return type, arguments + proof, tables, priority, key
+    return type, arguments + proof, tables, priority, key, task._slots
 
 
 def checked(task: Task[P]) -> Task[P]:
@@ -225,10 +230,10 @@ def checked(task: Task[P]) -> Task[P]:
     raise TypeError(f"expected a task, and then its arguments, not {task!r}")
 
 
-def _find(name: str, priority: float, key: int | None) -> Task[...]:
+def _find(name: str, priority: float, key: int | None, slots: int = 1) -> Task[...]:
     if name not in TASKS:
         raise AllbackError(f"there is no task called {name} here: import its module")
-    return TASKS[name].options(priority=priority, key=key)
+    return TASKS[name].options(priority=priority, key=key, slots=slots)
 
 
 def goal_key(key: GoalKey) -> bytes:

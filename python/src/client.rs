@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::{ClientOptions, Error, JobId, Unread};
+use allback_prover::python::wire::Output;
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
 use pyo3::prelude::*;
@@ -16,10 +17,11 @@ use serde::Serialize;
 
 use crate::error::{AllbackError, raise};
 use crate::exit;
-use crate::output::{Output, Score};
+use crate::output::{Score, decode_own};
 use crate::program::{Program, refuse};
-use crate::table::{self, Given, TableRef, Writer};
+use crate::table::{self, TableRef};
 use crate::task::Call;
+use crate::writer::{Given, Writer};
 
 /// Empty once it is closed. Statuses reach Python as JSON.
 #[pyclass(frozen, module = "allback._native")]
@@ -105,7 +107,7 @@ impl Client {
         keeps_lemmas: bool,
         number: u64,
     ) -> PyResult<Job> {
-        let task = call.into_task();
+        let task = call.into_task()?;
         self.call(py, move |it| {
             Ok(Job(it.submit_in_call(&name, &task, keeps_lemmas, number)?.id()))
         })
@@ -116,7 +118,7 @@ impl Client {
     }
 
     fn can_run(&self, py: Python, call: Call) -> PyResult<bool> {
-        let task = call.into_task();
+        let task = call.into_task()?;
         self.call(py, move |client| client.can_run(&task))
     }
 
@@ -132,7 +134,7 @@ impl Client {
         let put =
             move |client: &allback::Client| Ok(program.0.lock().put_as(client, digest.into()));
         let shipped = self.call(py, put)?.map_err(refuse)?;
-        let task = shipped.first_task(name, Vec::new(), table::unwrap(tables));
+        let task = shipped.first_task(name, Vec::new(), table::unwrap(&tables)?);
         Ok(((task.name, task.shape), table::wrap(task.tables)))
     }
 
@@ -155,11 +157,14 @@ impl Client {
     }
 
     fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = given.with(py, inner)?;
+        let inner = table::unwrap(&inner)?;
+        // First, so that a writer is not used up if they are too many.
+        allback::TableRef::check_count(&inner).map_err(raise)?;
+        let bytes = given.into_bytes(py)?;
         let put = move |client: &allback::Client| {
             if inner.is_empty() { client.put(bytes) } else { client.put_with(bytes, &inner) }
         };
-        self.call(py, put).map(TableRef)
+        self.call(py, put).map(TableRef::from)
     }
 
     fn writer(&self, py: Python) -> PyResult<Writer> {
@@ -167,12 +172,12 @@ impl Client {
     }
 
     fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {
-        let cleanup = cleanup.into_task();
-        self.call(py, move |client| client.put_object(location, &cleanup)).map(TableRef)
+        let cleanup = cleanup.into_task()?;
+        self.call(py, move |client| client.put_object(location, &cleanup)).map(TableRef::from)
     }
 
     fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
-        self.call(py, move |client| client.references(&table.0)).map(table::wrap)
+        self.call(py, move |client| client.references(table.own()?)).map(table::wrap)
     }
 
     fn fences(&self, py: Python) -> PyResult<u64> {
@@ -180,7 +185,7 @@ impl Client {
     }
 
     fn likeness(&self, py: Python, table: TableRef) -> PyResult<Option<[u8; 16]>> {
-        self.call(py, move |client| client.likeness(&table.0))
+        self.call(py, move |client| client.likeness(table.own()?))
     }
 
     fn read_nested<'py>(
@@ -188,7 +193,7 @@ impl Client {
         py: Python<'py>,
         table: TableRef,
     ) -> PyResult<Vec<(Bound<'py, PyBytes>, Vec<usize>)>> {
-        let tables = self.call(py, move |client| client.read_nested(&table.0))?;
+        let tables = self.call(py, move |client| client.read_nested(table.own()?))?;
         Ok(tables.into_iter().map(|it| (PyBytes::new(py, &it.bytes), it.references)).collect())
     }
 
@@ -199,15 +204,15 @@ impl Client {
         start: u64,
         stop: u64,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &self.fetch(py, move |client| client.read(&table.0, start..stop))?))
+        Ok(PyBytes::new(py, &self.fetch(py, move |client| client.read(table.own()?, start..stop))?))
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
-        table::view(py, self.fetch(py, move |client| client.map(&table.0))?)
+        crate::view::of_own(py, self.fetch(py, move |client| client.map(table.own()?))?)
     }
 
     fn pin(&self, py: Python, name: String, table: TableRef) -> PyResult<()> {
-        self.call(py, move |client| client.pin(&name, &table.0))
+        self.call(py, move |client| client.pin(&name, table.own()?))
     }
 
     fn unpin(&self, py: Python, name: String) -> PyResult<()> {
@@ -215,7 +220,7 @@ impl Client {
     }
 
     fn pinned(&self, py: Python, name: String) -> PyResult<TableRef> {
-        self.call(py, move |client| client.pinned(&name)).map(TableRef)
+        self.call(py, move |client| client.pinned(&name)).map(TableRef::from)
     }
 
     fn job_status(&self, py: Python, job: Job) -> PyResult<String> {
@@ -256,7 +261,7 @@ impl Client {
         name: String,
     ) -> PyResult<Option<(Score, Bound<'py, PyAny>)>> {
         let best = self.call(py, move |client| client.job_with_id(job.0)?.best::<Output>(&name))?;
-        best.map(|best| Ok((Score(best.value), best.result.decode(py)?))).transpose()
+        best.map(|best| Ok((Score(best.value), decode_own(py, best.result)?))).transpose()
     }
 
     /// The lemma of `key` if there is one, or else all that the job has once it has ended.
@@ -271,7 +276,7 @@ impl Client {
             key.map_or_else(|| job.lemmas().collect(), |key| job.lemma(key).map(Vec::from_iter))
         })?;
         let decode = |results: Vec<Output>| {
-            results.into_iter().map(|it| it.decode(py)).collect::<PyResult<_>>()
+            results.into_iter().map(|it| decode_own(py, it)).collect::<PyResult<_>>()
         };
         lemmas.into_iter().map(|it| Ok((decode(it.results)?, it.is_provisional))).collect()
     }
@@ -307,7 +312,8 @@ impl Results {
             output if output.has_tables() => self.client.call(py, move |_| output.read()),
             output => output.read::<Output>().map_err(raise),
         };
-        read.and_then(|it| it.decode(py)).inspect_err(|_| *self.undecoded.lock() = Some(output))
+        read.and_then(|it| decode_own(py, it))
+            .inspect_err(|_| *self.undecoded.lock() = Some(output))
     }
 }
 

@@ -1,169 +1,117 @@
-//! Lends a task's `Context` to Python, which may hold on to the loan for ever.
+//! A task's calls, each of which its worker makes on the real `Context`.
 
-use std::ptr::NonNull;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
-use parking_lot::Mutex;
+use allback_prover::python::wire::{Body, Closing, Method, Table};
 use pyo3::prelude::*;
-use pyo3::sync::OnceLockExt;
-use pyo3::types::{PyBytes, PyDict, PyMemoryView};
+use pyo3::types::{PyBytes, PyMemoryView};
+use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
 
-use crate::error::{AllbackError, raise};
-use crate::output::{Output, Score};
-use crate::table::{self, Given, PendingTable, TableRef, Writer};
-use crate::task::{Call, Child};
+use crate::error::raise;
+use crate::link::{Held, Link, Turn};
+use crate::output::{self, Score};
+use crate::table::{self, TableRef};
+use crate::task::{self, Call};
+use crate::view;
+use crate::writer::{Given, PendingTable, Writer};
+
+/// A child or a result of more may be refused for its size. That call waits, so that the task can catch the error.
+const SURELY_FITS_BYTES: usize = allback::MAX_PAYLOAD_BYTES / 2;
 
 #[pyclass(frozen, module = "allback._native")]
-pub(crate) struct Context(Mutex<Option<Loan>>);
-
-struct Loan(NonNull<allback::Context>);
-
-// SAFETY: it stands for a `&mut allback::Context`, which is `Send`.
-unsafe impl Send for Loan where allback::Context: Send {}
-
-impl Context {
-    /// Lends `cx` for the time of `work`.
-    pub fn lend<'py, R>(
-        py: Python<'py>,
-        cx: &mut allback::Context,
-        work: impl FnOnce(&Bound<'py, Context>) -> PyResult<R>,
-    ) -> PyResult<R> {
-        struct Recall<'py>(Bound<'py, Context>);
-        impl Drop for Recall<'_> {
-            fn drop(&mut self) {
-                self.0.get().with_loan(self.0.py(), |loan| *loan = None);
-            }
-        }
-        let lent = Recall(Bound::new(py, Context(Mutex::new(Some(Loan(cx.into())))))?);
-        work(&lent.0)
-    }
-
-    /// No thread waits for the lock while it is attached, and none attaches while it has the lock.
-    fn with_loan<R: Send>(
-        &self,
-        py: Python,
-        work: impl FnOnce(&mut Option<Loan>) -> R + Send,
-    ) -> R {
-        match self.0.try_lock() {
-            Some(mut loan) => work(&mut loan),
-            None => py.detach(|| work(&mut self.0.lock())),
-        }
-    }
-
-    /// For calls that return at once.
-    fn with<R: Send>(
-        &self,
-        py: Python,
-        work: impl FnOnce(&mut allback::Context) -> Result<R, Error> + Send,
-    ) -> PyResult<R> {
-        self.with_loan(py, |loan| draw_on(loan, work))
-    }
-
-    /// For calls that add children of up to so many `bytes`. They seldom wait, and letting other threads run each time would be slow.
-    fn spawning(
-        &self,
-        py: Python,
-        bytes: usize,
-        work: impl FnOnce(&mut allback::Context) -> Result<(), Error> + Send,
-    ) -> PyResult<()> {
-        match self.with(py, |cx| Ok(cx.spawn_may_wait(bytes)))? {
-            true => self.wait(py, work),
-            false => self.with(py, work),
-        }
-    }
-
-    /// For calls that wait, during which other Python threads run.
-    fn wait<R: Send>(
-        &self,
-        py: Python,
-        work: impl FnOnce(&mut allback::Context) -> Result<R, Error> + Send,
-    ) -> PyResult<R> {
-        py.detach(|| draw_on(&mut self.0.lock(), work))
-    }
+pub(crate) struct Context {
+    pub turn: Turn,
+    #[pyo3(get)]
+    pub depth: u32,
+    #[pyo3(get)]
+    pub slots: u32,
 }
 
-fn draw_on<R>(
-    loan: &mut Option<Loan>,
-    work: impl FnOnce(&mut allback::Context) -> Result<R, Error>,
-) -> PyResult<R> {
-    let loan =
-        loan.as_mut().ok_or_else(|| AllbackError::new_err("this context's task has ended"))?;
-    // SAFETY: `lend` has the context borrowed until it has emptied the loan, under the same lock
-    // that makes this use exclusive.
-    work(unsafe { loan.0.as_mut() }).map_err(raise)
+impl Context {
+    pub fn ask<T: DeserializeOwned>(&self, py: Python, method: Method) -> PyResult<T> {
+        Link::get()?.ask(py, self.turn, method)
+    }
+
+    fn tell(&self, py: Python, method: Method) -> PyResult<()> {
+        Link::get()?.tell(py, self.turn, method)
+    }
+
+    fn hand_in(&self, py: Python, method: Method, most_bytes: usize) -> PyResult<()> {
+        if most_bytes <= SURELY_FITS_BYTES { self.tell(py, method) } else { self.ask(py, method) }
+    }
 }
 
 #[pymethods]
 impl Context {
     fn spawn(&self, child: &Bound<PyAny>) -> PyResult<()> {
-        let (py, child) = (child.py(), Child::extract(child, 0)?);
-        self.spawning(py, child.most_bytes, |cx| child.spawn(cx))
+        let mut most_bytes = 0;
+        let method = Method::Spawn(task::child(child, 0, &mut most_bytes)?);
+        self.hand_in(child.py(), method, most_bytes)
     }
 
     fn limit(&self, py: Python, seconds: f64, instead: Call) -> PyResult<()> {
         let time = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
-        let (place, instead) = (instead.place(), instead.into_task());
-        self.spawning(py, 0, |cx| cx.limit_at(time, place, &instead))
+        self.ask(py, Method::Limit(time, instead.for_worker()?))
+    }
+
+    fn excuse(&self, py: Python) -> PyResult<()> {
+        self.tell(py, Method::Excuse)
     }
 
     fn cancel_scope(&self, py: Python) -> PyResult<()> {
-        self.with(py, |cx| cx.cancel_scope())
+        self.ask(py, Method::CancelScope)
     }
 
     fn results<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        let outputs = self.with(py, |cx| cx.results::<Output>())?;
-        outputs.into_iter().map(|output| output.decode(py)).collect()
+        let results: Vec<(Body, Vec<Table>)> = self.ask(py, Method::Results)?;
+        // All tables are taken first, or those after a result that cannot be read would never be released.
+        let results = Vec::from_iter(results.into_iter().map(|it| (it.0, table::wrap(it.1))));
+        results.into_iter().map(|(body, tables)| output::decode(py, body, tables)).collect()
     }
 
     fn scope_was_cancelled(&self, py: Python) -> PyResult<bool> {
-        self.with(py, |cx| Ok(cx.scope_was_cancelled()))
+        Ok(self.ask::<Closing>(py, Method::Closing)?.was_cancelled)
     }
 
     fn unresolved(&self, py: Python) -> PyResult<u32> {
-        self.with(py, |cx| Ok(cx.unresolved()))
+        Ok(self.ask::<Closing>(py, Method::Closing)?.unresolved)
     }
 
     fn is_provisional(&self, py: Python) -> PyResult<bool> {
-        self.with(py, |cx| Ok(cx.is_provisional()))
+        Ok(self.ask::<Closing>(py, Method::Closing)?.is_provisional)
     }
 
     fn flush(&self, py: Python, name: u64) -> PyResult<()> {
-        self.wait(py, |cx| cx.flush(name))
+        self.ask(py, Method::Flush(name))
     }
 
     fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = given.with(py, inner)?;
-        self.wait(
-            py,
-            |cx| if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, &inner) },
-        )
-        .map(TableRef)
+        let numbers = table::numbers(&inner)?;
+        given.put::<Table>(py, self, |given| Method::Put(given, numbers)).map(TableRef::from)
     }
 
     fn start_put(&self, py: Python, given: Given) -> PyResult<PendingTable> {
-        let bytes = given.into_bytes(py)?;
-        self.wait(py, |cx| cx.start_put(bytes)).map(PendingTable::new)
+        given.put(py, self, Method::StartPut).map(Held).map(PendingTable)
     }
 
     fn finish_put(&self, py: Python, pending: &PendingTable) -> PyResult<TableRef> {
-        let pending = pending.take()?;
-        self.wait(py, |cx| cx.finish_put(pending)).map(TableRef)
+        self.ask::<Table>(py, Method::FinishPut(pending.0.0)).map(TableRef::from)
     }
 
-    fn writer(&self, py: Python) -> PyResult<Writer> {
-        self.with(py, |cx| Ok(cx.writer())).map(Writer::new)
+    pub fn writer(&self, py: Python) -> PyResult<Writer> {
+        self.ask(py, Method::Writer).map(Held).map(Writer::in_worker)
     }
 
     fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {
-        let cleanup = cleanup.into_task();
-        self.wait(py, |cx| cx.put_object(location, &cleanup)).map(TableRef)
+        let method = Method::PutObject(location, cleanup.for_worker()?);
+        self.ask::<Table>(py, method).map(TableRef::from)
     }
 
     fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
-        self.wait(py, |cx| cx.references(&table.0)).map(table::wrap)
+        self.ask::<Vec<Table>>(py, Method::References(table.number()?)).map(table::wrap)
     }
 
     fn read<'py>(
@@ -173,66 +121,56 @@ impl Context {
         start: u64,
         stop: u64,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &self.wait(py, |cx| cx.read(&table.0, start..stop))?))
+        let bytes: ByteBuf = self.ask(py, Method::Read(table.number()?, start..stop))?;
+        Ok(PyBytes::new(py, &bytes))
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
-        table::view(py, self.wait(py, |cx| cx.map(&table.0))?)
+        view::of_workers(py, self, &table)
     }
 
     fn emit(&self, value: &Bound<PyAny>) -> PyResult<()> {
-        let output = Output::encode(value)?;
-        self.wait(value.py(), |cx| cx.emit(&output))
+        let (body, tables, most_bytes) = output::encode(value)?;
+        self.hand_in(value.py(), Method::Emit(body, table::numbers(&tables)?), most_bytes)
     }
 
-    fn offer(&self, is_max: bool, name: &str, value: Score, result: &Bound<PyAny>) -> PyResult<()> {
-        let offer = if is_max { allback::Context::offer_max } else { allback::Context::offer_min };
-        let output = Output::encode(result)?;
-        self.wait(result.py(), |cx| offer(cx, name, value.0, &output))
+    fn offer(
+        &self,
+        is_max: bool,
+        name: String,
+        value: Score,
+        result: &Bound<PyAny>,
+    ) -> PyResult<()> {
+        let (body, kept, _) = output::encode(result)?;
+        let (score, tables) = (value.0, table::numbers(&kept)?);
+        self.ask(result.py(), Method::Offer { is_max, name, score, body, tables })
     }
 
-    fn best(&self, py: Python, name: &str) -> PyResult<Option<Score>> {
-        self.with(py, |cx| Ok(cx.best(name).map(Score)))
+    fn best(&self, py: Python, name: String) -> PyResult<Option<Score>> {
+        Ok(self.ask::<Option<_>>(py, Method::Best(name))?.map(Score))
     }
 
-    fn add(&self, py: Python, name: &str, amount: u64) -> PyResult<()> {
-        self.with(py, |cx| check_name(name).map(|()| cx.add(name, amount)))
+    fn add(&self, py: Python, name: String, amount: u64) -> PyResult<()> {
+        self.tell(py, Method::Add(checked(name)?, amount))
     }
 
-    fn max(&self, py: Python, name: &str, value: u64) -> PyResult<()> {
-        self.with(py, |cx| check_name(name).map(|()| cx.max(name, value)))
+    fn max(&self, py: Python, name: String, value: u64) -> PyResult<()> {
+        self.tell(py, Method::Max(checked(name)?, value))
     }
 
-    fn kept(&self, py: Python) -> PyResult<Py<PyDict>> {
-        let kept = self.with(py, |cx| Ok(cx.kept::<OnceLock<Py<PyDict>>>()))?;
-        Ok(kept.get_or_init_py_attached(py, || PyDict::new(py).unbind()).clone_ref(py))
-    }
-
-    fn log(&self, py: Python, text: &str) -> PyResult<()> {
-        self.with(py, |cx| {
-            cx.log(text);
-            Ok(())
-        })
-    }
-
-    fn is_cancelled(&self, py: Python) -> PyResult<bool> {
-        self.with(py, |cx| Ok(cx.is_cancelled()))
-    }
-
-    fn depth(&self, py: Python) -> PyResult<u32> {
-        self.with(py, |cx| Ok(cx.depth()))
+    fn is_cancelled(&self) -> PyResult<bool> {
+        Link::get()?.is_cancelled(self.turn)
     }
 
     fn worker(&self, py: Python) -> PyResult<String> {
-        self.with(py, |cx| Ok(cx.worker().to_string()))
+        self.ask(py, Method::Worker)
     }
 }
 
 /// An exception, where Rust has a panic.
-fn check_name(name: &str) -> Result<(), Error> {
-    if (1..=MAX_NAME_BYTES).contains(&name.len()) {
-        Ok(())
-    } else {
-        Err(Error::BadName(name.len()))
+fn checked(name: String) -> PyResult<String> {
+    match name.len() {
+        1..=MAX_NAME_BYTES => Ok(name),
+        len => Err(raise(Error::BadName(len))),
     }
 }

@@ -6,18 +6,21 @@ mod context;
 mod digest;
 mod error;
 mod exit;
+mod link;
 mod output;
 mod program;
 mod table;
 mod task;
+mod view;
 mod worker;
+mod writer;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
     use crate::{
         client::Client, client::close_clients, context::Context, digest::Digester,
-        program::Program, table::PendingTable, table::TableRef, table::Writer,
-        worker::end_with_worker, worker::report_exit, worker::work,
+        program::Program, table::TableRef, worker::connect, worker::serve, writer::PendingTable,
+        writer::Writer,
     };
 }

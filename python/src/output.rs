@@ -2,53 +2,13 @@
 //! Anything else is pickled.
 
 use allback::MAX_PAYLOAD_BYTES;
+use allback_prover::python::wire::{Body, Output};
 use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::table::{self, TableRef};
-
-#[derive(Clone, Serialize)]
-#[serde(untagged)]
-pub(crate) enum Output {
-    Pickled {
-        #[serde(rename = "$pickle", serialize_with = "serde_bytes::serialize")]
-        pickle: Vec<u8>,
-        tables: Vec<allback::TableRef>,
-    },
-    /// From a prover.
-    WithTables {
-        value: Value,
-        tables: Vec<allback::TableRef>,
-    },
-    Plain(Value),
-}
-
-/// By hand, since the derived one cannot read an integer beyond 64 bits.
-impl<'de> Deserialize<'de> for Output {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Output, D::Error> {
-        let mut value = Value::deserialize(from)?;
-        let Some([a, b]) = value.as_map_mut().map(Vec::as_mut_slice) else {
-            return Ok(Output::Plain(value));
-        };
-        let (other, tables) = if a.0.as_text() == Some("tables") { (b, a) } else { (a, b) };
-        let tables =
-            (tables.0.as_text() == Some("tables")).then(|| tables.1.deserialized::<Vec<_>>());
-        Ok(match (other.0.as_text(), &mut other.1, tables) {
-            // Unpickling runs code, and JSON may be anybody's data. But it has no bytes.
-            (Some("$pickle"), Value::Bytes(pickle), Some(Ok(tables))) => {
-                Output::Pickled { pickle: std::mem::take(pickle), tables }
-            }
-            // With none, it is a plain object that happens to have those two keys.
-            (Some("value"), inner, Some(Ok(tables))) if !tables.is_empty() => {
-                Output::WithTables { value: std::mem::replace(inner, Value::Null), tables }
-            }
-            _ => Output::Plain(value),
-        })
-    }
-}
 
 /// The value of a bound: an `int` or a `float`.
 pub(crate) struct Score(pub allback::Score);
@@ -78,43 +38,48 @@ impl<'py> IntoPyObject<'py> for Score {
     }
 }
 
-/// Deeper data may be cyclic.
-const PLAIN_DEPTH: u32 = 32;
+/// No language could read deeper data, which may be cyclic too.
+const PLAIN_DEPTH: u32 = allback::limits::MAX_RESULT_LEVELS as u32;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
 
-impl Output {
-    pub fn encode(value: &Bound<PyAny>) -> PyResult<Output> {
-        if let Some(plain) = plain(value, PLAIN_DEPTH, &mut { MAX_PAYLOAD_BYTES }) {
-            return Ok(Output::Plain(plain));
-        }
-        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
-            value.py().import("allback._pickling")?.call_method1("dumps", (value,))?.extract()?;
-        Ok(Output::Pickled { pickle: pickle.as_bytes().into(), tables: table::unwrap(tables) })
+/// A result, the tables in it, and more bytes than it takes once it is encoded.
+pub(crate) fn encode(value: &Bound<PyAny>) -> PyResult<(Body, Vec<TableRef>, usize)> {
+    let mut room = MAX_PAYLOAD_BYTES;
+    if let Some(plain) = plain(value, PLAIN_DEPTH, &mut room) {
+        // A number has used up one byte of the room, and may take nine.
+        return Ok((Body::Plain(plain), Vec::new(), 9 * (MAX_PAYLOAD_BYTES - room)));
     }
+    let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
+        value.py().import("allback._pickling")?.call_method1("dumps", (value,))?.extract()?;
+    let most_bytes = 256 + pickle.as_bytes().len() + 128 * tables.len();
+    Ok((Body::Pickle(pickle.as_bytes().into()), tables, most_bytes))
+}
 
-    pub fn decode(self, py: Python) -> PyResult<Bound<PyAny>> {
-        match self {
-            Output::Pickled { pickle, tables } => {
-                py.import("allback._pickling")?.call_method1("loads", (pickle, table::wrap(tables)))
-            }
-            Output::WithTables { value, tables } => {
-                let dict = PyDict::new(py);
-                dict.set_item("value", object(py, value)?)?;
-                dict.set_item("tables", table::wrap(tables))?;
-                Ok(dict.into_any())
-            }
-            Output::Plain(value) => object(py, value),
+pub(crate) fn decode(py: Python, body: Body, tables: Vec<TableRef>) -> PyResult<Bound<PyAny>> {
+    match body {
+        Body::Pickle(it) => py.import("allback._pickling")?.call_method1("loads", (it, tables)),
+        Body::Plain(value) if tables.is_empty() => object(py, value),
+        // It is a prover's.
+        Body::Plain(value) => {
+            let dict = PyDict::new(py);
+            dict.set_item("value", object(py, value)?)?;
+            dict.set_item("tables", tables)?;
+            Ok(dict.into_any())
         }
     }
+}
+
+/// The same for a client.
+pub(crate) fn decode_own(py: Python, Output(body, tables): Output) -> PyResult<Bound<PyAny>> {
+    decode(py, body, table::wrap(tables))
 }
 
 /// The value, if it would come back exactly as it is. A tuple or a subclass would not.
 ///
 /// It must also fit in so many bytes of `room`: a part that is shared is written out each time.
 fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
-    let depth = depth.checked_sub(1)?;
     let text = value.cast_exact::<PyString>().map_or(Some(0), |text| text.len().ok())?;
     *room = room.checked_sub(1 + text)?;
     Some(if value.is_none() {
@@ -131,8 +96,10 @@ fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
     } else if let Ok(text) = value.cast_exact::<PyString>() {
         text.to_str().ok()?.into()
     } else if let Ok(list) = value.cast_exact::<PyList>() {
+        let depth = depth.checked_sub(1)?;
         Value::Array(list.iter().map(|item| plain(&item, depth, room)).collect::<Option<_>>()?)
     } else {
+        let depth = depth.checked_sub(1)?;
         let entry = |(key, value): (Bound<PyAny>, _)| {
             // With those keys, it could be mistaken for a result that is pickled or refers to tables.
             let key = plain(&key, depth, room)

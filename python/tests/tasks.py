@@ -68,7 +68,7 @@ def until_cancelled(cx, note):
 
 @allback.task
 def gate(cx, folder):
-    (Path(folder) / str(os.getpid())).touch()
+    (Path(folder) / str(os.getppid())).touch()
     while not (Path(folder) / "open").exists():
         time.sleep(0.01)
     cx.add("passed")
@@ -100,20 +100,6 @@ def keep(cx, table):
 
 def take_kept(cx):
     return bytes(cx.map(cx.kept.pop("table")))
-
-
-def return_before_a_slow_collection(cx, table):
-    """Only a collection that begins once it has returned is slow."""
-
-    def slow(phase, _):
-        if sys._getframe(1).f_code.co_name == "forget_dead_tables":
-            gc.callbacks.remove(slow)
-            time.sleep(2)
-
-    cx.kept["collected"] = table
-    gc.callbacks.append(slow)
-    cx.limit(1, call, leave_a_cycle)
-    return "in time"
 
 
 def leave_a_cycle(cx):
@@ -608,7 +594,7 @@ def fork_and_stay(cx, note):
         if not (child := os.fork()):
             ctypes.PyDLL(None).sleep(60)
             os._exit(0)
-        note.write_text(f"{os.getpid()} {child}")
+        note.write_text(f"{os.getppid()} {child}")
         time.sleep(600)
 
 
@@ -670,14 +656,14 @@ def count_bytes(cx, data):
 @allback.task
 def err_just_before_a_signal(cx, folder):
     """As if the signal had reached its child first. It does so on three workers."""
-    note = folder / str(os.getpid())
+    note = folder / str(os.getppid())
     if note.exists():
         time.sleep(1)
     elif len(list(folder.iterdir())) == 3:
         return "proved"
     else:
         note.touch()
-        threading.Timer(0.02, os.kill, [os.getpid(), signal.SIGTERM]).start()
+        threading.Timer(0.02, os.kill, [os.getppid(), signal.SIGTERM]).start()
     raise RuntimeError("no solver")
 
 
@@ -687,7 +673,7 @@ def stop_on_the_way(cx, folder, left):
     note = folder / str(left)
     if left % 60 == 30 and not note.exists():
         note.touch()
-        os.kill(os.getpid(), signal.SIGTERM)
+        os.kill(os.getppid(), signal.SIGTERM)
         while not cx.is_cancelled():
             pass
         return
@@ -706,7 +692,7 @@ def stop_at_a_void_reference(cx, note):
         note.touch()
         _outside_kept.append(cx.put(b"lemmas"))
         while not cx.is_cancelled():
-            os.system(f"kill -STOP {os.getpid()}; sleep 4; kill -CONT {os.getpid()}")
+            os.system(f"kill -STOP {os.getppid()}; sleep 4; kill -CONT {os.getppid()}")
             time.sleep(1)
         return None
     try:

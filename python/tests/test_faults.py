@@ -91,7 +91,6 @@ def test_a_cluster_resumes_its_job_from_its_folder(tmp_path):
 
 def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
     cluster.run(crash, "fork")
-    assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
     for how, words in [
         ("abort", "SIGABRT"),
         ("segfault", "SIGSEGV"),
@@ -99,8 +98,9 @@ def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
         ("_exit", "exit"),
         ("exit", "exit"),
     ]:
-        with pytest.raises(allback.JobFailed, match=f"task `crash` .* 3 times.* alone.*{words}"):
+        with pytest.raises(allback.JobFailed, match=f"task `crash` .* ended .*{words}"):
             cluster.run(crash, how)
+    assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
 
 
 def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tmp_path):

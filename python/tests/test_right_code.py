@@ -453,7 +453,7 @@ def test_a_function_in_a_result_is_not_taken_for_another_workers(result, other):
     put({"a/first.py": first, "a/last.py": consume, "a/rules.py": rules % 2})
     put({"b/last.py": consume, "b/rules.py": rules % other})
     with allback.LocalCluster(1, modules=["./a/first.py"]) as cluster:
-        second = ["-Pm", "allback._worker", "b/last.py", "b/rules.py"]
+        second = ["-m", "allback", "worker", "--python=b/last.py", "--python=b/rules.py"]
         with started(*second, env=join_env(cluster)):
             job = cluster.submit_json("job", "solve", None)
             if other == 2:

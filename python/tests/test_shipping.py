@@ -176,11 +176,6 @@ def test_a_shipped_task_keeps_a_table_and_crashes_or_spins_only_its_own_process(
         assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
 
 
-def test_a_shipped_run_that_has_returned_is_not_replaced_for_a_collection(bare):
-    ran = bare.run(tasks.call, tasks.return_before_a_slow_collection, bare.put(b"x"))
-    assert ran.results == ["in time"]
-
-
 def test_the_command_ships_a_file_or_a_folder_and_names_a_failure(bare, tmp_path, helper):
     write(tmp_path, WORK % ("", ""), "work.py")
     for name, path in [("file", "work.py"), ("folder", ".")]:

@@ -125,7 +125,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Allocation(args) => slurm::allocation::run(args),
         Command::Bench(args) => bench::run(args, out),
         Command::Bank(args) => node::bank(args, out),
-        Command::Worker(args) => worker::run(args, logging),
+        Command::Worker(args) => worker::run(args),
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
         Command::Logs(args) => job::logs(args, out),

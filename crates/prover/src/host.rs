@@ -3,7 +3,7 @@
 //! A program is unpacked when its first task comes. Nobody tells a worker that a job is done, so the
 //! files and the provers go once they have not been used for a while.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -31,10 +31,11 @@ pub(crate) struct Host {
     /// Where programs are unpacked. Other workers may use it too.
     folder: PathBuf,
     memory: Option<u64>,
+    cores_per_slot: u32,
     /// By identity as well, since a fence voids the references that a prover keeps.
     programs: Mutex<HashMap<(WorkerId, TableId), InUse>>,
     /// Provers between two tasks, the longest idle first.
-    idle: Mutex<VecDeque<Idle>>,
+    idle: Mutex<Vec<Idle>>,
     most_idle: usize,
 }
 
@@ -65,7 +66,14 @@ impl Host {
         let slots = options.slots.or(options.cores).map_or_else(cores, |slots| slots as usize);
         let (folder, (programs, idle)) = (std::path::absolute(folder)?, Default::default());
         // With fewer, jobs that take turns in a slot would start a process at every turn.
-        let host = Arc::new(Host { folder, memory, programs, idle, most_idle: 2 * slots + 6 });
+        let host = Arc::new(Host {
+            folder,
+            memory,
+            cores_per_slot: crate::cores_per_slot(options),
+            programs,
+            idle,
+            most_idle: 2 * slots + 6,
+        });
         let weak = Arc::downgrade(&host);
         thread::Builder::new().name("programs".into()).spawn(move || {
             while weak.upgrade().inspect(|host| host.tidy()).is_some() {
@@ -77,8 +85,10 @@ impl Host {
 
     pub fn run(&self, mut task: DynamicTask, cx: &mut Context) -> Result<(), Error> {
         let table = task.tables.pop().ok_or(Error::NoProgram)?;
-        task.name.truncate(task.name.find('@').unwrap_or(task.name.len()));
         let program = self.unpacked(&table, cx)?;
+        // A digest may follow the name, and before that a prover's version. A Python task's name may have an `@`.
+        let end = if program.launch.is_own { task.name.rfind('@') } else { task.name.find('@') };
+        task.name.truncate(end.unwrap_or(task.name.len()));
         let start = |cx: &mut Context| {
             let started = Process::start(&program.launch, Some((cx, &task.name)));
             started.inspect_err(|error| match error {
@@ -87,7 +97,7 @@ impl Host {
             })
         };
         let (result, idle) =
-            run::in_prover(self.take_idle(&program), start, &task, Some(&table), cx);
+            run::in_prover(self.take_idle(&program, cx.slots()), start, &task, Some(&table), cx);
         if result.is_err() && program.has_lost_its_files() {
             cx.excuse();
             self.programs.lock().remove(&(cx.worker(), table.id()));
@@ -96,18 +106,20 @@ impl Host {
         *program.used_at.lock() = Instant::now();
         if let Some(process) = idle {
             let mut idle = self.idle.lock();
-            idle.push_back(Idle { process, program, since: Instant::now() });
-            let oldest = (idle.len() > self.most_idle).then(|| idle.pop_front());
+            idle.push(Idle { process, program, since: Instant::now() });
+            let oldest = (idle.len() > self.most_idle).then(|| idle.remove(0));
             // Ending a process takes a while, which the other slots need not wait for.
             drop((idle, oldest));
         }
         result
     }
 
-    fn take_idle(&self, program: &Arc<Unpacked>) -> Option<Process> {
+    fn take_idle(&self, program: &Arc<Unpacked>, slots: u32) -> Option<Process> {
         let mut idle = self.idle.lock();
-        let latest = idle.iter().rposition(|it| Arc::ptr_eq(&it.program, program))?;
-        idle.remove(latest).map(|it| it.process)
+        let latest = idle
+            .iter()
+            .rposition(|it| Arc::ptr_eq(&it.program, program) && it.process.slots == slots)?;
+        Some(idle.remove(latest).process)
     }
 
     fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
@@ -152,25 +164,28 @@ impl Host {
                 }
             }
             Start::Python(modules) => {
-                command.push(env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into()));
-                command.extend(["-Pm", "allback._prover"].map(Into::into));
+                command.extend(crate::python_module("allback._prover"));
                 command.extend(modules.into_iter().map(Into::into));
             }
         }
-        let launch =
-            Launch { command, memory: self.memory, folder: Some(folder.path().into()), is_own };
+        let launch = Launch {
+            command,
+            variables: Vec::new(),
+            memory: self.memory,
+            cores_per_slot: self.cores_per_slot,
+            folder: Some(folder.path().into()),
+            is_own,
+        };
         Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), folder, lock })
     }
 
     fn tidy(&self) {
         let is_unused = |program: &Unpacked| program.used_at.lock().elapsed() > UNUSED_FOR;
-        let ends = |it: &Idle| {
-            is_unused(&it.program)
-                || (!it.process.kept.is_empty() && it.since.elapsed() > UNUSED_FOR)
+        let ends = |it: &mut Idle| {
+            is_unused(&it.program) || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
         };
         let mut idle = self.idle.lock();
-        let (ending, staying): (VecDeque<_>, _) = idle.drain(..).partition(ends);
-        *idle = staying;
+        let ending: Vec<_> = idle.extract_if(.., ends).collect();
         drop((idle, ending));
         // Whoever else has one of these is about to run a task, is running one, or is an idle prover.
         let is_over = |in_use: &InUse| {

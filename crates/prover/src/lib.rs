@@ -10,8 +10,11 @@
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
 //!  host       unpacking them on a worker, and removing them
+//!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
+//!  python     the same two for Python, through shared memory
+//!  output     how results are stored
 //!  process    starting, hearing and ending a prover
 //!  pipeline   noticing that one has ended behind a filter
 //!  stderr     what it prints
@@ -22,25 +25,27 @@ mod archive;
 mod family;
 mod gather;
 mod host;
+mod installed;
 mod message;
+mod output;
 mod pipeline;
 mod process;
 mod program;
+#[doc(hidden)]
+pub mod python;
 mod run;
 mod stderr;
 
-use std::cell::Cell;
 use std::ffi::OsString;
 use std::io;
+use std::os::fd::IntoRawFd;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
 
-use allback::{Context, DynamicTask, TaskError, Worker, WorkerOptions};
+use allback::{Context, DynamicTask, Worker, WorkerOptions};
 
 pub use self::host::FOLDER_PREFIX;
 use self::host::Host;
-use self::message::Types;
-use self::process::{Launch, Process};
+use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
 
 /// Is a worker whose task types are those of the prover that `command` starts.
@@ -50,7 +55,7 @@ pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> 
 
 /// Has a Python that runs tasks hash texts as every other does, unless the user has said how.
 /// Otherwise an object that keeps its hash would not be found in a set on the next worker.
-pub fn share_python_hashes(python: &mut std::process::Command) {
+fn share_python_hashes(python: &mut std::process::Command) {
     if std::env::var_os("PYTHONHASHSEED").is_none() {
         python.env("PYTHONHASHSEED", "0");
     }
@@ -62,16 +67,42 @@ pub fn run_within(
     command: Vec<OsString>,
     mut options: WorkerOptions,
 ) -> Result<(), Error> {
-    let launch = Launch { command, memory, folder: None, is_own: false };
-    let types = Process::start(&launch, None)?.types.clone();
-    let (prover, mut worker) =
-        (Arc::new(Installed { launch, types }), for_provers(Worker::new(), &mut options));
-    for (name, version) in &prover.types {
-        let prover = prover.clone();
-        worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
-    }
-    options.tables.as_files = true;
+    let cores_per_slot = cores_per_slot(&options);
+    let launch = Launch {
+        command,
+        variables: Vec::new(),
+        memory,
+        cores_per_slot,
+        folder: None,
+        is_own: false,
+    };
+    let worker = for_provers(installed::add(Worker::new(), launch)?, &mut options);
     Ok(worker.run(options)?)
+}
+
+/// Has a worker also run the tasks of these Python files or modules. The rest is as for [`allow_programs`].
+pub fn add_python(
+    worker: Worker,
+    modules: Vec<OsString>,
+    memory: Option<u64>,
+    options: &mut WorkerOptions,
+) -> Result<Worker, Error> {
+    // Arguments may be pickles.
+    ensure_callers_are_known().map_err(allback::Error::from)?;
+    let command = python_module("allback._worker").chain(modules).collect();
+    let cores_per_slot = cores_per_slot(options);
+    // The first process leaves its files' texts here, or one that takes its place could import an edit.
+    let texts = rustix::fs::memfd_create("allback-texts", rustix::fs::MemfdFlags::empty());
+    let texts = texts.map_err(|error| allback::Error::Start(error.into()))?.into_raw_fd();
+    let variables = vec![("ALLBACK_PYTHON_TEXTS", texts.to_string())];
+    let launch = Launch { command, variables, memory, cores_per_slot, folder: None, is_own: true };
+    Ok(for_provers(installed::add(worker, launch)?, options))
+}
+
+/// The command that runs a module in this machine's Python.
+fn python_module(name: &str) -> impl Iterator<Item = OsString> {
+    let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
+    [python, "-Pm".into(), name.into()].into_iter()
 }
 
 /// The variable by which `allback up` tells its workers that the cluster has no credentials.
@@ -79,7 +110,7 @@ pub const OPEN_TO_ALL: &str = "ALLBACK_OPEN_TO_ALL";
 
 /// For a worker that runs code which callers send. It fails under an `allback up` that could not tell,
 /// as when a script starts the worker, and so has made no credentials.
-pub fn ensure_callers_are_known() -> std::io::Result<()> {
+fn ensure_callers_are_known() -> std::io::Result<()> {
     let why = "this worker runs code that callers send, so any user of this machine could run code \
                as you: give `allback up` the flag --tls";
     std::env::var_os(OPEN_TO_ALL).map_or(Ok(()), |_| Err(std::io::Error::other(why)))
@@ -98,7 +129,13 @@ pub fn allow_programs(
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
 }
 
+fn cores_per_slot(options: &WorkerOptions) -> u32 {
+    let all = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    options.slots.map_or(1, |slots| (options.cores.unwrap_or_else(all) / slots.max(1)).max(1))
+}
+
 fn for_provers(worker: Worker, options: &mut WorkerOptions) -> Worker {
+    options.tables.as_files = true;
     // Each task that waits has a prover, which may be large.
     options.waiting_tasks = options.waiting_tasks.or(options.slots).or(options.cores);
     // A prover ends with its thread, and may take long to start.
@@ -174,6 +211,12 @@ pub enum Error {
     /// It ended its task with `error`.
     #[error("{0}")]
     Reported(String),
+    /// This machine's Python lacks the package, or has another version of it. The task runs again.
+    #[error("this machine's Python does not have this version of allback: {0}")]
+    Unfit(String),
+    /// A call has failed that a Python task did not wait for.
+    #[error(transparent)]
+    Call(#[from] python::wire::Fault),
     /// The worker could not do as the prover asked.
     #[error(transparent)]
     Worker(#[from] allback::Error),
@@ -182,44 +225,11 @@ pub enum Error {
 impl Error {
     /// Spares the task any blame, unless it or its prover is at fault.
     fn excuse(&self, cx: &mut Context) {
-        if let Error::Worker(allback::Error::Cancelled) | Error::Ended { was_killed: true, .. } =
-            self
+        if let Error::Worker(allback::Error::Cancelled)
+        | Error::Ended { was_killed: true, .. }
+        | Error::Unfit(_) = self
         {
             cx.excuse();
         }
-    }
-}
-
-thread_local! {
-    /// This slot's prover, between two tasks.
-    static IDLE: Cell<Option<Process>> = const { Cell::new(None) };
-}
-
-/// The prover that a worker was started with, and the types that the worker has told its bank of.
-struct Installed {
-    launch: Launch,
-    types: Types,
-}
-
-impl Installed {
-    fn run(&self, task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
-        let start = |cx: &mut Context| self.start(task, cx).inspect_err(|_| cx.excuse());
-        let (result, idle) = run::in_prover(IDLE.take(), start, task, None, cx);
-        IDLE.set(idle);
-        Ok(result?)
-    }
-
-    fn start(&self, task: &DynamicTask, cx: &Context) -> Result<Process, Error> {
-        static DRAIN: Once = Once::new();
-        let process = Process::start(&self.launch, Some((cx, &task.name)))?;
-        if process.types == self.types {
-            return Ok(process);
-        }
-        DRAIN.call_once(|| {
-            tracing::error!("{}, so the worker stops", Error::Changed);
-            // SAFETY: kill touches no memory.
-            unsafe { libc::kill(libc::getpid(), libc::SIGTERM) };
-        });
-        Err(Error::Changed)
     }
 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use allback::limits::{Limit, MAX_NAME_BYTES, MAX_RESULT_LEVELS};
 use allback::{Place, Role, Score};
 
+use crate::output::Body;
+
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
     Spawn(Child<'a>),
@@ -62,16 +64,12 @@ pub(crate) struct Child<'a> {
     pub tables: Vec<usize>,
     pub priority: f64,
     pub place: Place,
+    pub slots: u32,
     pub arguments: &'a [u8],
 }
 
 /// A result, with the tables that it keeps.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Given {
-    Json(ciborium::Value, Vec<usize>),
-    /// Reading it runs code, so a prover must say that it is one: JSON may be anybody's data.
-    Pickle(Vec<u8>, Vec<usize>),
-}
+pub(crate) type Given = (Body, Vec<usize>);
 
 const ESCAPE: char = '\x1b';
 const UPGRADE: &str = "version 1 of the protocol is no longer spoken. To upgrade, greet with `allback 2`, read \
@@ -179,16 +177,17 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
 }
 
 fn child<'a>(word: &'a str, options: &[&str], arguments: &'a [u8]) -> Result<Child<'a>, Problem> {
-    let (mut tables, mut priority, mut place) = (Vec::new(), 0.0, Place::Anywhere);
+    let (mut tables, mut priority, mut place, mut slots) = (Vec::new(), 0.0, Place::Anywhere, 1);
     for option in options {
         match option.split_once('=') {
             Some(("tables", list)) => tables = numbers(list)?,
             Some(("priority", word)) => priority = number(word)?,
+            Some(("slots", word)) => slots = number(word)?,
             Some(("key", word)) => place = Place::Key(number(word)?),
             _ => return Err(format!("there is no option `{option}`")),
         }
     }
-    Ok(Child { name: name(word)?, tables, priority, place, arguments })
+    Ok(Child { name: name(word)?, tables, priority, place, slots, arguments })
 }
 
 fn wait<'a>(
@@ -253,7 +252,7 @@ fn bytes_of(word: &str) -> Vec<u8> {
 }
 
 /// Like [`unescape`], but the digits stand for any byte.
-pub(crate) fn unescape_bytes(mut text: &[u8]) -> Vec<u8> {
+fn unescape_bytes(mut text: &[u8]) -> Vec<u8> {
     let digit = |byte: &u8| char::from(*byte).to_digit(16);
     let mut bytes = Vec::with_capacity(text.len());
     while let [first, rest @ ..] = text {
@@ -296,8 +295,8 @@ fn seconds(word: &str) -> Result<Duration, Problem> {
 
 fn given(options: &[&str], text: &[u8]) -> Result<Given, Problem> {
     Ok(match options {
-        ["pickle", options @ ..] => Given::Pickle(unescape_bytes(text), tables(options)?),
-        _ => Given::Json(json(text)?, tables(options)?),
+        ["pickle", options @ ..] => (Body::Pickle(unescape_bytes(text)), tables(options)?),
+        _ => (Body::Plain(json(text)?), tables(options)?),
     })
 }
 
@@ -388,6 +387,7 @@ mod tests {
             tables: vec![2, 0],
             priority: -3.5,
             place: Place::Key(7),
+            slots: 1,
             arguments: b" a : \xff ",
         };
         assert_eq!(

@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
@@ -21,11 +21,15 @@ use std::time::{Duration, Instant};
 use allback::{Brood, Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::net::{
+    RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recv, send, sendmsg,
+};
 
 use crate::Error;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
+use crate::python::serve::Link;
+use crate::python::wire::GREETING;
 use crate::stderr::Stderr;
 
 /// How often a task that waits on its prover looks whether it is still wanted.
@@ -47,12 +51,15 @@ const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 /// How to start a prover.
 pub(crate) struct Launch {
     pub command: Vec<OsString>,
+    /// What it has in its environment beyond the worker's.
+    pub variables: Vec<(&'static str, String)>,
     /// The most that it may have.
     pub memory: Option<u64>,
+    /// How many cores go with one slot.
+    pub cores_per_slot: u32,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
-    /// Whether it is this project's own. Its arguments may be any
-    /// bytes, and are escaped only on the line, so that their limit is that of an installed task.
+    /// Whether it is this machine's Python, with this project's package.
     pub is_own: bool,
 }
 
@@ -70,13 +77,16 @@ pub(crate) struct Process {
     unsent: VecDeque<u8>,
     /// Has an event whenever the prover has read or written something.
     stirrings: OwnedFd,
-    pub is_own: bool,
+    /// A Python process speaks through this, and not by lines.
+    pub link: Option<Box<Link>>,
     /// The numbers of the tasks to come.
     numbers: std::iter::Cycle<Range<u32>>,
     /// How each line about its task begins: the number and a space.
     prefix: String,
     pub stderr: Stderr,
     pub types: Types,
+    /// It runs only tasks of so many slots, since its libraries have chosen their threads by that.
+    pub slots: u32,
     /// The tables that it keeps for its next task.
     pub kept: Vec<TableRef>,
     /// The copies on disk that it was given, and may still have mapped.
@@ -114,15 +124,46 @@ impl Process {
         let cannot = |cause| Error::Start { program: launch.command[0].clone(), cause };
         let mut process = Process::spawn(launch, task).map_err(cannot)?;
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
+        let is_cancelled = || task.is_some_and(|(cx, _)| cx.is_cancelled());
         let line = process.hear_any(&|| {
             if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
                 tracing::warn!("waiting for the prover's first line; does it flush its output?");
             }
-            task.is_some_and(|(cx, _)| cx.is_cancelled())
+            is_cancelled()
+        });
+        let line = line.map_err(|error| match error {
+            // It greets before it runs any of the user's code.
+            Error::Ended { .. } if launch.is_own => Error::Unfit(error.to_string()),
+            error => error,
         })?;
-        process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
+        if line == GREETING.as_bytes() {
+            let (link, types) = Link::open(&mut process, began, &is_cancelled)?;
+            (process.link, process.types) = (Some(Box::new(link)), types);
+        } else {
+            process.types =
+                message::parse_greeting(&line).map_err(|problem| match launch.is_own {
+                    true => {
+                        Error::Unfit(format!("it said {:?}, and not {GREETING:?}", start_of(&line)))
+                    }
+                    false => breach(&line, problem),
+                })?;
+        }
         process.pipeline = Pipeline::of(process.child.id());
         Ok(process)
+    }
+
+    /// Lets go of what it has dropped since its last task, and says whether it still keeps any table.
+    pub fn tidy(&mut self) -> bool {
+        self.link.as_mut().map_or(!self.kept.is_empty(), |link| link.tidy())
+    }
+
+    /// Passes it an open file on its standard input.
+    pub fn send_file(&self, file: &impl AsFd) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (files, mut extra) = ([file.as_fd()], SendAncillaryBuffer::new(&mut space));
+        extra.push(SendAncillaryMessage::ScmRights(&files));
+        sendmsg(&self.input, &[io::IoSlice::new(b"\n")], &mut extra, SendFlags::NOSIGNAL)?;
+        Ok(())
     }
 
     /// `parts` are what follows the word `task` and the task's number.
@@ -257,8 +298,13 @@ impl Process {
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
         let mut prover = Command::new(&launch.command[0]);
-        prover.args(&launch.command[1..]).stderr(their_stderr);
+        prover.args(&launch.command[1..]).envs(launch.variables.clone()).stderr(their_stderr);
         prover.stdin(OwnedFd::from(their_input)).stdout(OwnedFd::from(their_output));
+        let slots = task.map_or(1, |(cx, _)| cx.slots());
+        // Otherwise OpenMP, OpenBLAS and MKL start a thread for each of the machine's cores, in every slot.
+        if std::env::var_os("OMP_NUM_THREADS").is_none() {
+            prover.env("OMP_NUM_THREADS", (slots * launch.cores_per_slot).to_string());
+        }
         if let Some(folder) = &launch.folder {
             prover.current_dir(folder).env("ALLBACK_SHIPPED", "true");
         }
@@ -297,11 +343,12 @@ impl Process {
             brood,
             pipeline: None,
             stirrings,
-            is_own: launch.is_own,
+            link: None,
             numbers: NUMBERS.cycle(),
             prefix: String::new(),
             stderr,
             types: Types::new(),
+            slots,
             kept: Vec::new(),
             lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
@@ -340,7 +387,7 @@ impl Process {
     }
 
     /// Now and then looks whether to stop waiting for it.
-    fn look(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
+    pub fn look(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
         if self.looked_at.elapsed() < POLL {
             return Ok(());
         }
@@ -355,7 +402,7 @@ impl Process {
     }
 
     /// Does not reap it, so that its id still names its group.
-    fn has_exited(&self) -> bool {
+    pub fn has_exited(&self) -> bool {
         let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
         // SAFETY: siginfo_t is plain integers, and waitid writes only to this local.
         unsafe {
@@ -364,7 +411,7 @@ impl Process {
         }
     }
 
-    fn ended(&mut self) -> Error {
+    pub fn ended(&mut self) -> Error {
         let began = Instant::now();
         while !(self.has_exited() && self.stderr.has_ended()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));

@@ -10,10 +10,10 @@ use std::{env, io};
 
 use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
-use serde::{Deserialize, Deserializer, Serialize, de};
 use tempfile::TempDir;
 
 use crate::message::{self, Child, Given, Message};
+use crate::output::{Body, Output};
 use crate::process::{Process, breach};
 use crate::{Error, program};
 
@@ -61,17 +61,20 @@ fn converse(
     program: Option<&TableRef>,
     cx: &mut Context,
 ) -> Result<(), Error> {
-    let escaped = process.is_own.then(|| message::escape(&task.arguments));
-    let arguments = escaped.as_ref().unwrap_or(&task.arguments);
-    if arguments.contains(&b'\n') {
-        return Err(Error::Arguments);
-    }
     if !process.types.contains_key(&task.name) {
         return Err(Error::UnknownType(process.types.keys().cloned().collect()));
     }
     process.stderr.attribute_to(&task.name, cx);
+    if let Some(mut link) = process.link.take() {
+        let result = link.run(process, task, program, cx);
+        process.link = Some(link);
+        return result;
+    }
+    if task.arguments.contains(&b'\n') {
+        return Err(Error::Arguments);
+    }
     let words = format!("{} {} : ", task.name, task.tables.len());
-    process.give_task(&[words.as_bytes(), arguments], &|| cx.is_cancelled())?;
+    process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
     Conversation { process, program, tables, mapped: HashMap::new(), copies: None }.obey(cx, 0)
 }
@@ -86,36 +89,6 @@ struct Conversation<'a> {
     /// Has files that stand in for the small tables which the worker does not keep as files. They have
     /// names, since there may be more of them than it can keep open.
     copies: Option<TempDir>,
-}
-
-/// A result.
-#[derive(Serialize, Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
-enum Output {
-    /// As a worker of Python's makes it.
-    Pickled {
-        #[serde(rename = "$pickle", serialize_with = "serde_bytes::serialize")]
-        #[serde(deserialize_with = "only_bytes")]
-        pickle: Vec<u8>,
-        tables: Vec<TableRef>,
-    },
-    WithTables {
-        value: Value,
-        #[serde(deserialize_with = "some_tables")]
-        tables: Vec<TableRef>,
-    },
-    Plain(Value),
-}
-
-/// No JSON has bytes. `serde_bytes` would take a string or an array for them.
-fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
-    Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
-}
-
-/// With none, it is a plain object that happens to have those two keys.
-fn some_tables<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TableRef>, D::Error> {
-    let tables = Vec::deserialize(deserializer)?;
-    if tables.is_empty() { Err(de::Error::custom("no tables")) } else { Ok(tables) }
 }
 
 impl Conversation<'_> {
@@ -287,11 +260,10 @@ impl Conversation<'_> {
     fn tell_results(&mut self, cx: &Context) -> Result<(), Error> {
         let outputs = cx.results::<Output>()?;
         self.answer(cx, &[format!("results {} {}", outputs.len(), outcome(cx)).as_bytes()])?;
-        outputs.into_iter().try_for_each(|output| {
-            let (kind, text, tables) = match output {
-                Output::Pickled { pickle, tables } => (" pickle", message::escape(&pickle), tables),
-                Output::WithTables { value, tables } => ("", json(&value)?.into(), tables),
-                Output::Plain(value) => ("", json(&value)?.into(), Vec::new()),
+        outputs.into_iter().try_for_each(|Output(body, tables)| {
+            let (kind, text) = match body {
+                Body::Pickle(pickle) => (" pickle", message::escape(&pickle)),
+                Body::Plain(value) => ("", json(&value)?.into()),
             };
             let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
             self.tables.extend(tables.into_iter().map(Some));
@@ -299,23 +271,14 @@ impl Conversation<'_> {
         })
     }
 
-    fn output(&self, line: &[u8], result: Given) -> Result<Output, Error> {
-        Ok(match result {
-            Given::Json(value, tables) if tables.is_empty() => Output::Plain(value),
-            Given::Json(value, tables) => {
-                Output::WithTables { value, tables: self.choose(line, &tables)? }
-            }
-            Given::Pickle(pickle, tables) => {
-                Output::Pickled { pickle, tables: self.choose(line, &tables)? }
-            }
-        })
+    fn output(&self, line: &[u8], (body, tables): Given) -> Result<Output, Error> {
+        Ok(Output(body, self.choose(line, &tables)?))
     }
 
     fn task(&self, line: &[u8], child: Child) -> Result<Prioritized, Error> {
-        let Child { name, tables, priority, arguments, .. } = child;
+        let Child { name, tables, priority, slots, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
-        let Process { types, is_own, .. } = &*self.process;
-        let arguments = if *is_own { message::unescape_bytes(arguments) } else { arguments.into() };
+        let (types, arguments) = (&self.process.types, arguments.to_vec());
         let own = || (name, types.get(name).map_or("", String::as_str));
         let (name, version) = name.split_once('@').unwrap_or_else(own);
         let is_known = types.get(name).is_some_and(|known| known == version);
@@ -329,7 +292,7 @@ impl Conversation<'_> {
                 priority: 0,
             },
         };
-        Ok(task.with_priority(priority))
+        Ok(task.with_priority(priority).with_slots(slots))
     }
 
     fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {

@@ -1,11 +1,10 @@
 //! `allback worker`: one worker of any kind, or a supervisor of several.
 
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
 use std::thread;
 use std::time::Duration;
 
-use allback::{LogOptions, WorkerOptions};
+use allback::WorkerOptions;
 use allback_workloads::meter;
 use anyhow::{Context, Result, ensure};
 
@@ -28,9 +27,8 @@ pub struct Args {
     #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
     python: Vec<OsString>,
     // Gains: an edited program runs without being copied to machines or restarting workers. The
-    // time that this saves was not measured. Off, since whoever may submit then runs any code here,
-    // and a shipped Python task costs 31 µs against 4. Turn it on if you trust all who have a
-    // client's credentials. See journal/shipping.md.
+    // time that this saves was not measured. Off, since whoever may submit then runs any code here.
+    // Turn it on if you trust all who have a client's credentials. See journal/shipping.md.
     /// Also run the programs that come with jobs. Whoever may submit can then run any code here
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     allow_programs: bool,
@@ -53,7 +51,7 @@ pub struct Args {
     prover: Vec<OsString>,
 }
 
-pub fn run(mut args: Args, logging: &LogOptions) -> Result<Exit> {
+pub fn run(mut args: Args) -> Result<Exit> {
     // With huge pages each thread's first allocation takes 2 MB, and a machine runs many workers.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     allow_many_files();
@@ -64,9 +62,6 @@ pub fn run(mut args: Args, logging: &LogOptions) -> Result<Exit> {
         allback::Worker::new().run(WorkerOptions { slots: Some(1), ..args.worker })?;
         return Ok(Exit::Success);
     }
-    if !args.python.is_empty() {
-        return Err(become_python_worker(&args, logging));
-    }
     let memory = args.prover_memory.map(|size| size.0);
     if !args.prover.is_empty() {
         ensure!(!args.allow_programs, "a worker with a prover of its own cannot --allow-programs");
@@ -75,40 +70,23 @@ pub fn run(mut args: Args, logging: &LogOptions) -> Result<Exit> {
     }
     // First, or the process that this forks would keep the meter's disk busy.
     allback::contain_children();
-    if let Some(dir) = &args.worker.tables.dir {
-        meter::install(dir)
-            .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
-    }
-    let mut worker = allback_workloads::worker();
+    let mut worker = if args.python.is_empty() {
+        if let Some(dir) = &args.worker.tables.dir {
+            meter::install(dir)
+                .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
+        }
+        allback_workloads::worker()
+    } else {
+        // Such workers are started one for each core, and each slot has an interpreter.
+        args.worker.cores = args.worker.cores.or(Some(1));
+        args.worker.slots = args.worker.slots.or(Some(1));
+        allback_prover::add_python(allback::Worker::new(), args.python, memory, &mut args.worker)?
+    };
     if args.allow_programs {
-        args.worker.tables.as_files = true;
         worker = allback_prover::allow_programs(worker, memory, &mut args.worker)?;
     }
     worker.run(args.worker)?;
     Ok(Exit::Success)
-}
-
-/// Replaces this process, and passes its options on in the environment. Returns only if it cannot.
-fn become_python_worker(args: &Args, logging: &LogOptions) -> anyhow::Error {
-    let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
-    let mut command = std::process::Command::new(&python);
-    command.args(["-Pm", "allback._worker"]).args(&args.python);
-    allback_prover::share_python_hashes(&mut command);
-    command.env("ALLBACK_ALLOW_PROGRAMS", args.allow_programs.to_string());
-    command.envs(args.prover_memory.map(|size| ("ALLBACK_PROVER_MEMORY", size.0.to_string())));
-    command.envs(logging.log.iter().map(|filter| ("ALLBACK_LOG", filter)));
-    let format = clap::ValueEnum::to_possible_value(&logging.log_format);
-    command.envs(format.iter().map(|format| ("ALLBACK_LOG_FORMAT", format.get_name())));
-    let matches = <crate::Cli as clap::CommandFactory>::command().get_matches();
-    let given = matches.subcommand_matches("worker").expect("this is `allback worker`");
-    for flag in <WorkerOptions as clap::Args>::augment_args(clap::Command::new("")).get_arguments()
-    {
-        if let Some((variable, values)) = flag.get_env().zip(given.get_raw(flag.get_id().as_str()))
-        {
-            command.env(variable, values.collect::<Vec<_>>().join(",".as_ref()));
-        }
-    }
-    anyhow::Error::new(command.exec()).context(format!("cannot start {}", python.display()))
 }
 
 /// A first SIGTERM drains the workers, and a second kills them.

@@ -90,7 +90,7 @@ impl Options {
     /// Whether the workers run code that a caller sends, as programs and Python's pickles are. Without
     /// credentials, every user of the machine could be that caller.
     fn runs_callers_code(&self) -> bool {
-        let signs = ["--allow-programs", "--python", "allback._worker"];
+        let signs = ["--allow-programs", "--python"];
         let is_sign = |word: &OsString| signs.iter().any(|it| word.to_string_lossy().contains(it));
         self.allow_programs || self.program.iter().any(is_sign)
     }

@@ -731,3 +731,20 @@ fn no_task_is_charged_for_a_prover_that_ends_between_tasks_behind_a_filter() {
         assert_eq!(done(&submit(&client, "once", "0")).tally.requeued, 0);
     }
 }
+
+#[test]
+fn a_provers_libraries_get_the_cores_of_its_tasks_slots_unless_the_user_has_chosen() {
+    const WIDE: &str = r#"echo allback 2 step
+while read -r _ id _ _ _ n; do
+    echo $id add step$n $OMP_NUM_THREADS
+    case $n in 0) echo $id spawn step slots=3 : 1 ;; 1) echo $id spawn step : 2 ;; esac
+    echo $id done
+done"#;
+    for (variable, threads) in [("-uOMP_NUM_THREADS", [2, 6, 2]), ("OMP_NUM_THREADS=5", [5; 3])] {
+        let turn = Turn::take();
+        let words = ["env", variable, ALLBACK, "worker", "--cores=8", "--", "sh", "-c", WIDE];
+        let up = Up::with_program(&turn, "--workers 1 --banks 1 --slots 4", &words);
+        let counters = done(&submit(&up.client(), "step", "0")).counters;
+        assert_eq!(["step0", "step1", "step2"].map(|step| counters[step]), threads);
+    }
+}
