@@ -41,9 +41,18 @@ With one task at a time nothing else changes. The worker's thread runs its usual
 
 ## What it costs
 
-FIGURES
+[`bench/python_tasks.py`](../bench/python_tasks.py), in µs of a slot for each empty task. Medians of three, on four cores of a busy Xeon VM, with the banks on those too.
+The build had the dev profile, and CPython 3.11 was built without its optimizations.
+
+| | a tree | with priorities | a flat list | each maps a table |
+|---|---|---|---|---|
+| one worker | 16 | 19 | 18 | 40 |
+| a worker on each core | 22 | 42 | 41 | 58 |
+
+The goal of 10 µs is not met yet. A profile of the first gives about 9 µs to the interpreter, for pickling and the package's own calls, and 3 to the worker.
+Next to try: less Python around each task, and a `map` that need not ask again. A worker's slots also share the locks of their idle processes, which was not measured with many.
 
 ## Threads of numerical libraries
 
 OpenBLAS starts a thread for each core, in each slot's process. `OMP_NUM_THREADS` is now that process's share of the cores, which OpenMP, OpenBLAS and MKL all obey.
-They read it once, so a task of several slots gets a process that was started for as many. BLAS
+They read it once, so a task of several slots gets a process that was started for as many. On three cores, numpy now solves 873 small systems a second by default, and 882 with the variable set by hand.

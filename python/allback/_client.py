@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import inspect
 import json
 import os
 import threading
@@ -16,19 +17,20 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
 from . import _modules, _native, _output, _pickling, _shipping, _unshipped
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed, Refused
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed, JobStalled, Refused
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
 
 T = TypeVar("T")
+OnFailure = Literal["fail", "park"]
 
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], Future[Job]] = {}
@@ -110,14 +112,26 @@ class Client(Tables):
         job.delete()
         return Outcome(results, status.counters, status.tasks, best)
 
-    def submit(self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Job:
+    # Parking gains that one bad task costs only itself. It is off, since a job with a typo would run
+    # all its tasks and never end. Use it for a long search. See journal/parking.md.
+    @overload
+    def submit(self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
+    ) -> Job: ...
+    def submit(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
         """Starts a job with `task` as its first task. When this returns, the job is saved.
 
         Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
         if it began with another task, other code or other variables. Tables are compared by their bytes
         and by what they contain, so a program that starts again may put its own anew.
+
+        With `on_failure="park"`, a task that is given up does not fail the job, but waits for `Job.retry`
+        while the rest goes on. If `task` has a parameter of that name, the argument is its own.
         """
-        return self._start(partial(self._submit, name), task, args, kwargs)
+        submit = partial(self._submit, name, parks=_take_on_failure(task, kwargs))
+        return self._start(submit, task, args, kwargs)
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
     # stay on the first bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
@@ -126,11 +140,17 @@ class Client(Tables):
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
-        return self._start(partial(self._submit, name, keeps_lemmas=True), task, args, kwargs)
+        submit = partial(
+            self._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
+        )
+        return self._start(submit, task, args, kwargs)
 
-    def submit_json(self, name: str, task: str, arguments: object) -> Job:
+    def submit_json(
+        self, name: str, task: str, arguments: object, *, on_failure: OnFailure = "fail"
+    ) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
-        return Job(self, self._native.submit_json(name, task, json.dumps(arguments)), name)
+        job = self._native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
+        return Job(self, job, name)
 
     def job(self, name: str) -> Job:
         """The job that was submitted under `name`, by any client."""
@@ -191,8 +211,16 @@ class Client(Tables):
                 if not first[2] or _pickling.dumps((args, kwargs))[1]:
                     raise
 
-    def _submit(self, name: str, first: Call, number: int, *, keeps_lemmas: bool = False) -> Job:
-        return Job(self, self._native.submit(name, first, keeps_lemmas, number), name)
+    def _submit(
+        self,
+        name: str,
+        first: Call,
+        number: int,
+        *,
+        keeps_lemmas: bool = False,
+        parks: bool = False,
+    ) -> Job:
+        return Job(self, self._native.submit(name, first, keeps_lemmas, parks, number), name)
 
     def _call(
         self,
@@ -253,6 +281,22 @@ class Client(Tables):
         self._native: _native.Client = _native.Client(join.split(","), folder, patience)
 
 
+def _take_on_failure(task: Task[...], kwargs: dict[str, Any]) -> bool:
+    """Takes that option out of a first task's arguments, and says whether the job parks."""
+    if (
+        "on_failure" not in kwargs
+        or "on_failure" in inspect.signature(checked(task).function).parameters
+    ):
+        return False
+    return _parks(kwargs.pop("on_failure"))
+
+
+def _parks(on_failure: object) -> bool:
+    if on_failure not in ("fail", "park"):
+        raise ValueError(f'on_failure must be "fail" or "park", not {on_failure!r}')
+    return on_failure == "park"
+
+
 class Job:
     """A submitted job. It runs whether or not anyone holds this, and is kept until deleted."""
 
@@ -269,10 +313,15 @@ class Job:
         """Waits for the verdict. By then the counters are final, and every result can be read.
 
         With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
+        Once only parked tasks are left it raises `JobStalled`, or without `check` returns with no verdict.
         """
+        limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         with self._telling_of_unmatched_tasks():
-            status = self._wait(timeout)
-        if status.verdict is None:
+            text, is_stalled = self._client.wait(self._job, limit)
+        status = JobStatus._of(json.loads(text))
+        if check and is_stalled:
+            raise _stall(status)
+        if status.verdict is None and not is_stalled:
             raise TimeoutError(f"job {self.name} is still running")
         if check and status.verdict == "failed":
             raise JobFailed(_output.indented(status.reason or ""))
@@ -306,6 +355,10 @@ class Job:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
         return _output.printable(self._client.explain(self._job))
 
+    def retry(self) -> None:
+        """Has its parked tasks run again, with all of their tries."""
+        self._client.retry(self._job)
+
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""
         self._client.cancel(self._job)
@@ -316,10 +369,6 @@ class Job:
 
     def __repr__(self) -> str:
         return f"<job {self.name}>"
-
-    def _wait(self, timeout: float | None) -> JobStatus:
-        limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
-        return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
 
     @contextmanager
     def _telling_of_unmatched_tasks(self) -> Iterator[None]:
@@ -351,6 +400,7 @@ class _Results(Iterator[Any]):
         self._results = job._client.results(job._job)
 
     def __next__(self) -> Any:
+        self._await_next()
         for result in self._results:
             if not self._job._owner._ship:
                 _pickling.dumps_noting(result, self._job._owner._hashes().check)
@@ -360,6 +410,24 @@ class _Results(Iterator[Any]):
         if status.verdict == "done" and self._count < status.result_count:
             raise AllbackError("an error has cut these results short: call `results()` again")
         raise StopIteration
+
+    def _await_next(self) -> None:
+        """Raises if all have been read, and no more can come until parked tasks are retried."""
+        job, look_at = self._job, time.monotonic() + 1
+        while self._results.is_silent():
+            if time.monotonic() < look_at:
+                continue
+            if (
+                job._client.is_stalled(job._job)
+                and (status := job.status()).result_count <= self._count
+            ):
+                raise _stall(status) if self._check else StopIteration
+            look_at = time.monotonic() + 1
+
+
+def _stall(status: JobStatus) -> JobStalled:
+    text = f"job {status.name} has only {status.parked_count} parked tasks left: retry or cancel it"
+    return JobStalled(_output.indented("\n".join([text, *status.parked[:1]])))
 
 
 @dataclass(frozen=True)
@@ -382,6 +450,10 @@ class JobStatus:
     """Its shared `goals`, `hits`, and goals that `finished` or were `dropped`."""
     replaced: int = 0
     """The runs that went over their time limit."""
+    parked_count: int = 0
+    """The tasks that were given up, and wait for `Job.retry`."""
+    parked: list[str] = field(default_factory=list)
+    """Up to 100 of them, each with its arguments and its last error."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -392,8 +464,13 @@ class JobStatus:
         # JSON has no infinities, so those come as text.
         bounds = {k: float(v) if isinstance(v, str) else v for k, v in status["bounds"].items()}
         counters = Counter(status["counters"])
-        waste = status["shared"], tally["replaced"]
-        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *waste)
+        rest = (
+            status["shared"],
+            tally["replaced"],
+            status["parked"]["tasks"],
+            status["parked"]["reasons"],
+        )
+        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *rest)
 
 
 class Lemma(NamedTuple):

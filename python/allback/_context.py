@@ -98,6 +98,14 @@ class Context(Tables):
             raise ValueError(f"{seconds} is not a number of seconds")
         self._native.limit(seconds, call(instead, args, kwargs, self._proof))
 
+    def on_failure(self, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Names a task to run in place of this one, if this one is given up for its errors or crashes.
+
+        Call it before anything that may go wrong. After its usual tries the task runs once more, and
+        this then raises `Cancelled`. The task counts as finished, and `instead` is its only child.
+        """
+        self._native.on_failure(self._call(instead, args, kwargs))
+
     def excuse(self) -> None:
         """Says that this machine is at fault if the run raises, as when it lacks the solver.
 

@@ -11,6 +11,10 @@ class JobFailed(AllbackError):
     """One of the job's tasks kept raising, or it went over a limit. The message says which."""
 
 
+class JobStalled(AllbackError):
+    """Only parked tasks are left of the job. That is no verdict: it waits for `retry` or `cancel`."""
+
+
 class JobCancelled(AllbackError):
     """The job was cancelled, so its results and counters are not whole."""
 

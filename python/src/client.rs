@@ -42,8 +42,8 @@ pub(crate) struct Job(JobId);
 pub(crate) struct Results {
     client: Client,
     outputs: Mutex<Receiver<Result<Unread, Error>>>,
-    /// One whose reading raised, as it does at Ctrl-C. It comes next, and is not skipped.
-    undecoded: Mutex<Option<Unread>>,
+    /// Those that were only waited for, or whose reading raised, as it does at Ctrl-C. They come next.
+    undecoded: Mutex<Vec<Unread>>,
 }
 
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
@@ -66,6 +66,8 @@ pub(crate) fn close_clients(py: Python) {
 const POLL: Duration = Duration::from_millis(50);
 /// Even `wait(0)` should tell of a verdict that a busy bank has.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How often a wait looks whether its job has only parked tasks left.
+const STALL_POLL: Duration = Duration::from_secs(1);
 const RESULTS_AHEAD: usize = 256;
 
 #[pymethods]
@@ -105,16 +107,26 @@ impl Client {
         name: String,
         call: Call,
         keeps_lemmas: bool,
+        parks: bool,
         number: u64,
     ) -> PyResult<Job> {
         let task = call.into_task()?;
         self.call(py, move |it| {
-            Ok(Job(it.submit_in_call(&name, &task, keeps_lemmas, number)?.id()))
+            Ok(Job(submitter(it, parks).submit_in_call(&name, &task, keeps_lemmas, number)?.id()))
         })
     }
 
-    fn submit_json(&self, py: Python, name: String, task: String, json: String) -> PyResult<Job> {
-        self.call(py, move |client| Ok(Job(client.submit_json(&name, &task, &json)?.id())))
+    fn submit_json(
+        &self,
+        py: Python,
+        name: String,
+        task: String,
+        json: String,
+        parks: bool,
+    ) -> PyResult<Job> {
+        self.call(py, move |client| {
+            Ok(Job(submitter(client, parks).submit_json(&name, &task, &json)?.id()))
+        })
     }
 
     fn can_run(&self, py: Python, call: Call) -> PyResult<bool> {
@@ -228,7 +240,8 @@ impl Client {
     }
 
     /// Raises `TimeoutError` if the first bank has not answered soon after the `timeout`.
-    fn wait(&self, py: Python, job: Job, timeout: Option<Duration>) -> PyResult<String> {
+    /// Gives the status, and whether the wait has ended because only parked tasks are left.
+    fn wait(&self, py: Python, job: Job, timeout: Option<Duration>) -> PyResult<(String, bool)> {
         let (client, began) = (self.open()?, Instant::now());
         let check = || match timeout {
             Some(timeout) if began.elapsed() > timeout.saturating_add(PATIENCE) => {
@@ -238,12 +251,28 @@ impl Client {
         };
         interruptibly(py, check, move || {
             let job = client.job_with_id(job.0)?;
-            timeout.map_or_else(|| job.wait(), |timeout| job.wait_timeout(timeout)).map(json)
+            loop {
+                let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
+                let status = job.wait_timeout(left.min(STALL_POLL))?;
+                let has_ended = status.verdict.is_some();
+                let is_stalled = !has_ended && status.parked.tasks > 0 && job.is_stalled()?;
+                if has_ended || is_stalled || left <= STALL_POLL {
+                    return Ok((json(status), is_stalled));
+                }
+            }
         })
     }
 
     fn explain(&self, py: Python, job: Job) -> PyResult<String> {
         self.call(py, move |client| Ok(client.explain(job.0)?.to_string()))
+    }
+
+    fn retry(&self, py: Python, job: Job) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.retry())
+    }
+
+    fn is_stalled(&self, py: Python, job: Job) -> PyResult<bool> {
+        self.call(py, move |client| client.job_with_id(job.0)?.is_stalled())
     }
 
     fn cancel(&self, py: Python, job: Job) -> PyResult<()> {
@@ -289,7 +318,7 @@ impl Client {
         Ok(Results {
             client: self.clone(),
             outputs: Mutex::new(outputs),
-            undecoded: Mutex::new(None),
+            undecoded: Mutex::default(),
         })
     }
 }
@@ -300,8 +329,21 @@ impl Results {
         this
     }
 
+    /// Waits for a moment, and says whether there is still neither a result nor the end of them.
+    fn is_silent(&self, py: Python) -> PyResult<bool> {
+        if !self.undecoded.lock().is_empty() {
+            return Ok(false);
+        }
+        match exit::detach(py, || self.outputs.lock().recv_timeout(POLL)) {
+            Ok(output) => self.undecoded.lock().push(output.map_err(raise)?),
+            Err(RecvTimeoutError::Disconnected) => {}
+            Err(RecvTimeoutError::Timeout) => return self.client.open().map(|_| true),
+        }
+        Ok(false)
+    }
+
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let undecoded = self.undecoded.lock().take();
+        let undecoded = self.undecoded.lock().pop();
         let output = match undecoded {
             Some(output) => output,
             None => receive(py, || self.client.open().map(drop), &self.outputs)?
@@ -312,8 +354,7 @@ impl Results {
             output if output.has_tables() => self.client.call(py, move |_| output.read()),
             output => output.read::<Output>().map_err(raise),
         };
-        read.and_then(|it| decode_own(py, it))
-            .inspect_err(|_| *self.undecoded.lock() = Some(output))
+        read.and_then(|it| decode_own(py, it)).inspect_err(|_| self.undecoded.lock().push(output))
     }
 }
 
@@ -363,6 +404,10 @@ fn interruptibly<T: Send + 'static>(
     thread::Builder::new().name("call".into()).spawn(move || _ = sender.send(work()))?;
     let outcome = receive(py, check, &Mutex::new(outcome))?;
     outcome.ok_or_else(|| AllbackError::new_err("the client panicked"))?.map_err(raise)
+}
+
+fn submitter(client: &allback::Client, parks: bool) -> allback::Client {
+    if parks { client.parking_failures() } else { client.clone() }
 }
 
 /// Waits for the next message, or the end of them, unless a signal's handler or `check` raises.

@@ -57,6 +57,10 @@ impl Context {
         self.ask(py, Method::Limit(time, instead.for_worker()?))
     }
 
+    fn on_failure(&self, py: Python, instead: Call) -> PyResult<()> {
+        self.ask(py, Method::OnFailure(instead.for_worker()?))
+    }
+
     fn excuse(&self, py: Python) -> PyResult<()> {
         self.tell(py, Method::Excuse)
     }

@@ -3,6 +3,7 @@
 import ctypes
 import decimal
 import gc
+import importlib
 import json
 import os
 import threading
@@ -124,3 +125,28 @@ def widen(cx, widths):
 def chatter(cx, lines):
     for _ in range(lines):
         print("x" * 1000)
+
+
+@allback.task
+def fail_over(cx, crashes):
+    cx.on_failure(nested, 2)
+    cx.emit("lost")
+    return ctypes.string_at(8) if crashes else 1 / 0
+
+
+@allback.task
+def read_all(cx, paths):
+    for path in paths:
+        cx.spawn(read, path)
+
+
+@allback.task
+def read(cx, path, on_failure=None):
+    return on_failure or path.read_text()
+
+
+@allback.task
+def solve(cx, goals):
+    for goal in range(goals):
+        cx.spawn(solve.options(key=goal), 0)
+    cx.add(importlib.import_module(os.environ.get("SOLVER", "math")).__name__)

@@ -23,15 +23,16 @@ def test_a_task_has_the_context_that_its_import_has_set():
 
 
 CONTEXT = """
-    import allback, contextvars, sqlite3, threading
-    STRICT, BOTH = object(), threading.Barrier(2)
+    import allback, contextvars, os, sqlite3, time
+    STRICT = object()
     MODE, TRAIL, BASE = map(contextvars.ContextVar, "mtb")
     MODE.set(STRICT), TRAIL.set(["top"]), BASE.set(sqlite3.connect(":memory:"))
     @allback.task
     def step(cx, name):
         TRAIL.get().append(name)
-        BOTH.wait(60)
-        return TRAIL.get(), MODE.get() is STRICT, BASE.get(None) is None
+        open(name, "w").close()
+        while not all(map(os.path.exists, "ab")): time.sleep(0.01)
+        return TRAIL.get(), MODE.get() is STRICT, BASE.get().execute('select 1').fetchone() == (1,)
     @allback.task
     def solve(cx):
         for name in "ab":
@@ -39,7 +40,7 @@ CONTEXT = """
 """
 
 
-def test_threads_do_not_share_what_an_import_has_put_in_a_context():
+def test_slots_do_not_share_what_an_import_has_put_in_a_context():
     put({"work.py": CONTEXT})
     with allback.LocalCluster(1, slots=2, modules=["./work.py"]) as cluster:
         results = sorted(cluster.submit_json("job", "solve", None).results())

@@ -8,6 +8,8 @@ from pathlib import Path
 import process_tasks as tasks
 import pytest
 from support import is_gone, pids, within
+from test_same_when_shipped import join_env
+from test_scripts import started
 
 import allback
 
@@ -92,3 +94,45 @@ def test_no_task_waits_for_a_program_whose_output_is_not_read(monkeypatch):
     with subprocess.Popen([sys.executable, "-c", code], stdout=subprocess.PIPE) as program:
         assert program.wait(60) == 0
         assert program.stdout.readline() == b"x" * 1000 + b"\n"
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_task_that_is_given_up_is_replaced_by_the_one_that_it_names(client, crashes):
+    assert client.run(tasks.fail_over, crashes).results == [[[]]]
+
+
+def test_a_parked_task_is_listed_and_runs_again_when_it_is_retried(client, tmp_path):
+    paths = [tmp_path / "there", tmp_path / "missing"]
+    paths[0].write_text("first")
+    job = client.submit(tmp_path.name, tasks.read_all, paths, on_failure="park")
+    results = job.results()
+    assert next(results) == "first"
+    for wait in job.wait, results.__next__:
+        with pytest.raises(allback.JobStalled, match="FileNotFoundError"):
+            wait()
+    status = job.wait(check=False)
+    assert (status.verdict, status.parked_count) == (None, 1) and "task `read`" in status.parked[0]
+    paths[1].write_text("second")
+    job.retry()
+    assert list(results) == ["second"] and job.wait().parked == []
+
+
+def test_on_failure_is_checked_unless_it_is_the_tasks_own(cluster):
+    with pytest.raises(ValueError, match="park"):
+        cluster.submit("typo", tasks.read_all, [], on_failure="prak")
+    assert list(cluster.submit("own", tasks.read, None, on_failure="x").results()) == ["x"]
+
+
+@pytest.mark.parametrize(
+    "lack", ["SOLVER=absent exec %s", "exec %s -IS"], ids=["solver", "allback"]
+)
+def test_a_worker_that_lacks_a_package_does_not_fail_the_job(lack, tmp_path):
+    python = tmp_path / "python"
+    python.write_text(f'#!/bin/sh\ntouch {tmp_path}/tried\n{lack % sys.executable} "$@"')
+    python.chmod(0o755)
+    with allback.LocalCluster(1) as cluster:
+        worker = "-m", "allback", "worker", "--allow-programs", "--slots=1"
+        with started(*worker, env=join_env(cluster) | {"ALLBACK_PYTHON": str(python)}):
+            within(60, lambda: len(cluster.status()["banks"][0]["workers"]) == 2)
+            status = cluster.submit("job", tasks.solve, 50).wait()
+    assert status.counters == {"math": 51} and (tmp_path / "tried").exists()

@@ -13,5 +13,5 @@ def prove(cx: allback.Context, goal: str, lemmas: allback.TableRef, depth: int =
 
 
 def start(client: allback.Client) -> int:
-    client.submit("name", prove, "goal", b"not a table")  # type: ignore[arg-type]
+    client.submit("name", prove, "goal", b"not a table")  # type: ignore[call-overload]
     return client.run(prove, "goal", client.put(b"")).counters["proofs"]

@@ -16,6 +16,7 @@ pub(crate) enum Message<'a> {
     Once(Vec<u8>, Child<'a>),
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
+    OnFailure(Child<'a>),
     Wait {
         key: Vec<u8>,
         role: Role,
@@ -133,6 +134,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["limit", time, name, ref options @ ..] => {
             Message::Limit(seconds(time)?, child(name, options, text)?)
         }
+        ["on_failure", name, ref options @ ..] => Message::OnFailure(child(name, options, text)?),
         ["wait", key, name, ref options @ ..] => wait(key, name, options, text)?,
         ["unresolved"] => Message::Unresolved,
         ["outcome"] => Message::Outcome,

@@ -107,6 +107,7 @@ impl Conversation<'_> {
                 Message::Limit(time, instead) => {
                     cx.limit_at(time, instead.place, &self.task(&line, instead)?)?;
                 }
+                Message::OnFailure(it) => cx.on_failure_at(it.place, &self.task(&line, it)?)?,
                 Message::Wait { key, role, goal } => {
                     cx.wait_as(role, key, &self.task(&line, goal)?)?
                 }

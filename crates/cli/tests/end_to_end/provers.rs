@@ -748,3 +748,41 @@ done"#;
         assert_eq!(["step0", "step1", "step2"].map(|step| counters[step]), threads);
     }
 }
+
+#[test]
+fn a_task_that_always_errs_or_crashes_is_replaced_by_the_one_that_it_names() {
+    const FALLIBLE: &str = r#"echo allback 2 err crash other
+while read -r _ id type _; do
+    [ $type = other ] || echo $id on_failure other :
+    echo $id add $type 1
+    case $type in err) echo $id error : stuck ;; crash) kill -SEGV $$ ;; *) echo $id done ;; esac
+done"#;
+    let turn = Turn::take();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", FALLIBLE]);
+    for task in ["err", "crash"] {
+        let counters = done(&submit(&up.client(), task, "0")).counters;
+        assert_eq!((counters.len(), counters["other"]), (1, 1), "{task}");
+    }
+}
+
+#[test]
+fn a_worker_whose_prover_lacks_its_solver_or_cannot_start_does_not_fail_the_job() {
+    // The first worker lacks the solver. The second's prover ends at its first task, and never starts again.
+    const AILING: &str = r#"cd "$0"; [ -e broken$PPID ] && exit 1
+solver=true; if mkdir first; then solver=false; elif mkdir second; then solver=exit; touch broken$PPID; fi 2>/dev/null
+echo allback 2 root leaf
+while read -r _ id type _; do
+    $solver || { touch erred; echo $id error : no solver; continue; }
+    [ $type = root ] && seq -f "$id spawn leaf key=%g :" 60 || echo $id add leaves 1
+    echo $id done
+done"#;
+    let turn = Turn::take();
+    let notes = turn.path("");
+    let up = up(
+        &turn,
+        "--workers 4 --banks 1 --slots 1",
+        &["sh", "-c", AILING, notes.to_str().unwrap()],
+    );
+    assert_eq!(done(&submit(&up.client(), "root", "0")).counters["leaves"], 60);
+    assert!(turn.path("erred").exists());
+}

@@ -223,6 +223,7 @@ impl Calls<'_> {
         match method {
             Method::Spawn(child) => self.spawn(child, cx)?,
             Method::Limit(time, call) => cx.limit_at(time, place(&call), &self.task(call)?)?,
+            Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
             Method::Excuse => cx.excuse(),
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,

@@ -40,6 +40,7 @@ pub enum Request {
 pub enum Method {
     Spawn(Child),
     Limit(Duration, Call),
+    OnFailure(Call),
     Excuse,
     CancelScope,
     Flush(u64),
