@@ -18,25 +18,51 @@ Both of the worker's back-offs are gone. The bank also keeps a standing for each
 | Who knows the job's age? | Its home. A task goes there when a young job's span is over. | A start time in each task: a cost for billions that never fail. |
 | How is a worker kept out? | A short list on its identity, and it is fed last. | Taking the type out of its profile: that moves the whole common queue at each trial, and shipped jobs all share one type. |
 | What clears it? | Its part of failed runs falls below a third. | One success: a worker without the solver succeeds at every inner node of the same type. |
-| What is proof? | Its tasks succeed on a worker that hardly ever fails. Success on any other counts for it. | Any success elsewhere: after an outage that convicts everybody. Comparing with its bank's workers alone: a bank may be a sick zone. |
+| What is proof? | Its tasks succeed on a worker that fails a quarter as often, or less. Success on any other counts for it. | Any success elsewhere: after an outage that convicts everybody. Comparing with its bank's workers alone: a bank may be a sick zone. |
 | Before proof? | Eight failures, at four times the median's part, stop it. | Any streak of errors: a million bad tasks would slow every worker to a trial now and then. |
 | Whose record is it? | That of a site: bank, domain, host and lowest free seat. | The identity's: a machine that crashes gets a clean one each time. The host's: one worker of several may be misconfigured. |
 | Which clock? | The sum of the steps between one leader's entries. | The wall clock in the entries: the next leader's may be hours off. |
 
 Rejected options were reasoned about, not measured.
 
+## Slow machines
+
+Slowness is a second flaw in the same standing, with the same spells, trials and naming. Each commit brings the sums of the logarithms of its runs' times. The bank holds those against the usual
+for the same job and type, in a cumulative test for a shift by 16 times, in which no run counts for more than a quarter of the proof. A mean would follow the one longest task.
+With Pareto and log-logistic times, 60,000 runs each on 12 workers named none, and a worker that was 30 times slower was named within 20 of its runs.
+
+A late run is cancelled and started again, and does not race its second run. A commit merges a task's effects with those of its unlogged descendants, so a bank cannot
+discard one task of it. A race would have to make the first run speculative. On a machine that is 30 times slower, it would win only from the last 3% of its way.
+
+Runs that have not ended are no evidence. Under a heavy tail, the slots of a healthy worker also fill with long tasks.
+
+## What it gained
+
+`allback bench weather --table-bytes 10KB..1MB`, as time over the bound. It is the dev profile, with four such runs at once on four cores, and one run each, before the last two changes below.
+
+| | `calm` | `broken` | `outage` | `slow` |
+|---|---|---|---|---|
+| before, seed 2, with the default tables | 1.08 | failed | failed | 1.36 |
+| seed 2 | 1.06 | 1.07 | 1.11 | 1.10 |
+| `--seconds 10 --task-ms 100`, seeds 2 and 3 | 1.19, 1.18 | 1.14, 1.12 | 1.14, 1.12 | 1.11, 1.13 |
+
+What keeping a slow worker out gains, and what moving its runs does, was not measured apart.
+
 ## What failed
 
-The simulator's `--weather` found each of these.
+The simulator's `--weather` and its stories found the first four.
 
 - **"Three errors and the span is over."** The verdict then rests on the one try that comes after the span. Two errors in a hiccup and one by chance ended a job, in 2 seeds of 47.
   Now only errors after the span weigh.
 - **Wall time as the span.** A task that met a sick worker, and then waited in a queue, had used up its span before any outage. Now a wait at most doubles what is spanned.
 - **The least loaded of the workers already tried.** After a hiccup that is the sick one, five times in a row: 9 seeds of 600. Now it is the one tried longest ago: 0 of 600.
 - **A trial of one task for each slot took 147.** A commit counted the tasks that it handed back as still held, so the bank saw a free slot for each error. That was in the released code too, and had fed the black hole.
+- **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
+- **Proof only from a worker that hardly ever fails.** Beside other jobs' bad tasks there is none, so a sick worker was kept out but never named. The outside check found that.
 
 ## Limits
 
 - A worker fails what is in its own queue until its bank's answer comes. Each of those tasks loses one pause.
 - In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
+- A slow worker is compared only with those of its own bank, and only after a slow run in each slot and more. One that hangs is found only through time limits.
 - A crash still convicts at the third, without a span, since each costs a process. Its tries do go to other places, and count against the site.

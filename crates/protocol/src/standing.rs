@@ -11,6 +11,8 @@ use crate::{JobId, TaskId};
 pub const MAX_SUCCESSES: usize = 16;
 /// What doubling a time adds to its logarithm.
 pub const DOUBLING: i64 = 16;
+/// The [weight](Successes::weight) of a run that was long enough to be timed. Any other has 1.
+pub const WHOLE_RUN: i64 = 8;
 /// The time whose logarithm is 0. Shorter ones count as this, since they say more of a busy core than of its speed.
 const SHORTEST: Duration = Duration::from_millis(2);
 /// That of 25 days.
@@ -48,6 +50,8 @@ pub struct Successes {
     /// The sum of the logarithms of their times, and that of the squares of those.
     logs: u64,
     squares: u64,
+    /// How many took longer than the shortest time that is told apart.
+    timed: u32,
 }
 
 impl Successes {
@@ -58,19 +62,35 @@ impl Successes {
         let log = || (time.div_duration_f32(shortest).log2() * DOUBLING as f32) as u64;
         let log = if time > shortest { log().min(LONGEST_LOG) } else { 0 };
         let logs = u64::from(tasks) * log;
-        Successes { job, kind, tasks, logs, squares: logs * log }
+        Successes {
+            job,
+            kind,
+            tasks,
+            logs,
+            squares: logs * log,
+            timed: if time > shortest { tasks } else { 0 },
+        }
     }
 
     /// Adds `more` of the same job and type.
     #[inline]
     pub fn merge(&mut self, more: Successes) {
         self.tasks = self.tasks.saturating_add(more.tasks);
+        self.timed = self.timed.saturating_add(more.timed);
         (self.logs, self.squares) = (self.logs + more.logs, self.squares + more.squares);
     }
 
-    /// The mean of the logarithms of their times, and that of the squares. Both are small, whatever was sent.
+    /// How much they say about speed, where one run is [`WHOLE_RUN`]. The inner nodes of a tree are tiny on any
+    /// machine, and would clear a slow one if they weighed as much as its leaves.
+    pub fn weight(&self) -> i64 {
+        i64::from(self.tasks) + (WHOLE_RUN - 1) * i64::from(self.timed.min(self.tasks))
+    }
+
+    /// The weighted mean of the logarithms of their times, and that of the squares. Both are small, whatever was sent.
     pub fn mean_log_and_square(&self) -> (i64, i64) {
-        let mean = |sum: u64, most: u64| (sum / u64::from(self.tasks.max(1))).min(most) as i64;
+        let mean = |sum: u64, most: u64| {
+            (sum.saturating_mul(WHOLE_RUN as u64) / self.weight().max(1) as u64).min(most) as i64
+        };
         (mean(self.logs, LONGEST_LOG), mean(self.squares, LONGEST_LOG.pow(2)))
     }
 }

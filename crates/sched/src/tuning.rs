@@ -135,6 +135,8 @@ pub const STANDS_OUT: u64 = 4;
 pub const PROOFS: u8 = 3;
 /// Until then it is stopped only after so many failures.
 pub const FAILURES_UNPROVEN: u64 = 8;
+/// And it is named only when it is out for this time in a row.
+pub const NAMED_SPELL: u32 = 3;
 /// The first spell for which it is out, and the longest.
 pub const SPELLS_MS: (u64, u64) = (250, 16_000);
 /// Failures say nothing against a worker that has had none for this long.

@@ -77,8 +77,8 @@ pub(super) enum Item {
     Pause(JobId),
     /// The sender still drops scopes of the job, which is paused there. This begins no pause.
     Dropping(JobId),
-    /// A task that had failed on this worker has succeeded on one of the sender's, and whether that is spotless.
-    SuccessElsewhere(Site, Sort, bool),
+    /// A task that had failed on this worker has succeeded on one of the sender's, where so many in 256 fail.
+    SuccessElsewhere(Site, Sort, u16),
 }
 
 impl Item {

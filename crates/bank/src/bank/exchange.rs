@@ -108,8 +108,8 @@ impl Bank {
             Item::Forget(account) => _ = self.cancelled.remove(&account),
             Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
             Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),
-            Item::SuccessElsewhere(site, sort, is_spotless) => {
-                self.standings.note_success_elsewhere(site, sort, is_spotless)
+            Item::SuccessElsewhere(site, sort, share) => {
+                self.standings.note_success_elsewhere(site, sort, share)
             }
             Item::Shared(message) => self.handle_graph_message(*message),
             Item::RemoteCall(remote_call) => self.run_remote_call(from, remote_call),

@@ -9,7 +9,7 @@ use allback_protocol::standing::{Bar, Late, Sort, Successes};
 use allback_protocol::task::Kind;
 use allback_sched::balance::WorkerLoad;
 use allback_sched::retry::{Risk, Site};
-use allback_sched::standing::{Ration, Repute, Standings};
+use allback_sched::standing::{Ration, Standings};
 use allback_sched::tuning::MOST_REFUTED;
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ impl Identity {
 }
 
 impl Bank {
-    /// What is proven against a worker.
+    /// What is held against a worker.
     pub fn bars(&self, worker: WorkerId) -> Vec<Bar> {
         let Some(identity) = self.identities.live.get(&worker) else { return Vec::new() };
         let flaws = identity.standing.site.into_iter().flat_map(|site| self.standings.flaws(site));
@@ -133,12 +133,12 @@ impl Bank {
             if sites.contains(&here) || sites.len() > MOST_REFUTED {
                 continue;
             }
-            let is_spotless = self.standings.repute(here, sort) == Repute::Spotless;
+            let share = self.standings.share(here, sort);
             for &site in sites {
                 if site.bank == self.id {
-                    self.standings.note_success_elsewhere(site, sort, is_spotless);
+                    self.standings.note_success_elsewhere(site, sort, share);
                 } else if self.directory.get(site.bank).is_some_and(|route| route.reachable) {
-                    let item = Item::SuccessElsewhere(site, sort, is_spotless);
+                    let item = Item::SuccessElsewhere(site, sort, share);
                     self.channels.with(site.bank).push(Lane::Credit, &item);
                 }
             }

@@ -72,7 +72,7 @@ struct Record {
     last_error: String,
     /// Whether none has succeeded since then.
     has_just_failed: bool,
-    /// Rises when a task that failed here succeeds on a spotless worker, and falls when on any other.
+    /// Rises when a task that failed here succeeds on a worker that fails far less, and falls when on any other.
     refuted: u8,
     slowness: Slowness,
     heard_ms: u64,
@@ -88,7 +88,7 @@ struct Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Doubt {
     /// It fails where most others do not. A sick worker fails thousands of tasks in the time that one takes to
-    /// succeed elsewhere, so it is stopped before there is proof, but not named.
+    /// succeed elsewhere, so it is stopped before there is proof, but not named at first.
     Unproven,
     Proven(Flaw),
 }
@@ -151,12 +151,19 @@ impl Standings {
         self.unsettle(sort);
     }
 
-    /// A task that failed at `site` has succeeded on another worker. Unless that `is_spotless`, such tasks
-    /// fail everywhere now and then, or did so for a while, and that speaks for this one.
-    pub fn note_success_elsewhere(&mut self, site: Site, sort: Sort, is_spotless: bool) {
+    /// What a worker's word is worth when a task succeeds there: how many of each 256 of its runs fail.
+    pub fn share(&self, site: Site, sort: Sort) -> u16 {
+        let record = self.by_sort.get(&sort).and_then(|field| field.records.get(&site));
+        record.map_or(0, |record| record.share() as u16)
+    }
+
+    /// A task that failed at `site` has succeeded on a worker with this [`share`](Standings::share). Unless that
+    /// fails far less, such tasks fail everywhere now and then, or did so for a while, which speaks for this one.
+    pub fn note_success_elsewhere(&mut self, site: Site, sort: Sort, share: u16) {
         let record = self.by_sort.get_mut(&sort).and_then(|field| field.records.get_mut(&site));
-        let Some(Record { refuted, .. }) = record else { return };
-        *refuted = refuted.saturating_add_signed(if is_spotless { 1 } else { -1 }).min(2 * PROOFS);
+        let Some(record) = record else { return };
+        let step = if record.share() > STANDS_OUT * u64::from(share) { 1 } else { -1 };
+        record.refuted = record.refuted.saturating_add_signed(step).min(2 * PROOFS);
         self.unsettle(sort);
     }
 
@@ -195,11 +202,13 @@ impl Standings {
         self.doubts(site).map(|(sort, record)| (sort, ration(record))).collect()
     }
 
-    /// What is proven against the worker at `site`, each with the evidence in words.
+    /// What is held against the worker at `site`, each with the evidence in words.
     pub fn flaws(&self, site: Site) -> impl Iterator<Item = (Sort, Flaw, String)> {
         self.doubts(site).filter_map(|(sort, record)| match record.doubt? {
-            Doubt::Unproven => None,
-            Doubt::Proven(flaw @ Flaw::Sick) => Some((sort, flaw, record.last_error.clone())),
+            Doubt::Unproven if record.spells < NAMED_SPELL => None,
+            Doubt::Unproven | Doubt::Proven(Flaw::Sick) => {
+                Some((sort, Flaw::Sick, record.last_error.clone()))
+            }
             Doubt::Proven(flaw @ Flaw::Slow) => Some((sort, flaw, record.slowness.in_words())),
         })
     }

@@ -3,18 +3,20 @@
 //! The times of tasks are heavy-tailed, so no single run says much, and neither does a mean. Their logarithms are
 //! nearly normal, though, and a slow machine shifts them all alike. This is Page's cumulative sum for such a shift.
 
-use allback_protocol::standing::{DOUBLING, Successes, time_of_log};
+use allback_protocol::standing::{DOUBLING, Successes, WHOLE_RUN, time_of_log};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::*;
 
 /// Evidence is the logarithm of a likelihood ratio, in such parts.
 const NAT: i64 = 16;
+/// The weight of the runs after which the usual time is known.
+const KNOWN: i64 = USUAL_RUNS * WHOLE_RUN;
 
 /// How long the tasks of one job and type have lately taken on the workers that are not slow.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Usual {
-    /// The sums of so many runs' logarithms, and of their squares.
+    /// The weight of some runs, and the weighted sums of their logarithms and of the squares of those.
     runs: i64,
     logs: i64,
     squares: i64,
@@ -36,14 +38,14 @@ pub(super) struct Slowness {
 impl Usual {
     pub fn add(&mut self, successes: Successes, now_ms: u64) {
         // One worker with thousands of tiny tasks must not stand for all.
-        let weight = i64::from(successes.tasks).min(USUAL_RUNS / 8);
+        let weight = successes.weight().min(KNOWN / 8);
         let (log, square) = successes.mean_log_and_square();
         self.runs += weight;
         (self.logs, self.squares) = (self.logs + weight * log, self.squares + weight * square);
-        if self.runs > 2 * USUAL_RUNS {
-            let fade = |sum: i64| sum * 2 * USUAL_RUNS / self.runs;
+        if self.runs > 2 * KNOWN {
+            let fade = |sum: i64| sum * 2 * KNOWN / self.runs;
             (self.logs, self.squares) = (fade(self.logs), fade(self.squares));
-            self.runs = 2 * USUAL_RUNS;
+            self.runs = 2 * KNOWN;
         }
         self.heard_ms = now_ms;
     }
@@ -57,7 +59,7 @@ impl Usual {
     }
 
     fn mean(&self) -> Option<i64> {
-        (self.runs >= USUAL_RUNS).then(|| self.logs / self.runs)
+        (self.runs >= KNOWN).then(|| self.logs / self.runs)
     }
 }
 
@@ -72,7 +74,7 @@ impl Slowness {
         let each = each.clamp(-NAT * RUN_EVIDENCE, NAT * RUN_EVIDENCE);
         // Every slot has one slow run when its process is paused, its prover starts or its cache is cold.
         let most = NAT * SLOW_EVIDENCE * if self.runs < slots { 1 } else { 3 } / 2;
-        self.evidence = (self.evidence + each * i64::from(successes.tasks)).clamp(0, most);
+        self.evidence = (self.evidence + each * successes.weight() / WHOLE_RUN).clamp(0, most);
         self.keeps_up = self.evidence == 0;
         if self.keeps_up {
             (self.runs, self.excess) = (0, 0);
@@ -86,7 +88,7 @@ impl Slowness {
 
     /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
     pub fn note_late(&mut self) {
-        self.evidence = (self.evidence + NAT).min(NAT * SLOW_EVIDENCE * 3 / 2);
+        self.evidence = (self.evidence + 2 * NAT).min(NAT * SLOW_EVIDENCE * 3 / 2);
     }
 
     pub fn evidence(&self) -> u64 {

@@ -36,8 +36,8 @@ fn percent_out(percent: impl Fn(usize, u64) -> u64) -> [u64; WORKERS] {
                     now,
                 );
                 if n != first {
-                    let is_spotless = standings.repute(sites[n], sort) == Repute::Spotless;
-                    standings.note_success_elsewhere(sites[first], sort, is_spotless);
+                    let share = standings.share(sites[n], sort);
+                    standings.note_success_elsewhere(sites[first], sort, share);
                 }
                 break;
             }
