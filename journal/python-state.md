@@ -65,6 +65,7 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 - **That a program's digest in its task's name was enough for a repeat.** The payload also has each table's length, so a log that had grown made another job. Tests with equal lengths passed.
 - **That poison is harmless until a task uses it.** A bound method of a poisoned generator is looked up as it is unpickled, and failed jobs that never drew.
 - **That only values matter.** Code is restored before data, so `vars(cls)` and `globals()` came out in another order.
+- **That code before data is order enough.** A hash may need a later variable, and from Python 3.14 on a method's annotations lead to its class's data. Sets then missed their own members, so each is now checked at the end.
 
 ## What is left
 

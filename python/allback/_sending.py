@@ -64,9 +64,9 @@ class State:
         while True:
             sender = _Sender(file := io.BytesIO(), variables, digests.keys() - sent, unfit)
             try:
-                sender.dump(
-                    [*chosen, *(Call(_order_names, it, [*vars(it)]) for it in holders.values())]
-                )
+                orders = [Call(_order_names, it, [*vars(it)]) for it in holders.values()]
+                # Its `tables` come last, and so are complete by the time that they are pickled.
+                sender.dump([*chosen, *orders, Call(_rehash, sender.tables)])
                 break
             except Exception as error:
                 why = f"`{sender.key}` cannot be copied: {error}. {variables.cure(sender.key)}"
@@ -139,6 +139,8 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         self._transparent = _native.Digester("", "")
         # The variable that is being pickled.
         self.key = ""
+        # The sets and dictionaries whose keys may run code to be hashed, each with its variable.
+        self.tables: dict[int, tuple[str, Any]] = {}
         # The packages that have been met.
         self.packages: set[str] = set()
 
@@ -155,9 +157,11 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         if name and name.startswith("module "):
             self.packages.add(name.split()[1].partition(".")[0])
         is_table = cls is dict or cls is set or cls is frozenset
-        if not name and is_table and any(map(self._is_opaque, it)):
-            # Poison cannot be hashed.
-            raise TypeError("one of its keys can be neither compared nor copied")
+        if not name and is_table and not ATOMS.issuperset(map(id, map(type, it))):
+            if any(map(self._is_opaque, it)):
+                # Poison cannot be hashed.
+                raise TypeError("one of its keys can be neither compared nor copied")
+            self.tables.setdefault(id(it), (self.key, it))
         return name
 
     def reducer_override(self, it: Any) -> Any:
@@ -276,6 +280,18 @@ def _set(variable: Variable, value: Any) -> None:
         assign(variable.holder, {variable.path.rpartition(".")[2]: value})
     elif variable.kind == "task" and value is not ABSENT:
         TASKS[variable.holder] = value
+
+
+def _rehash(tables: dict[int, tuple[str, Any]]) -> None:
+    """A key may have been hashed before its class, or a variable that its hash needs, was whole."""
+    for key, table in tables.values():
+        _expect(key)
+        if not all(it in table for it in table):
+            if type(table) is frozenset:
+                raise TypeError("the hashes of its members need what is defined after it")
+            entries = [*table.items()] if type(table) is dict else [*table]
+            table.clear()
+            table.update(entries)
 
 
 def _order_names(holder: object, names: list[str]) -> None:

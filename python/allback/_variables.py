@@ -63,6 +63,8 @@ class Variable(NamedTuple):
         """Code comes before data, which may need it in order to be unpickled."""
         if self.kind != "name":
             return 0 if self.kind == "class" else 3, False
+        if self.path.endswith((".__hash__", ".__eq__", ".__setstate__")):
+            return 0, True
         return 1 if is_code(self.value) else 2, "." not in self.path
 
 

@@ -68,6 +68,11 @@ CASES = {
         "a, b = map(rules.Term, 'ab'); a.next.add(b); b.next.add(a)",
         "b in a.next, rules.Term('a') in b.next",
     ),
+    "a hash that needs a later variable": (
+        "ALL, SALT = set(), [1]\nclass K:\n def __hash__(s): return SALT[0]",
+        "rules.SALT[0] = 2; rules.ALL.add(rules.K())",
+        "[it in rules.ALL for it in rules.ALL]",
+    ),
     "a lock": (
         "import threading\nclass E:\n def __init__(s): s.lock, s.n = threading.Lock(), 2\nIT = E()",
         "from rules import IT; IT.n = 3",
