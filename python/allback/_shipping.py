@@ -8,6 +8,7 @@ import json
 import os
 import pickle
 import sys
+import sysconfig
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -22,6 +23,12 @@ from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
+
+# The folders of commands such as `pytest`, which Python puts first on the path of what they run.
+COMMANDS = [
+    os.path.realpath(sysconfig.get_path("scripts", it))
+    for it in (sysconfig.get_default_scheme(), "posix_user")
+]
 
 
 def gather(
@@ -97,7 +104,8 @@ def _add(program: _native.Program, paths: Iterable[str]) -> None:
         if os.path.isfile(path):
             program.add(path, _place(path))
             path = os.path.dirname(path)
-        program.add_surroundings(path, _place(path))
+        if path not in COMMANDS:
+            program.add_surroundings(path, _place(path))
 
 
 def _place(path: str) -> str:

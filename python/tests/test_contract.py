@@ -265,6 +265,14 @@ def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_ho
     assert ask(bare, "glob.glob('problems/*')", named, env=env) == "['problems/a.cnf']"
 
 
+def test_the_folder_of_a_command_does_not_travel(bare):
+    start = f"BIN = {os.path.dirname(sys.executable)!r}; sys.path.insert(0, BIN)"
+    assert (
+        ask(bare, "os.path.lexists(os.getcwd().split('/files/')[0] + '/files' + BIN)", start)
+        == "False"
+    )
+
+
 def test_data_past_the_limit_is_refused(bare):
     with open("large", "wb") as file:
         file.truncate(2 << 30)
