@@ -39,6 +39,8 @@ Banks stop at different moments, and need no common cut: a channel already survi
 A replica cannot tell whether it is restarted by systemd in the middle of a stop, or by an operator after it. So it does not try:
 **a start always goes on,** and so does a replica that hears no more from `stop`. The command repeats its orders until most
 replicas of each bank have exited with their state saved. Nothing else is remembered, so nothing can be left half done.
+At first a replica waited 5 s at any barrier. The black-box check restarted a bank that had one in its log from a failed stop, and got its verdicts late.
+The wait now counts from the last order, and is 3 s.
 
 **A wrong guess.** The new log first began 2^32 ahead in both term and index, so that Raft itself would prefer it. The simulator
 failed 9 of 1,200 seeds. A replica that was still on the old log took the high term from a request for its vote, was elected

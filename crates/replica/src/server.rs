@@ -56,6 +56,8 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
     let mut room = Room::watch(options.dir.clone())?;
     let mut straggler = Straggler::new(options, security.clone());
     let mut revoked = 0;
+    // A barrier that is only replayed, from a stop that was given up long ago, must hold nothing up.
+    let mut held_until = started;
     loop {
         let mut next_output = None;
         tokio::select! {
@@ -69,6 +71,7 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
             Some(call) = replication.calls.recv() => {
                 let (order, leads, lacks_bytes) = (call.order, bridge.leads(), room.lacks_for_stop(&server));
                 call.answer(&report(options, &server, Stage::Running { leads, lacks_bytes })).await;
+                held_until = Instant::now() + at_barrier::HOLD;
                 match order {
                     Order::Report => {}
                     Order::Exit => return Ok(Some(Ending::Stopped)),
@@ -106,7 +109,8 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
         if let Some(barrier) = bridge.take_barrier() {
             std::iter::from_fn(|| server.poll_link()).for_each(|command| hub.execute(command));
             let (dir, report) = (options.dir.clone(), report(options, &server, Stage::Saving));
-            return at_barrier::wait(server, barrier, dir, report, &mut replication).await;
+            return at_barrier::wait(server, barrier, dir, report, held_until, &mut replication)
+                .await;
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
         let now = started.elapsed();

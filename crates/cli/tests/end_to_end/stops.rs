@@ -155,3 +155,29 @@ fn up_ends_though_its_banks_hang() {
     within(20, "it has ended", || is_gone(up.process.pid()));
     assert!(replicas.into_iter().all(is_gone) && saved_in(&up.dir) == 0);
 }
+
+#[test]
+fn after_a_stop_a_worker_exits_at_once_and_keeps_its_tables() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let start = |site: &Site| {
+        [0, 1, 2].map(|n| {
+            let mut worker =
+                site.command(&format!("worker --drain-timeout 1h --domain d{n} --dir"));
+            Process::start(worker.arg(turn.path(&format!("w{n}"))))
+        })
+    };
+    let (workers, client) = (start(&site), connect(&site.join()));
+    eventually("they have joined", || total(&client, |bank| bank.workers.len() as u64) == 3);
+    client.pin("kept", &client.put(vec![7; 1000]).unwrap()).unwrap();
+    site.ask("stop --json").json();
+    for worker in workers {
+        signal(worker.pid(), libc::SIGTERM);
+        eventually("it has exited", || is_gone(worker.pid()));
+        assert_eq!(worker.finish().code, Some(0));
+    }
+    site.running.clear();
+    site.run_all();
+    let _workers = start(&site);
+    assert_eq!(*client.map(&client.pinned("kept").unwrap()).unwrap(), [7; 1000]);
+}

@@ -1,19 +1,18 @@
 //! What a replica does from its barrier until it exits, or goes on.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_bank::Server;
 use allback_consensus::Barrier;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::{Order, Report, Stage};
 use crate::folder::save_portable;
 use crate::{Ending, Error, Replication};
 
 /// After so long without an order, the stop counts as given up.
-const HOLD: Duration = Duration::from_secs(5);
+pub(crate) const HOLD: Duration = Duration::from_secs(3);
 
 /// Saves the state, and waits for the order to exit. Gives nothing if the replica is to go on instead.
 ///
@@ -23,6 +22,7 @@ pub(crate) async fn wait(
     barrier: Barrier,
     dir: PathBuf,
     mut report: Report,
+    mut held_until: Instant,
     replication: &mut Replication,
 ) -> Result<Option<Ending>, Error> {
     tracing::info!("the bank is being stopped, and this replica saves its state");
@@ -31,7 +31,6 @@ pub(crate) async fn wait(
         _ = done.send(save_portable(&dir, bank, barrier.clone(), server.bank()).map(|()| barrier));
     };
     std::thread::Builder::new().name("save".into()).spawn(save).map_err(Error::System)?;
-    let mut ordered_at = Instant::now();
     loop {
         let is_saved = matches!(report.stage, Stage::Saved(_));
         tokio::select! {
@@ -45,10 +44,10 @@ pub(crate) async fn wait(
                     Order::Report => {}
                     Order::Exit => return Ok(Some(Ending::Stopped)),
                     Order::ExitIfSaved if is_saved => return Ok(Some(Ending::Stopped)),
-                    Order::Save | Order::ExitIfSaved => ordered_at = Instant::now(),
+                    Order::Save | Order::ExitIfSaved => held_until = Instant::now() + HOLD,
                 }
             }
-            () = tokio::time::sleep_until(ordered_at + HOLD), if is_saved => {
+            () = tokio::time::sleep_until(held_until.into()), if is_saved => {
                 tracing::warn!("the stop was not completed, so this replica goes on");
                 return Ok(None);
             }
