@@ -31,6 +31,13 @@ It has two limits. A leader answers before anyone has compared, and the follower
 entries late. And if a leader dies, its last three entries are never compared with its own state. To close these, a leader would have to wait for a follower to apply each
 entry, which takes 20 ms where a hop now takes one. A task that is lost in that gap still leaves its mark, and fails its job.
 
+## Encodings
+
+Workers and clients need not have a replica's sources, so the protocol keeps a number. A test records the definition of every type that
+serde encodes, and fails if one changes under the same number. Golden bytes would cover only the variants that someone thought of, and
+`serde-reflection` takes neither generic types nor two of one name, of which we have several. So the test parses the sources. It also
+trips on a type that is never sent, which costs only a number. It does not see a layout that is written by hand, or a type alias.
+
 ## Sizes
 
 `size_of` was in three sums of the state. They are constants now, since another compiler or one more field would change them.
