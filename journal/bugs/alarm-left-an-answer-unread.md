@@ -11,3 +11,5 @@
 **The test.** `test_a_caught_alarm_gives_no_call_the_answer_of_another`.
 
 **What it cost.** Two switches of thread for each question, some tens of microseconds. A task that asks nothing has none.
+
+That thread has since gone: [the calls are made in Rust](../jobs-process.md), which throws away the answer of one that was interrupted.

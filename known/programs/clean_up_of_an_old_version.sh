@@ -16,11 +16,11 @@ END
 done
 "$ALLBACK" worker --dir tables --tables-only &>/dev/null &
 pids="$pids $!"
-python -Pm allback._worker v1.py &>/dev/null &
+python -m allback worker --python v1.py &>/dev/null &
 old=$!
 timeout 60 "$ALLBACK" submit job make '[]' --wait &>/dev/null || exit 2
 kill $old && wait $old
-python -Pm allback._worker v2.py &>/dev/null &
+python -m allback worker --python v2.py &>/dev/null &
 pids="$pids $!"
 timeout 60 "$ALLBACK" submit other make '[]' --wait &>/dev/null && "$ALLBACK" delete job >/dev/null || exit 2
 sleep 5

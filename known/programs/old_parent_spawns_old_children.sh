@@ -14,7 +14,7 @@ def leaf(cx): return $v
 def parent(cx): cx.spawn(leaf)
 END
 done
-python -Pm allback._worker v1.py &>/dev/null &
+python -m allback worker --python v1.py &>/dev/null &
 pids="$pids $!"
 said=$(python -c 'import allback, v2; print(*allback.Client(ship=False).run(v2.parent).results)') || exit 2
 echo "a job of version 2 ran a leaf of version $said"
