@@ -264,8 +264,9 @@ mod tests {
         let bytes = postcard::to_stdvec(&Program::at(folder.path()).unwrap()).unwrap();
         Program::decode(&bytes).unwrap().unpack(there.path()).unwrap();
         for name in ["logs", "out/proofs"] {
-            assert_eq!(fs::read_dir(there.path().join(name)).unwrap().count(), 0);
+            assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), 0);
         }
+        unseal(there.path()).unwrap();
     }
 
     #[test]
