@@ -13,7 +13,7 @@ A task that grew without end was tried for ever, since a SIGKILL blames nobody.
 | **The worker measures, and stops a run itself** | It works anywhere, and knows which task it was. It can be too late, so it also leaves word for its successor. |
 
 A task that was stopped is from then on [large](wide-tasks.md), with two figures. What to keep free for it is a guess, and a worker that has less runs it alone. What it has outgrown is proven, and sends it to a larger worker.
-Only the second can fail a job. It takes a run that was alone, after an earlier stop, and that took seven eighths of the limit itself. That part halves with every third stop, down to an eighth, since some memory may be another's in every try.
+Only the second can fail a job. It takes a run that was alone, after an earlier stop, and that took seven eighths of the limit itself. That part halves with every third stop, down to an eighth, since earlier runs may leave some memory in every try.
 
 ## Hold first, then stop
 
@@ -36,6 +36,8 @@ Three more trials, over 30,000 tasks and with restarts of 0.4 s, from 1.33 and 8
 - Starting nothing that takes memory while any run is held: 1.32 and 76.
 - Letting the largest use the last thirty-second of the limit: 1.28 and 57. It now gets three quarters of that.
 
+A thread that is stopped while its type is hardly known counts as half as large again. Otherwise like tasks took 6 restarts to learn, and now take 1 or 2.
+
 A thread is held in the handler of a signal, perhaps with a lock that the worker needs. So a hold lapses after 0.1 s unless the driver's own thread renews it.
 
 ## Which thread is large
@@ -56,7 +58,18 @@ given all of it. `kcmp` told that, but containers forbid it. Such a child has no
 To divide the machine among them would fail a task that needs a tenth of it, on 32 workers. A shared ledger would miss other programs, and other containers. So each watches what is left, and stops its largest run once that falls below a margin
 that rises with the run's size. The largest on the machine then goes first, and nobody confers.
 
+At first such a stop counted toward proof like any other. With four workers in one group of 800 MiB, a task of 300 MiB then failed its job for its neighbours' memory. Now it counts only after six stops, and if the machine has never had more left.
+
+A first version took `--task-memory 10GiB` at its word in a group of 800 MiB. A task that grew without end was stopped 52 times in 30 s, and never came near the limit that would prove it too large.
+A limit is now cut to seven eighths of what there is.
+
 ## If the kernel is quicker
 
 The note names a task by its id at the dead worker. Its successor may join after the fence, when the task could be anywhere. So the bank looks for the note when that task is next on a worker that is fenced, which for a culprit is soon.
 `oom_kill` in `/proc/vmstat` tells the kernel's kill from an operator's. A control group's own count would be gone with its container.
+
+## On real processes
+
+These are development builds, with all 12 workers and their banks on four cores of a machine whose load was 30 to 135. No machine was lost in any run. With `hog`, its job failed in 6.0 s, and the search took 1.05 times its bound.
+`memory` took 1.48 to 1.52 before the last two trials above, and 1.36 after, against the model's 1.30. A real restart costs more than the model's: tables that the worker had not saved are lost, with the work that used them.
+Near the limit a look took 0.6 ms, a sixth of all the processor time. It now asks the control groups only when they could have filled, and only the threads that have runs. What that gained by itself was not measured.

@@ -276,7 +276,7 @@ impl Checker {
                 let most =
                     self.program.tree(root).into_iter().map(|it| self.program.memory(it)).max();
                 assert!(
-                    most > self.fitting_mib,
+                    self.fitting_mib.is_some() && most > self.fitting_mib,
                     "P6: job {id} failed though its tasks fit: {reason}"
                 );
                 self.report.failed += 1;

@@ -15,7 +15,11 @@ pub type Work = (JobId, Kind);
 
 /// What a worker has learnt. It hands this on when it restarts, or it would make the same mistake again.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Lessons(VecDeque<(Work, Lesson, VecDeque<u64>)>);
+pub struct Lessons {
+    types: VecDeque<(Work, Lesson, VecDeque<u64>)>,
+    /// The most that the other processes on its machine have ever left for its tasks.
+    pub(super) roomiest: Option<u64>,
+}
 
 /// The peaks of one type's runs, in bytes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,13 +35,14 @@ pub(super) struct Lesson {
 impl Lessons {
     #[inline]
     pub(super) fn of(&self, work: Work) -> Lesson {
-        self.0.iter().find(|it| it.0 == work).map_or_else(Lesson::default, |it| it.1)
+        self.types.iter().find(|it| it.0 == work).map_or_else(Lesson::default, |it| it.1)
     }
 
     /// A type whose last runs have all taken less than `notable` is forgotten, and then costs nothing.
     #[inline]
     pub(super) fn record(&mut self, work: Work, peak: u64, notable: u64) {
-        let known = self.0.iter().position(|it| it.0 == work).and_then(|at| self.0.remove(at));
+        let known =
+            self.types.iter().position(|it| it.0 == work).and_then(|at| self.types.remove(at));
         if known.is_none() && peak < notable {
             return;
         }
@@ -49,8 +54,8 @@ impl Lessons {
         let runs = sorted.len();
         let (median, high, most) = (sorted[runs / 2], sorted[runs * 3 / 4], sorted[runs - 1]);
         if most >= notable {
-            self.0.truncate(TYPES - 1);
-            self.0.push_front((work, Lesson { median, high, most, runs }, peaks));
+            self.types.truncate(TYPES - 1);
+            self.types.push_front((work, Lesson { median, high, most, runs }, peaks));
         }
     }
 }

@@ -215,8 +215,13 @@ impl Ledger {
         let (run, limit) = (self.runs.get(&at)?, self.limit?);
         let was_too_little = if run.peak > reserved(run.needs) { 2 } else { 1 };
         let guess = (run.peak + run.peak / 4).max(self.lessons.of(run.work).most);
-        // The rest was taken by others, or left by earlier runs. But some of that is there in every try.
-        let is_its_own = run.taken >= (limit - limit / 8) >> (run.needs.stops / 3).min(3);
+        let is_its_own = if self.used as i64 >= budget(limit) {
+            // The rest was left by earlier runs. But some of that may be there in every try.
+            run.taken >= (limit - limit / 8) >> (run.needs.stops / 3).min(3)
+        } else {
+            // Other workers' tasks will end. Only what is always taken on the machine counts against this one.
+            run.needs.stops >= 6 && self.lessons.roomiest.is_some_and(|most| run.taken >= most)
+        };
         Some(Finding {
             taken_mib: mib(run.taken),
             reserved_mib: mib(guess.max(was_too_little * reserved(run.needs))).max(1),
@@ -232,7 +237,7 @@ impl Ledger {
         let was_alone = run.needs.reserved_mib == u32::MAX && run.taken as i64 >= leftover;
         Some(Finding {
             reserved_mib: if run.needs.stops > 0 { u32::MAX } else { finding.reserved_mib },
-            outgrown_mib: was_alone.then(|| mib(limit)),
+            outgrown_mib: (was_alone && run.needs.stops >= 3).then(|| mib(limit)),
             ..finding
         })
     }
@@ -258,6 +263,8 @@ impl Ledger {
         if !self.runs.is_empty() {
             self.last_busy = now;
         }
+        let left = reading.machine.map(|it| (it.left + reading.used).saturating_sub(it.all / 8));
+        self.lessons.roomiest = self.lessons.roomiest.max(left);
         let machine = reading.machine.filter(|_| now < self.last_busy + self.patience);
         self.machine_room = machine.map(|it| it.left as i64 - it.all as i64 / 16 - to_come);
     }

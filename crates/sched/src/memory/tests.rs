@@ -169,3 +169,24 @@ fn a_task_is_not_given_up_for_what_earlier_ones_have_left_in_its_prover() {
     assert!(orders.stop.is_some() && finding.outgrown_mib.is_none());
     assert_eq!(alone(638, 620, 300).1.outgrown_mib, Some(640));
 }
+
+#[test]
+fn stops_on_a_full_machine_prove_something_only_if_it_has_never_had_more_room() {
+    for (left_at_first, outgrown_mib) in [(1000, None), (450, Some(640))] {
+        let mut ledger = Ledger::new(Some(640));
+        let machine = |left: u64| Some(Machine { all: 1 << 30, left: left << 20 });
+        ledger.read(
+            &Reading { machine: machine(left_at_first), ..Reading::default() },
+            |_| false,
+            Time::ZERO,
+        );
+        let needs = Needs { stops: 20, ..Needs::default() };
+        ledger.start(0, (JobId::new(BankId::FIRST, 0), Kind(0)), needs, Time::ZERO);
+        let (run, bytes) = (ledger.id(0).unwrap(), 400 << 20);
+        let runs =
+            vec![Usage { run, bytes, taken: bytes, is_growing: true, taker: Taker::Processes }];
+        let reading = Reading { used: bytes, largest_idle: 0, machine: machine(50), runs };
+        assert!(ledger.read(&reading, |_| false, Time::ZERO).stop.is_some());
+        assert_eq!(ledger.finding(0).unwrap().outgrown_mib, outgrown_mib);
+    }
+}

@@ -94,9 +94,11 @@ impl Warden {
     pub fn new(options: &WorkerOptions, slots: u32, cores: u32) -> Warden {
         let baseline = Process::myself().ok().and_then(|it| threads::own_memory(&it));
         let limit = baseline.and_then(|baseline| {
-            let all = || allback_store::memory_pools().iter().map(|it| it.all).min();
+            let all = allback_store::memory_pools().iter().map(|it| it.all).min()?;
             let taken = options.tables.memory_budget.saturating_add(baseline + OWN_BYTES);
-            let bytes = options.task_memory.or_else(|| Some(default_limit(all()?, taken)))?;
+            // No run could reach a limit beyond the machine's, so none would ever be found too large.
+            let given = options.task_memory.map(|bytes| bytes.min(default_limit(all, 0)));
+            let bytes = given.unwrap_or(default_limit(all, taken));
             Some(((bytes >> 20).clamp(1, u64::from(u32::MAX - 1)) as u32, baseline))
         });
         match limit {
@@ -211,7 +213,7 @@ impl Gauges {
 /// What is left for tasks of `all` the memory, when so much may be `taken` by the worker and its tables.
 fn default_limit(all: u64, taken: u64) -> u64 {
     // An eighth is for the kernel, and for what runs take between two looks. A budget for tables is seldom all used.
-    let left = (all - all / 8).saturating_sub(taken).max(all / 4).max(1);
+    let left = (all - all / 8).saturating_sub(taken).max(all / 2).max(1);
     // Like machines differ by a few megabytes, and a task that outgrows one should not be tried on them all.
     let unit = 1 << left.ilog2().saturating_sub(4);
     left / unit * unit
@@ -220,5 +222,5 @@ fn default_limit(all: u64, taken: u64) -> u64 {
 #[test]
 fn like_machines_have_the_same_default_limit_and_it_leaves_room_for_tables() {
     let limit = |all_mib: u64, taken_mib: u64| default_limit(all_mib << 20, taken_mib << 20) >> 20;
-    assert_eq!([limit(15_900, 4000), limit(15_920, 4000), limit(4096, 9000)], [9728, 9728, 1024]);
+    assert_eq!([limit(15_900, 4000), limit(15_920, 4000), limit(4096, 9000)], [9728, 9728, 2048]);
 }

@@ -45,6 +45,7 @@ impl Watch {
     pub fn run(mut self) {
         let (mut machine, mut asked_at) = (tightest_pool(), Instant::now());
         let (mut used, mut trimmed_at, mut busy_at) = (0, Instant::now(), Instant::now());
+        let mut is_first = true;
         let machine_cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
         while !self.identity.has_ended() {
             let seats =
@@ -60,7 +61,8 @@ impl Watch {
             if asked_at.elapsed() >= if matters { lasts } else { MACHINE_INTERVAL } {
                 (machine, asked_at) = (tightest_pool(), Instant::now());
             }
-            reading.machine = machine.filter(|_| matters);
+            // The first reading shows what the machine has left before any task has run.
+            reading.machine = machine.filter(|_| std::mem::take(&mut is_first) || matters);
             let cost = thread_time() - spent;
             let (orders, is_idle) = self.obey(&reading);
             if (orders.is_short || !orders.hold.is_empty()) && trimmed_at.elapsed() >= TRIM_INTERVAL
