@@ -119,3 +119,66 @@ impl Spawned {
         self.open.last_mut().map_or(&mut self.sums.own, |scope| &mut scope.members)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::goal::GoalKey;
+    use allback_protocol::task::{Kind, Label, Members};
+    use allback_protocol::{BankId, JobId};
+
+    use super::*;
+
+    const FILLING: Place = Place::After(Members::new(u32::MAX));
+    const ONCE: Place = Place::Once(GoalKey { high: 0, low: 0 });
+
+    fn children<const N: usize>(all: [(Place, u32); N]) -> Vec<Call> {
+        let (scope, depth, priority, family, extra_slots) = Default::default();
+        let (job, kind) = (JobId::new(BankId::FIRST, 0), Kind(0));
+        let label = Label { job, scope, kind, depth, priority, family, extra_slots };
+        Vec::from(all.map(|(place, mark)| {
+            let (tables, payload) = Default::default();
+            Call { label, mark: Mark(mark), place, tables, payload }
+        }))
+    }
+
+    fn sums(own: u32, job: u32) -> RunMarks {
+        RunMarks { own: Mark(own), job: Mark(job) }
+    }
+
+    #[test]
+    fn a_child_counts_in_its_innermost_scope_and_a_unique_one_in_its_job() {
+        let (after, here) = (|count| Place::After(Members::new(count)), Place::Anywhere);
+        let all = [(after(4), 1), (here, 2), (after(2), 4), (ONCE, 8), (here, 16), (after(0), 32)];
+        let mut effects = Effects { children: children(all), ..Effects::default() };
+        Marks::default().finish(0, &mut effects);
+        let of_scopes = effects.children.iter().filter_map(|child| match child.place {
+            Place::After(members) => Some(members.marks.0),
+            _ => None,
+        });
+        assert_eq!((effects.marks, Vec::from_iter(of_scopes)), (sums(33, 8), vec![6, 16, 0]));
+    }
+
+    #[test]
+    fn a_scope_that_went_ahead_and_is_undone_leaves_no_mark() {
+        let mut marks = Marks::default();
+        marks.send(0, &mut children([(FILLING, 1), (ONCE, 2), (Place::Anywhere, 4), (FILLING, 8)]));
+        marks.send(0, &mut children([(ONCE, 16), (Place::Anywhere, 32)]));
+        marks.end_scope(0, ScopeEnd { members: Members::new(2), is_filled: false });
+        let end = marks.end_scope(0, ScopeEnd { members: Members::new(2), is_filled: true });
+        assert_eq!((marks.flush(0), end.members.marks), (sums(1, 2), Mark(4)));
+    }
+
+    #[test]
+    fn what_went_ahead_counts_once_and_only_if_its_run_says_so() {
+        for (has_sent_ahead, own) in [(true, 6), (false, 4)] {
+            let mut marks = Marks::default();
+            marks.send(0, &mut children([(Place::Anywhere, 1)]));
+            marks.flush(0);
+            marks.send(0, &mut children([(Place::Anywhere, 2)]));
+            let children = children([(Place::Anywhere, 4)]);
+            let mut effects = Effects { children, has_sent_ahead, ..Effects::default() };
+            marks.finish(0, &mut effects);
+            assert_eq!((effects.marks, marks.runs.len()), (sums(own, 0), 0));
+        }
+    }
+}
