@@ -45,3 +45,53 @@ pub(super) fn of_flush(
     };
     reports.into_iter().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::goal::GoalKey;
+    use allback_protocol::scope::Role;
+    use allback_protocol::status::EventKind;
+    use allback_protocol::task::{Kind, Members, Place};
+    use allback_protocol::{BankId, WorkerId};
+
+    use super::*;
+    use crate::Bank;
+
+    /// A bank at which a clean-up has opened a scope with one member.
+    fn with_scope(place: Place) -> Bank {
+        let (mut bank, mark) = (Bank::new(BankId::FIRST), Mark(7));
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        let mut job = bank.ledger.open();
+        let [then, member] = [bank.ledger.split(&mut job), job]
+            .map(|job| Task { mark, ..Task::first(job, Kind(0), Vec::new(), &[], born) });
+        let after = Place::After(Members { count: 1, marks: mark });
+        bank.place_children([(after, then), (place, member)], &mut Default::default());
+        bank
+    }
+
+    fn failures(bank: &mut Bank) -> Vec<String> {
+        bank.apply(&[]);
+        while bank.is_behind() {
+            bank.apply(&[]);
+        }
+        Vec::from_iter(bank.events(0).filter_map(|event| match &event.kind {
+            EventKind::CleanupFailed { error } => Some(error.clone()),
+            _ => None,
+        }))
+    }
+
+    #[test]
+    fn a_continuation_does_not_run_if_a_member_has_given_back_only_its_credit() {
+        let mut bank = with_scope(Place::Anywhere);
+        let next = |bank: &mut Bank| bank.queues.iter_mut().find_map(|tasks| tasks.pop_next());
+        next(&mut bank).unwrap().discard(&mut bank.ledger);
+        assert_eq!(failures(&mut bank), [fault("a scope", Mark(7)).unwrap()]);
+        assert!(next(&mut bank).is_none());
+    }
+
+    #[test]
+    fn a_clean_up_that_waits_for_a_goal_does_not_blame_the_runtime() {
+        let mut bank = with_scope(Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1));
+        assert_eq!(failures(&mut bank), ["a clean-up task cannot wait for a goal"]);
+    }
+}
