@@ -8,6 +8,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [One mechanism](one-mechanism.md): how garbage collection becomes termination detection.
 - [Credit that cannot be split](unsplittable-credit.md): pledges against the known ways, and what exact fractions taught us.
 - [The collector](collector.md): how an account's home keeps up with the returns of a whole fleet.
+- [Marks](marks.md): a second witness for `done`, what it catches alone, and what it misses.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
 - [Shared results](shared-results.md): one graph of waits for each job, rings, parked goals, and priorities that follow need.
