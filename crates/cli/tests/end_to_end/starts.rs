@@ -77,7 +77,8 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     eventually("every replica has its seat again", || {
         total(&client, |bank| bank.replicas.iter().filter(|it| it.healthy).count() as u64) == 3
     });
-    assert!(logged() > 0, "there was no load");
+    let so_far = logged();
+    eventually("the load goes on", || logged() > so_far);
 }
 
 struct Node {
