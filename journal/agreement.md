@@ -22,14 +22,19 @@ It is in every record of the log, and in the name by which replicas know their k
 logic, and entries need no stamp of their own. The price is that even a changed comment needs [`allback stop`](portable-state.md).
 It does not cover the versions of libraries. The checksum is there for that, and for bad memory.
 
+In six runs of the rolling restart, the other build refused its folder each time, and the remaining replicas counted 9,000 tasks.
+
 ## The checksum
 
 Each entry begins with the leader's checksum, and a follower compares before it applies. A hash of the whole state would take seconds, so it
 covers a summary: each worker's tasks in the order of their numbers, every sealed batch, and sizes and totals.
+Under `bench scatter`, in the test profile, the summary takes 8 µs of an entry's 7.6 ms with 4 workers, and 23 µs of 20 ms with 60. That is 0.1%.
+The three multiplications for each task were not measured. In the simulator, an order that depends on something outside the log
+halts a replica in 5 of the first 9 seeds that fail. The checker's own comparisons come first in the others.
 
 It has two limits. A leader answers before anyone has compared, and the followers then exit, so a fault of the leader stops the bank a few
 entries late. And if a leader dies, its last three entries are never compared with its own state. To close these, a leader would have to wait for a follower to apply each
-entry, which takes 20 ms where a hop now takes one. A task that is lost in that gap still leaves its mark, and fails its job.
+entry, and followers let entries gather for 20 ms. A task that is lost in that gap still leaves its mark, and fails its job.
 
 ## Encodings
 

@@ -32,6 +32,9 @@ are referred to by their offsets from the index and from the graph, so to encode
 Serde drops fields that it does not know, and a dropped field could be a job's last tasks. We guessed that `serde_ignored`
 would catch those. It fails on any map whose keys are structs, so 120 lines of forwarding do it.
 
+A bank with 3.2 million tasks in memory wrote 86 MB and stopped in 6.0 s, and its cluster was ready again in 8.3 s. That was one run, in the test
+profile, on four cores beside a build. Gigabytes have not been tried.
+
 ## The barrier
 
 Banks stop at different moments, and need no common cut: a channel already survives a crash at either end.
