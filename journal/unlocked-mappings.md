@@ -39,6 +39,11 @@ A worker warns of that once, and names the cures: `read`, a larger budget, or `u
 
 **What else was given up.** A lock is no longer taken from a reader when tasks need its memory. They can be killed for want of it, and run again.
 
-**What remains.** A prover whose worker is short of descriptors gets a temporary file of a table, which is neither locked nor checked. Swap is trusted, as for all other memory.
+**What remains.** Swap is trusted, as for all other memory.
 
 **Tests.** `end_to_end/locking.rs`. One of them shows that its loop device does mislead a worker that trusts it.
+
+## A prover's stand-in file
+
+A worker that is short of descriptors writes a table to a temporary file for its prover. That was a second way to map a disk unchecked. The file is now locked and then compared, and stays locked while the prover maps it.
+A file in `/dev/shm` would need no lock, but would keep its memory after a SIGKILL. Python's processes are sent such a table's bytes instead.

@@ -17,6 +17,7 @@
 //!  output     how results are stored
 //!  process    starting, hearing and ending a prover
 //!  pipeline   noticing that one has ended behind a filter
+//!  stand_in   a file for a table that the cache has none of
 //!  stderr     what it prints
 //!  family     the processes that it has started
 //! ```
@@ -34,6 +35,7 @@ mod program;
 #[doc(hidden)]
 pub mod python;
 mod run;
+mod stand_in;
 mod stderr;
 
 use std::ffi::OsString;

@@ -30,6 +30,7 @@ use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
+use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
 
 /// How often a task that waits on its prover looks whether it is still wanted.
@@ -91,6 +92,8 @@ pub(crate) struct Process {
     pub kept: Vec<TableRef>,
     /// The copies on disk that it was given, and may still have mapped.
     pub lent: Vec<Lent>,
+    /// Those that it still mapped when their tasks let go of them.
+    stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
     /// Whether it has said anything about its task.
@@ -116,6 +119,15 @@ impl Process {
             self.lent.retain(|copy| inodes.contains(&copy.inode));
         }
         self.lent.iter().map(Lent::watch).collect()
+    }
+
+    /// Keeps these locked, and any earlier ones, if it still maps them.
+    pub fn keep_if_mapped(&mut self, stand_ins: impl IntoIterator<Item = StandIn>) {
+        self.stand_ins.extend(stand_ins);
+        if !self.stand_ins.is_empty() {
+            let inodes = mapped_inodes(self.child.id());
+            self.stand_ins.retain(|it| inodes.contains(&it.inode));
+        }
     }
 
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
@@ -351,6 +363,7 @@ impl Process {
             slots,
             kept: Vec::new(),
             lent: Vec::new(),
+            stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: false,
             looked_at,

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
 use crate::process::{Process, breach};
+use crate::stand_in::StandIn;
 use crate::{Error, program};
 
 /// Runs a task in the `idle` prover, or else in one that it starts. `program` is the table that it came in, if any.
@@ -76,7 +77,10 @@ fn converse(
     let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
-    Conversation { process, program, tables, mapped: HashMap::new(), copies: None }.obey(cx, 0)
+    let mut talk = Conversation { process, program, tables, mapped: HashMap::new(), copies: None };
+    let result = talk.obey(cx, 0);
+    talk.process.keep_if_mapped(talk.mapped.into_values().filter_map(|(_, _, stand_in)| stand_in));
+    result
 }
 
 struct Conversation<'a> {
@@ -85,7 +89,7 @@ struct Conversation<'a> {
     /// The prover names tables by their index here. One that it has dropped leaves a gap.
     tables: Vec<Option<TableRef>>,
     /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
-    mapped: HashMap<usize, (Mapped, PathBuf)>,
+    mapped: HashMap<usize, (Mapped, PathBuf, Option<StandIn>)>,
     /// Has files that stand in for the small tables which the worker does not keep as files. They have
     /// names, since there may be more of them than it can keep open.
     copies: Option<TempDir>,
@@ -189,7 +193,7 @@ impl Conversation<'_> {
 
     fn map(&mut self, cx: &mut Context, index: usize, table: &TableRef) -> Result<(), Error> {
         let path = match self.mapped.get(&index) {
-            Some((_, path)) => path.clone(),
+            Some((_, path, _)) => path.clone(),
             None => self.map_anew(cx, index, table)?,
         };
         let words = format!("file {} {} ", table.id(), table.len());
@@ -203,8 +207,8 @@ impl Conversation<'_> {
         table: &TableRef,
     ) -> Result<PathBuf, Error> {
         let bytes = cx.map_here(table)?;
-        let path = match bytes.path() {
-            Some(path) => path,
+        let (path, stand_in) = match bytes.path() {
+            Some(path) => (path, None),
             None => {
                 // A program's folder is removed even if this worker is killed.
                 let folder =
@@ -218,19 +222,23 @@ impl Conversation<'_> {
         let lent = &mut self.process.lent;
         let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
         lent.extend(new);
-        self.mapped.insert(index, (bytes, path.clone()));
+        self.mapped.insert(index, (bytes, path.clone(), stand_in));
         Ok(path)
     }
 
     fn unmap(&mut self, index: usize) {
-        let Some((_, path)) = self.mapped.remove(&index) else { return };
-        if self.copies.as_ref().is_some_and(|copies| path.starts_with(copies)) {
-            // Otherwise it goes with its folder.
-            _ = fs::remove_file(path);
-        }
+        let Some((_, path, Some(stand_in))) = self.mapped.remove(&index) else { return };
+        // Otherwise it goes with its folder.
+        _ = fs::remove_file(path);
+        self.process.keep_if_mapped([stand_in]);
     }
 
-    fn copy(&mut self, index: usize, bytes: &[u8], folder: &Path) -> io::Result<PathBuf> {
+    fn copy(
+        &mut self,
+        index: usize,
+        bytes: &[u8],
+        folder: &Path,
+    ) -> io::Result<(PathBuf, Option<StandIn>)> {
         let copies = match &self.copies {
             Some(copies) => copies,
             None => {
@@ -240,7 +248,7 @@ impl Conversation<'_> {
             }
         };
         let path = copies.path().join(index.to_string());
-        fs::write(&path, bytes).map(|()| path)
+        StandIn::write(&path, bytes).map(|it| (path, Some(it)))
     }
 
     fn put(
