@@ -113,6 +113,11 @@ impl Conductor {
             }
             // A spare has no state, and so names no cluster.
             is_ours = self.cluster.is_some_and(|ours| report.cluster.is_none_or(|it| it == ours));
+            // Until the first bank's leader is found, any of its replicas may know the way there.
+            if self.cluster.is_none() && report.bank == BankId::FIRST {
+                let first = report.directory.iter().filter(|it| it.id == BankId::FIRST);
+                first.flat_map(|it| &it.replicas).for_each(|it| self.meet(it));
+            }
             if is_ours && report.is_up_to_date() {
                 report.directory.iter().flat_map(|it| &it.replicas).for_each(|it| self.meet(it));
                 if report.bank == BankId::FIRST {
