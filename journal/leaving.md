@@ -47,3 +47,5 @@ The replacement at the top of this page, with Python workers, now loses none of 
 - **Seed 204 of `allback-sim --turnover` lost a table.** Its worker had just moved to another bank, and the old one still listed the disk. Only the new identity was leaving, so the disk was released on the strength of itself.
   Now every identity under which the disk is listed is marked, and 2,000 seeds passed. One that is listed only later is like a worker that has died and is not fenced yet: its copies count for those seconds.
 - **Two ranks of traffic were too few.** Signals come milliseconds apart, so a table's repair has often begun before its last holder has notice, and would have made way for all else. So every copy for which a worker waits ranks with small reads.
+- **After a `stop`, workers first exited with 0.** But a stop can be called off, and a machine that got notice just then took five of five tables with it. Exit code 0 now has one meaning: the folder is not needed.
+- **`drain --wait` asked only about the disks of live workers,** and so cleared a host whose dead worker had the only copies. A disk without a worker has no known host, so it now counts as on every one that is drained.

@@ -109,8 +109,8 @@ impl Notice {
     /// How the process is to end now that `identity` has, unless it is to join anew.
     pub fn outcome(&self, identity: &Arc<Identity>) -> Option<Result<(), Error>> {
         let copies = self.is_given().then(|| identity.close_disk())?;
-        let copies = if is_cluster_stopped(identity) { 0 } else { copies };
-        (copies == 0 || self.stage.borrow().is_over).then(|| self.conclude(copies))
+        let is_hopeless = self.stage.borrow().is_over || is_cluster_stopped(identity);
+        (copies == 0 || is_hopeless).then(|| self.conclude(copies))
     }
 
     fn conclude(&self, copies_left: usize) -> Result<(), Error> {

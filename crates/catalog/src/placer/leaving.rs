@@ -39,7 +39,11 @@ impl Placer {
         self.placement.is_informed.then_some(())?;
         let (list, mut reliance) = (&self.disk_list, Reliance::default());
         let records = catalog.after(None).map(|(_, record)| record);
-        for record in records.filter(|it| it.disks.iter().any(|disk| disks.contains(disk))) {
+        // Nothing says where a disk without a worker is. It may be on the same machine as these.
+        let may_go = |&disk: &DiskId| {
+            disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
+        };
+        for record in records.filter(|it| it.disks.iter().any(may_go)) {
             let staying = list.staying_among(&record.disks).into_iter();
             let (back, others): (Vec<_>, Vec<_>) = staying.partition(|it| disks.contains(&it.id));
             if !self.placement.is_served_by(list, &others) {

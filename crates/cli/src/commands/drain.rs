@@ -58,7 +58,7 @@ pub fn run(Args { hosts, wait, timeout, client }: Args, out: Output) -> Result<E
                     Some(it) if it.short == 0 => break,
                     Some(it) if it.stranded > 0 => {
                         bail!(
-                            "{} tables still need the data folders on {names}: keep those",
+                            "{} tables still need the data folders on {names}, or that of a worker which is down: keep those",
                             it.short
                         )
                     }

@@ -139,7 +139,7 @@ fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
 }
 
 #[test]
-fn the_workers_of_a_stopped_cluster_end_at_once() {
+fn the_workers_of_a_stopped_cluster_end_at_once_and_say_that_their_folders_are_needed() {
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 2 --replicas 1");
     fleet.add(3, "--drain-timeout 1h");
@@ -147,7 +147,21 @@ fn the_workers_of_a_stopped_cluster_end_at_once() {
     fleet.up.run("stop --json").json();
     give_notice(&fleet.machines);
     within(20, "they have ended", || fleet.machines.iter().all(|it| is_gone(it.process.pid())));
-    see_off(fleet.machines);
+    fleet.machines.into_iter().for_each(|it| assert_eq!(it.process.finish().code, Some(1)));
+}
+
+#[test]
+fn drain_fails_if_a_dead_worker_of_its_host_may_have_the_only_copies() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    fleet.add(3, "");
+    let _tables = fleet.put(5);
+    fleet.machines.clear();
+    eventually("they are fenced", || total(&fleet.client, |bank| bank.workers.len() as u64) == 0);
+    // With `--count`, the same host's new worker has another folder.
+    fleet.started = 0;
+    fleet.add(1, "--count 1");
+    fleet.up.run("drain m0 --wait").assert_error("5 tables still need the data folders on m0");
 }
 
 #[test]
