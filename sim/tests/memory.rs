@@ -69,3 +69,16 @@ fn a_task_for_which_the_kernel_kills_its_worker_is_not_tried_for_ever() {
         assert!(report.done == 1 && report.memory_kills <= 10, "{report:?}");
     }
 }
+
+#[test]
+fn a_task_waits_while_the_only_worker_that_it_fits_on_is_away() {
+    let mut world = World::new(Shape { larger_worker: Some(1), ..shape(2) });
+    world.run(ms(3000));
+    world.inject(allback_sim::Fault::Kill(world.worker(1)));
+    let root = submit(&mut world, &[1500]);
+    world.run(ms(20_000));
+    assert!(world.report().memory_stops >= 2);
+    world.inject(allback_sim::Fault::Start(world.worker(1)));
+    world.run_until(|world| world.is_done(root));
+    world.settle();
+}

@@ -44,6 +44,9 @@ pub(crate) struct Queues {
     sizes: Sizes,
     #[serde(default)]
     sizes_anywhere: Sizes,
+    /// The most memory that any of those has ever had.
+    #[serde(default)]
+    pub most_memory_mib: u32,
     /// The types that all workers of this bank know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
@@ -424,6 +427,8 @@ impl Queues {
         let all = directory.routes().iter().map(|route| &route.sizes).chain([&self.sizes]);
         let before =
             std::mem::replace(&mut self.sizes_anywhere, all.flat_map(Sizes::iter).collect());
+        let memory = self.sizes_anywhere.iter().map(|(_, size)| size.memory_mib);
+        self.most_memory_mib = memory.fold(self.most_memory_mib, u32::max);
         self.sizes_anywhere.iter().any(|(kind, size)| !before.fit(kind, size))
     }
 

@@ -12,6 +12,8 @@ use crate::command::Command;
 
 /// A larger worker may only be restarting, or its bank may have yet to tell of it.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// If the cluster has once had a worker that large, it may well come back.
+const PATIENCE_FOR_A_RETURN: Duration = Duration::from_secs(600);
 
 /// Since when each class has been without a worker.
 #[derive(Default)]
@@ -22,8 +24,12 @@ impl Outgrown {
     pub fn tend(&mut self, bank: &Bank, proposals: &mut Proposals, now: Time) {
         let since = |class| (class, self.0.get(&class).copied().unwrap_or(now));
         self.0 = bank.outgrown().map(since).collect();
-        for (&class, _) in self.0.iter().filter(|(_, since)| now >= **since + PATIENCE) {
-            proposals.push(&Command::FailOutgrown(class));
+        for (&class, &since) in &self.0 {
+            let has_fitted =
+                class.size.is_some_and(|it| it.memory_mib <= bank.queues.most_memory_mib);
+            if now >= since + if has_fitted { PATIENCE_FOR_A_RETURN } else { PATIENCE } {
+                proposals.push(&Command::FailOutgrown(class));
+            }
         }
     }
 }
