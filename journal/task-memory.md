@@ -28,6 +28,7 @@ These are times over the bound in a model of one worker (`crates/sched/src/memor
 | **Also hold processes** | | 1.23, 1.20 |
 
 Holding was meant only for threads, whose stop costs a restart. To kill a process seemed cheap. But the largest run tends to be the longest, so each kill loses much work.
+But a shell with job control took its held solver for one that had ended, and a job was `done` with 9 of 12 proofs. So only a prover without children is held.
 Learning matters most where tasks are alike: with 100 tasks of which two fit, it takes 2 restarts or 6 kills, in place of 105 or 98. With small and varied processes it loses: 1.30 against 1.17, or 1.18 with the median.
 
 Three more trials, over 30,000 tasks and with restarts of 0.4 s, from 1.33 and 84 restarts:

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use allback_sched::memory::RunId;
-use procfs::process::Process;
+use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -75,12 +75,12 @@ impl Children {
 
     /// Whether they have taken more since the last look, or are held.
     pub fn is_growing(&self, run: RunId) -> bool {
-        self.families_of(run).any(|it| it.has_just_grown || self.held.contains(&it.pids[0]))
+        self.holdable(run).any(|it| it.has_just_grown || self.held.contains(&it.pids[0]))
     }
 
     /// Stops the processes of these runs, and lets all others go on.
     pub fn hold(&mut self, runs: &[RunId]) {
-        let families = runs.iter().flat_map(|&run| self.families_of(run));
+        let families = runs.iter().flat_map(|&run| self.holdable(run));
         let held = BTreeSet::from_iter(families.flat_map(|it| it.pids.iter().copied()));
         send(Signal::STOP, held.difference(&self.held));
         send(Signal::CONT, self.held.difference(&held));
@@ -104,6 +104,13 @@ impl Children {
         self.families_of(run).for_each(Family::kill);
     }
 
+    /// Only a prover without children. A parent other than the worker, such as a shell with job control, may take a
+    /// child that is stopped for one that has ended without an answer.
+    fn holdable(&self, run: RunId) -> impl Iterator<Item = &Family> {
+        self.families_of(run)
+            .filter(|it| matches!(it.pids[..], [pid] if self.provers.contains(&pid)))
+    }
+
     fn families_of(&self, run: RunId) -> impl Iterator<Item = &Family> {
         self.families.values().filter(move |it| it.run == Some(run))
     }
@@ -123,6 +130,8 @@ impl Children {
             (pid, starter.map_or(Owner::Nobody, |(&run, _)| Owner::Run(run)))
         };
         let mut unread = Vec::from_iter(children(std::process::id()).into_iter().map(with_owner));
+        // A command that is being started shows all of the worker's memory.
+        unread.retain(|&(pid, _)| !is_starting(pid));
         while let Some((pid, owner)) = unread.pop() {
             let owner = if self.provers.contains(&pid) { Owner::Prover(pid) } else { owner };
             self.families.entry(owner).or_default().pids.push(pid);
@@ -147,6 +156,11 @@ impl Drop for Children {
 fn send<'a>(signal: Signal, pids: impl IntoIterator<Item = &'a u32>) {
     let pids = pids.into_iter().filter_map(|&pid| Pid::from_raw(pid as i32));
     pids.for_each(|pid| _ = kill_process(pid, signal));
+}
+
+fn is_starting(pid: u32) -> bool {
+    let stat = Process::new(pid as i32).and_then(|it| it.stat());
+    stat.is_ok_and(|it| it.flags & StatFlags::PF_FORKNOEXEC.bits() != 0 && it.minflt < 1024)
 }
 
 /// The least time for which a process can have existed. The kernel gives its start only in ticks.
