@@ -1,4 +1,5 @@
 import os
+import re
 import signal
 
 import numpy as np
@@ -98,8 +99,10 @@ def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
         ("_exit", "exit"),
         ("exit", "exit"),
     ]:
-        with pytest.raises(allback.JobFailed, match=f"task `crash` .* ended .*{words}"):
+        with pytest.raises(allback.JobFailed, match=f"task `crash` .* ended .*{words}") as failed:
             cluster.run(crash, how)
+        # Each try takes a new interpreter, so few fit in the second that they must span.
+        assert 4 <= int(re.findall(r"\((\d+) attempts\)", str(failed.value))[-1]) <= 12
     assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
 
 
