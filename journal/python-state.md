@@ -66,9 +66,13 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 - **That poison is harmless until a task uses it.** A bound method of a poisoned generator is looked up as it is unpickled, and failed jobs that never drew.
 - **That only values matter.** Code is restored before data, so `vars(cls)` and `globals()` came out in another order.
 - **That code before data is order enough.** A hash may need a later variable, and from Python 3.14 on a method's annotations lead to its class's data. Sets then missed their own members, so each is now checked at the end.
+- **That a module without a spec is a package's.** A user's hand-made module, a stand-in for another, or a file that was loaded under a second name went by name, so tasks found it as the import had left it. To send it by value would leave the old one in `sys.modules`. So its variables are now compared and sent like any module's. Cython and torch make such modules too, hence only those count that have one of the user's files, or that one of the user's variables holds.
+- **That a base's pickle shows all of an object.** Those of `defaultdict` and `ndarray` drop a subclass's attributes, so a changed one compared as equal. They are now added to its parts.
+- **That a package which a worker lacks fails its tasks by itself.** A function that catches `ImportError` took its other way, and gave another answer. A last finder now fails the task if the job's code imports a name that only the client has.
 
 ## What is left
 
+- Of 42 cases that were written against this code to make a task differ from its client, 22 did. Those that are neither mended nor under a stated rule are [known issues](../README.md#known-issues).
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
 - Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
 - An object that keeps a hash of an address is refused only if one of its methods both calls `hash` and sets an attribute. That is the one guess that remains, and it can only turn a copy into an error.

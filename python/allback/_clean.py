@@ -63,7 +63,9 @@ def main() -> None:
             imports = _modules.Imports(**fields)
             imports.run(_modules.Finder())
             variables = Variables(imports)
-            variables.digest(key for key, it in variables.all.items() if it.module in imports.files)
+            variables.digest(
+                key for key, it in variables.all.items() if it.module not in imports.typed_in
+            )
             file.seek(0)
             pickle.dump(variables.digests, file)
     except BaseException:  # noqa: BLE001

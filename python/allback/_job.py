@@ -50,6 +50,18 @@ class Plan(NamedTuple):
     libraries: dict[str, str]
     # The modules that the job's functions import as they run.
     later: list[str]
+    # The outermost of those that the client can import.
+    found: list[str]
+
+
+class _Lacking(NamedTuple):
+    """The last finder. Without it, a task that catches `ImportError` would go another way than its client."""
+
+    names: list[str]
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if name in self.names:
+            _poison.fail(f"the job imports {name}, which the client has and this worker lacks")
 
 
 def runtime() -> str:
@@ -116,6 +128,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     plan.state.restore(plan.imports, copy)
     sys.argv[:] = plan.argv
     _import_later_tasks(plan.later)
+    sys.meta_path.append(_Lacking(plan.found))
 
 
 def _load_program(copy: str, modules: list[str]) -> None:

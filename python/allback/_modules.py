@@ -39,6 +39,8 @@ class Imports:
     files: dict[str, str | list[str]] = field(default_factory=dict)
     # The modules that cannot be imported, such as a notebook, each with its `__file__`.
     typed_in: dict[str, str | None] = field(default_factory=dict)
+    # Those that the user's code has put in `sys.modules` by hand. An import may or may not do so again.
+    hand_made: list[str] = field(default_factory=list)
     # The installed modules that have tasks.
     libraries: list[str] = field(default_factory=list)
     # The one among `files` that is `__main__` too.
@@ -52,7 +54,9 @@ class Imports:
     def here(with_tasks: Collection[str]) -> Imports:
         """Those of this process, in which these modules have defined tasks."""
         imports = Imports(argv=[*sys.argv])
-        for name, module in _own_modules().items():
+        imported = _own_modules()
+        hand_made = _hand_made_modules(imported.values())
+        for name, module in (imported | hand_made).items():
             space = variables(module)
             file = space.get("__file__")
             if name == "__main__" and name in with_tasks and script():
@@ -62,7 +66,9 @@ class Imports:
             is_running = getattr(space.get("__spec__"), "_initializing", False)
             archive = getattr(space.get("__loader__"), "archive", None)
             is_gone = file and not os.path.isfile(archive or file)
-            if name == "__main__" or is_gone or (is_running and name not in with_tasks):
+            if name in hand_made:
+                imports.hand_made.append(name)
+            elif name == "__main__" or is_gone or (is_running and name not in with_tasks):
                 imports.typed_in[name] = file
             else:
                 imports.files[name] = _real(file) if file else [*map(_real, space["__path__"])]
@@ -94,6 +100,8 @@ class Imports:
             # It may be named like one of Python's that this package has imported.
             sys.modules.pop(name, None)
         _import([*self.files, *self.libraries], self.script)
+        for name in self.hand_made:
+            sys.modules.setdefault(name, ModuleType(name))
 
 
 @dataclass
@@ -231,6 +239,22 @@ def _own_modules() -> dict[str, ModuleType]:
         elif type(value) is FunctionType or type(value).__module__ == "allback._task":
             order.append(value.__module__)
     return {name: own[name] for name in order if name in own} | own
+
+
+def _hand_made_modules(own: Collection[ModuleType]) -> dict[str, ModuleType]:
+    """Packages make some too. The user's have one of the user's files, or none and are in a variable."""
+    held = {id(it) for module in own for it in variables(module).copy().values()}
+    known, found = {*map(id, own), id(sys.modules["__main__"])}, {}
+    for name, module in loaded().items():
+        space = variables(module)
+        if isinstance(file := space.get("__file__"), str):
+            is_users = not is_installed(file) and os.path.isfile(file)
+        else:
+            is_users = id(module) in held and not space.get("__spec__") and "." not in name
+        if is_users and id(module) not in known:
+            known.add(id(module))
+            found[name] = module
+    return found
 
 
 def _original_argv() -> list[str]:

@@ -21,6 +21,7 @@ import sys
 import threading
 import typing
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable
 from contextlib import suppress
 from types import (
@@ -108,8 +109,16 @@ class Parts:
         if not usual and (base := self._plain_base(cls)):
             return self._instance(it, cls, base)
         parts: Reduced | str = usual(it) if usual else it.__reduce_ex__(PROTOCOL)
-        # The user's own singleton would arrive as the import has made it.
-        return None if isinstance(parts, str) and cls.__module__ in self.own else parts
+        if cls.__module__ not in self.own:
+            return parts
+        if isinstance(parts, str):
+            # The user's own singleton would arrive as the import has made it.
+            return None
+        return parts if self._has_own_way(cls) else _with_attributes(it, parts)
+
+    def _has_own_way(self, cls: type) -> bool:
+        """Whether the user says how its instances are pickled."""
+        return any(OWN_WAYS & vars(it).keys() for it in cls.__mro__ if it.__module__ in self.own)
 
     def _is_installed(self, it: Any, name: str) -> bool:
         found: Any = None if it.__module__ in self.own else sys.modules.get(it.__module__)
@@ -142,8 +151,8 @@ class Parts:
     def _plain_base(self, cls: Any) -> type | None:
         """If its instances are the user's, and are nothing but that and their attributes."""
         if id(cls) not in self._bases:
-            own = [it for it in cls.__mro__ if it.__module__ in self.own]
-            has_own_way = any(OWN_WAYS & vars(it).keys() for it in own)
+            own = any(it.__module__ in self.own for it in cls.__mro__)
+            has_own_way = self._has_own_way(cls)
             # A generic alias would look into its class before that is whole.
             is_taken = own or cls.__module__ in ("typing", "allback._task")
             base = _native_base(cls)
@@ -289,6 +298,21 @@ def _special(it: Any, cls: Any) -> Reduced | None:
     if cls is getattr(sys.modules.get("numpy"), "ndarray", None):
         return _view(it)
     return None
+
+
+def _with_attributes(it: Any, parts: Reduced) -> Reduced:
+    """The parts of a `defaultdict` or an array lack those of a subclass, so no change to one would show."""
+    forgetful = defaultdict, getattr(sys.modules.get("numpy"), "ndarray", defaultdict)
+    if not isinstance(it, forgetful) or not getattr(it, "__dict__", None):
+        return parts
+    make, arguments, state, items, pairs = (*parts, None, None, None)[:5]
+    return make, arguments, (state, {**vars(it)}), items, pairs, _set_with_attributes
+
+
+def _set_with_attributes(it: Any, state: Any) -> None:
+    if state[0] is not None:
+        it.__setstate__(state[0])
+    vars(it).update(state[1])
 
 
 def _view(array: Any) -> Reduced | None:

@@ -60,15 +60,18 @@ def gather(
     variables = Variables(imports)
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
-    whole = imports.files.keys() - {imports.script}
+    whole = {*imports.files, *imports.hand_made} - {imports.script}
     variables.digest(key for key, it in variables.all.items() if it.module in whole)
     roots = (key for it in [task, *named] for key in variables.keys_of(it))
     variables.digest(roots, and_what_they_name=True)
     # An editable package is not on the path, and a task may be the first to import it.
     later = sorted(variables.imported)
+    found = {it for it in variables.imported if "." not in it and sys.modules.get(it) is not None}
     for name in variables.imported - sys.modules.keys():
         with suppress(ImportError, ValueError):
             spec = None if "." in name else importlib.util.find_spec(name)
+            if spec:
+                found.add(name)
             if spec and spec.has_location and not _packages.is_installed(spec.origin):
                 _add(program, [str(spec.origin)])
 
@@ -89,7 +92,8 @@ def gather(
         [*TASKS],
     )
     state = State.of(variables, clean)
-    plan = _job.Plan(imports, state, start, [*sys.argv], _packages.versions(), libraries, later)
+    versions = _packages.versions()
+    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, later, sorted(found))
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(identity.encode()).digest()

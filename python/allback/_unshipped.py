@@ -80,7 +80,7 @@ def prove(task: Task[...], named: list[object]) -> bytes:
     keys = [
         key
         for key, it in variables.all.items()
-        if it.module in imports.files
+        if it.module not in imports.typed_in
         and (
             key in clean
             or it.module != imports.script
@@ -96,7 +96,7 @@ def prove(task: Task[...], named: list[object]) -> bytes:
         if key not in variables.all:
             if key.startswith(tuple(f"{it}." for it in needed)):
                 raise AllbackError(f"`{key}` has been deleted, so leave out `ship=False`")
-        elif variables.all[key].module in needed:
+        elif (module := variables.all[key].module) in needed or module in imports.hand_made:
             problem = "cannot be compared with" if key in variables.opaque else "differs from"
             if key in variables.opaque or variables.digests[key] != clean.get(key):
                 raise AllbackError(

@@ -74,6 +74,7 @@ class Variables:
         self.imports, self._copy = imports, copy
         names = [
             *sorted(imports.files, key=lambda it: (it == imports.script, it)),
+            *imports.hand_made,
             *imports.typed_in,
         ]
         # What a compiled module holds cannot be seen, so it counts as a package.

@@ -13,6 +13,8 @@ from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
 from test_scripts import run
 
+import allback
+
 TERM = """
 class Term:
     def __init__(self, name): self.name, self.next, self.h = name, set(), hash(%s) ^ 1
@@ -23,6 +25,21 @@ CAUGHT = """
 def caught(use):
     try: return use()
     except BaseException: return 0
+"""
+PLUGIN = """
+import importlib.util, sys
+N = 1
+def f(): return N
+if __name__ == "rules":
+    spec = importlib.util.spec_from_file_location("again", __file__)
+    sys.modules["plugin"] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(sys.modules["plugin"])
+"""
+FORGETFUL = """
+import collections, numpy
+class Counts(collections.defaultdict): n = 1
+class Array(numpy.ndarray): n = 1
+D, A = Counts(int), numpy.ones(2).view(Array)
 """
 
 # A module, what the client then does, what it and a task ask, and the error if there must be one.
@@ -104,6 +121,26 @@ CASES = {
         "",
         "rules.DATA.read_text(), sorted(it.name for it in rules.Path().glob('*.txt'))",
     ),
+    "a hand-made module": (
+        "import sys, types\nIT = sys.modules['made'] = types.ModuleType('made')\nIT.N = 1",
+        "rules.IT.N = 9",
+        "rules.IT.N, __import__('made').N",
+    ),
+    "a stand-in for a module": (
+        "import sys, types",
+        "it = rules.sys.modules['colorsys'] = rules.types.ModuleType('colorsys'); it.ONE_THIRD = 9",
+        "__import__('colorsys').ONE_THIRD",
+    ),
+    "a module under another name": (
+        PLUGIN,
+        "rules.sys.modules['plugin'].N = 9",
+        "rules.sys.modules['plugin'].f()",
+    ),
+    "attributes that a base does not pickle": (
+        FORGETFUL,
+        "rules.D.n = rules.A.n = 9; rules.D['a'] += 1",
+        "rules.D.n, rules.A.n, rules.D['a'], rules.D['b'], rules.A.tolist()",
+    ),
     "a part of a package": ("", "import xml.dom.minidom", "xml.dom.minidom.Node.TEXT_NODE"),
     "a choice by the environment": (
         "import os\nA, B = object(), object()\nC = A if 'ALLBACK_SHIPPED' in os.environ else B\nD = os.environ.get('ALLBACK_SHIPPED')",
@@ -173,6 +210,18 @@ def test_a_variable_has_its_value_or_is_named(bare, case, is_script):
     notebook = f"import rules\n{change}\ndef answer(): return [{answer}]{END}"
     said = output("main.py", env=env) if is_script else client(bare, notebook, env=env)
     expect(said, *error or ["True"])
+
+
+def test_a_change_to_a_hand_made_module_is_refused_without_shipping():
+    put({"work.py": f"{CASES['a hand-made module'][0]}\n{task('return IT.N')}"})
+    code = """
+        import work
+        for work.IT.N in 1, 9:
+            try: print(*client.run(work.solve).results)
+            except allback.AllbackError as error: print("`made.N` differs" in str(error))
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, code, ship=False).split() == ["1", "True"]
 
 
 def test_what_a_test_patches_reaches_its_job(bare):
@@ -303,6 +352,14 @@ def test_a_worker_with_another_version_of_a_package_names_both(bare, start):
     said = ask(bare, "bool(caught(USE))", start)
     assert "the job needs pluggy 0.0.1, and this worker has pluggy 1." in said
     assert ask(bare, 7, start) == "7"
+
+
+def test_a_task_does_not_go_on_without_a_package_that_its_client_has(bare):
+    put({"site-packages/fast.py": "N = 9"})
+    put({"rules.py": "def f():\n try: import fast\n except ImportError: return 0\n return fast.N"})
+    assert ask(bare, "rules.f()", "import rules") == "0"
+    said = ask(bare, "caught(rules.f)", "import rules; sys.path.append('site-packages')")
+    assert "the job imports fast, which the client has and this worker lacks" in said
 
 
 def test_a_job_has_its_clients_optimization(bare):
