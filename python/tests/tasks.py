@@ -655,11 +655,11 @@ def count_bytes(cx, data):
 
 @allback.task
 def err_just_before_a_signal(cx, folder):
-    """As if the signal had reached its child first. It does so on three workers."""
+    """As if the signal had reached its child first. It does so on more workers than a task has tries."""
     note = folder / str(os.getppid())
     if note.exists():
         time.sleep(1)
-    elif len(list(folder.iterdir())) == 3:
+    elif len(list(folder.iterdir())) == 8:
         return "proved"
     else:
         note.touch()
