@@ -103,6 +103,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
+- [The headline figures up to fac8da89](figures-before-the-bridge.md), and the targets that they missed.
+- [A fleet that is never healthy](weather.md): how `weather` is drawn and bounded, and what surviving it costs elsewhere.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
 

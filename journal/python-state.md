@@ -72,7 +72,7 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 
 ## What is left
 
-- Of 42 cases that were written against this code to make a task differ from its client, 22 did. Those that are neither mended nor under a stated rule are [known issues](../README.md#known-issues).
+- Of 42 cases that were written against this code to make a task differ from its client, 22 did. Those that are neither mended nor under a stated rule are [known issues](../docs/known-issues.md).
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
 - Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
 - An object that keeps a hash of an address is refused only if one of its methods both calls `hash` and sets an attribute. That is the one guess that remains, and it can only turn a copy into an error.

@@ -1,4 +1,4 @@
-"""Follows the README's section on Slurm as a new user would: in an empty folder, with only the wheel."""
+"""Follows the first job of docs/slurm.md as a new user would: in an empty folder, with only the wheel."""
 
 import os
 import re
@@ -17,12 +17,12 @@ trap 'kill $!; wait' EXIT
 
 
 def test_five_commands_lead_to_a_job_under_slurm_and_one_more_to_the_cause_of_a_failure():
-    readme = (ROOT / "README.md").read_text()
-    section = readme.split("## On a Slurm cluster")[1].split("\n## ")[0]
+    page = (ROOT / "docs/slurm.md").read_text()
+    section = page.split("## A first job")[1].split("\n## ")[0]
     first, shown_first, second, shown_second = re.findall(r"```\w+\n(.*?)```", section, re.DOTALL)
     assert len(first.splitlines()) <= 5 and len(second.splitlines()) == 1
 
-    program = readme.split("```python\n")[1].split("```")[0]
+    program = (ROOT / "examples/queens.py").read_text()
     Path("queens.py").write_text(program)
     Path("edited").write_text(program.replace("count(n, columns, left, right))", "1 // (n - 13))"))
     if wheel := os.environ.get("ALLBACK_WHEEL"):

@@ -10,12 +10,10 @@ use std::process::{Command, Stdio};
 use crate::harness::*;
 
 #[test]
-fn the_readmes_programs_are_the_examples_and_its_commands_work() {
+fn the_readmes_program_is_the_example_and_its_commands_work() {
     let (turn, page) = (Turn::take(), read("README.md"));
-    for (language, example) in [("rust", "primes.rs"), ("python", "queens.py")] {
-        let program = read(&format!("examples/{example}"));
-        assert_eq!(blocks(&page, language).next(), Some(program.split_once("\n\n").unwrap().1));
-    }
+    let program = read("examples/primes.rs");
+    assert_eq!(blocks(&page, "rust").next(), Some(program.split_once("\n\n").unwrap().1));
     follow(&turn, &page, "");
 }
 

@@ -117,6 +117,22 @@ fn provers_take_turns_with_their_children_and_only_one_that_fits_nowhere_fails()
     expect_only_the_second_to_fail(&client, &fitting, 7, &hog);
 }
 
+/// Such a shell takes a child that is paused for one that has ended.
+#[test]
+fn a_shell_with_job_control_loses_no_solver_while_memory_is_short() {
+    const SHELL: &str = r#"set -m; echo allback 2 all one
+        while read -r _ id type _; do
+            if [ $type = all ]; then for _ in $(seq 12); do echo "$id spawn one :"; done
+            elif python3 -c "$0"; then echo "$id add proved 1"; fi
+            echo "$id done"
+        done"#;
+    const SOLVER: &str = "import time; [(b'a' * (2 << 20), time.sleep(0.01)) for _ in range(60)]";
+    let turn = Turn::take();
+    let up =
+        Up::with_program(&turn, FLAGS, &[ALLBACK, "worker", "--", "bash", "-c", SHELL, SOLVER]);
+    assert_eq!(done(&up.client().submit_json("job", "all", "0").unwrap()).counters["proved"], 12);
+}
+
 #[test]
 fn a_task_that_outgrows_its_worker_is_replaced_if_it_says_how_and_else_goes_to_a_larger() {
     let turn = Turn::take();

@@ -110,6 +110,20 @@ fn a_replica_that_misses_the_barrier_or_whose_state_is_damaged_catches_up() {
 }
 
 #[test]
+fn the_address_of_one_follower_is_enough() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 1);
+    let (join, client) = (site.join(), connect(&site.join()));
+    eventually("all three vote", || {
+        total(&client, |it| it.replicas.iter().filter(|it| it.voter && it.healthy).count() as u64)
+            == 3
+    });
+    let leader = client.status().unwrap().banks.remove(0).leader.unwrap();
+    let follower = join.split(',').find(|address| *address != leader).unwrap();
+    assert_eq!(run(&mut allback(&format!("stop --json --join {follower}"))).json()["banks"], 1);
+}
+
+#[test]
 fn a_cluster_that_lacks_a_bank_is_not_stopped() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
@@ -174,7 +188,7 @@ fn after_a_stop_a_worker_exits_at_once_and_keeps_its_tables() {
     for worker in workers {
         signal(worker.pid(), libc::SIGTERM);
         eventually("it has exited", || is_gone(worker.pid()));
-        assert_eq!(worker.finish().code, Some(0));
+        assert_eq!(worker.finish().code, Some(1), "0 would say that its folder can go");
     }
     site.running.clear();
     site.run_all();
