@@ -29,14 +29,18 @@ fn a_sick_worker_is_named_and_gets_hardly_any_tasks_by_any_road() {
 
 #[test]
 fn a_sick_worker_is_stopped_before_any_task_has_had_the_time_to_succeed_elsewhere() {
-    let mut world = fleet(1, 4);
-    let root = flat(&mut world, 300, &[Step::Work(ms(8000))]);
-    world.inject(Fault::Health(world.worker(3), Health::LacksSolver));
-    world.submit(Mission::new(root));
-    world.run(ms(7000));
-    // It may have run their parent, and then fails them all before its bank has heard of one.
-    assert!(world.runs_on(world.worker(3)) < 300 + 40, "{} runs", world.runs_on(world.worker(3)));
-    assert_eq!(world.settle().done, 1);
+    for sick in 0..4 {
+        let mut world = fleet(1, 4);
+        let (root, sick) = (flat(&mut world, 300, &[Step::Work(ms(8000))]), world.worker(sick));
+        world.inject(Fault::Health(sick, Health::LacksSolver));
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs > 0);
+        // If it has run their parent, it fails them all before its bank has heard of one.
+        let own = if world.runs_on(sick) > 0 { 300 } else { 0 };
+        world.run(ms(7000));
+        assert!(world.runs_on(sick) < own + 40, "{} runs", world.runs_on(sick));
+        assert_eq!(world.settle().done, 1);
+    }
 }
 
 /// The sick one is idle, so it is given whatever waits on the other.
