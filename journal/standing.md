@@ -57,6 +57,8 @@ The simulator's `--weather` and its stories found the first four.
 - **Wall time as the span.** A task that met a sick worker, and then waited in a queue, had used up its span before any outage. Now a wait at most doubles what is spanned.
 - **The least loaded of the workers already tried.** After a hiccup that is the sick one, five times in a row: 9 seeds of 600. Now it is the one tried longest ago: 0 of 600.
 - **A trial of one task for each slot took 147.** A commit counted the tasks that it handed back as still held, so the bank saw a free slot for each error. That was in the released code too, and had fed the black hole.
+- **Every error waited for the next review, up to 10 ms.** A sick worker's slots are refilled every 3 ms, so with two slots it was stopped after 12 errors, and a trial took 6 to 8 runs: 58 in 7 s, of two types.
+  Now the eighth error, and one on trial, are judged in the entry that brings them. The others still wait, since a review looks at every worker.
 - **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
 - **Proof only from a worker that hardly ever fails.** Beside other jobs' bad tasks there is none, so a sick worker was kept out but never named. The outside check found that.
 

@@ -141,7 +141,7 @@ pub const NAMED_SPELL: u32 = 3;
 pub const SPELLS_MS: (u64, u64) = (250, 16_000);
 /// Failures say nothing against a worker that has had none for this long.
 pub const DOUBT_LAPSES_MS: u64 = 60_000;
-/// The least time between two reviews of standings, and the most while any worker is doubted.
+/// The least time between two reviews of standings, unless an error may begin a spell, and the most while any worker is doubted.
 pub const REVIEWS_MS: (u64, u64) = (10, 1000);
 /// A standing is forgotten this long after the last run.
 pub const STANDING_KEPT_MS: u64 = 6 * 3_600_000;

@@ -127,9 +127,13 @@ impl Standings {
     /// A task has failed at `site`, with this `error`.
     pub fn note_failure(&mut self, site: Site, sort: Sort, error: &str, now_ms: u64) {
         let record = self.record(site, sort, now_ms);
+        let had_failed_enough = record.has_failed_enough();
         record.count(1, 1);
         error.clone_into(&mut record.last_error);
         (record.has_offended, record.offended_ms) = (true, now_ms);
+        if record.is_on_trial() || record.has_failed_enough() && !had_failed_enough {
+            self.review_at_once();
+        }
         self.unsettle(sort);
     }
 
@@ -139,6 +143,9 @@ impl Standings {
         let record = self.by_sort.get_mut(&sort).and_then(|field| field.records.get_mut(&site));
         if let Some(record) = record.filter(|record| record.doubt.is_some()) {
             record.has_offended = true;
+            if record.is_on_trial() {
+                self.review_at_once();
+            }
             self.unsettle(sort);
         }
     }
@@ -250,6 +257,12 @@ impl Standings {
         self.call_for_review();
     }
 
+    /// For an error that may begin a spell. A sick worker would fail several more tasks in each slot before the
+    /// next review is due.
+    fn review_at_once(&mut self) {
+        self.review_at = Some(self.reviewed_ms);
+    }
+
     fn call_for_review(&mut self) {
         let soonest = self.reviewed_ms + REVIEWS_MS.0;
         self.review_at = Some(self.review_at.map_or(soonest, |at| at.min(soonest)));
@@ -309,6 +322,15 @@ impl Record {
         }
     }
 
+    /// Whether it may be stopped without proof, if the others do far better.
+    fn has_failed_enough(&self) -> bool {
+        self.failures >= ONE * FAILURES_UNPROVEN && self.share() >= ONE / FAILING_PART
+    }
+
+    fn is_on_trial(&self) -> bool {
+        self.doubt.is_some() && self.out_since.is_none()
+    }
+
     fn is_slow(&self) -> bool {
         self.doubt == Some(Doubt::Proven(Flaw::Slow))
     }
@@ -320,8 +342,7 @@ impl Record {
             self.share() >= ONE / FAILING_PART && now_ms < self.offended_ms + DOUBT_LAPSES_MS;
         // After an outage, the last workers to finish a task stand out, though they fail no more.
         let is_current = has_offended || was_doubted;
-        let stands_out =
-            self.failures >= ONE * FAILURES_UNPROVEN && self.share() >= STANDS_OUT * usual_share;
+        let stands_out = self.has_failed_enough() && self.share() >= STANDS_OUT * usual_share;
         // If most workers seem slow, it is the tasks that have changed.
         let is_slow = (self.is_slow() || self.slowness.is_proven())
             && self.slowness.evidence() > STANDS_OUT * usual_evidence;
