@@ -86,6 +86,8 @@ struct Seen {
     /// Jobs without a verdict, but for the slow ones, and the process that waits for each.
     open_jobs: HashMap<JobNumber, usize>,
     confirmed: HashSet<JobNumber>,
+    /// When each job with a task that always errs was submitted.
+    doomed: HashMap<JobNumber, Time>,
     /// The highest task of each job that has begun. Reruns do not raise it.
     reach: HashMap<JobNumber, u32>,
     verdicts: u64,
@@ -188,14 +190,24 @@ impl Cluster {
             // On a slow machine a chain takes long and breaks no promise, so long as it moves.
             let reach =
                 |c: &Cluster| open.iter().filter_map(|job| c.seen.reach.get(job)).sum::<u32>();
-            let mut reached = reach(self);
+            let (began, mut reached) = (record::now(), reach(self));
             while !self.wait(20 * SECOND, settled)? {
-                if std::mem::replace(&mut reached, reach(self)) == reached {
+                if std::mem::replace(&mut reached, reach(self)) == reached
+                    && !self.wait(self.span_of_tries(&open, began), settled)?
+                {
                     return Ok(false);
                 }
             }
         }
         Ok(true)
+    }
+
+    /// A task is tried for as long as its job had run, so one that sat out a long fault fails late.
+    /// Gives that time if only such jobs are still open, and otherwise none.
+    fn span_of_tries(&self, jobs: &[JobNumber], healed: Time) -> Time {
+        let mut open = jobs.iter().filter(|job| self.seen.open_jobs.contains_key(job));
+        let age = |job| Some(healed.saturating_sub(*self.seen.doomed.get(job)?));
+        open.try_fold(0, |longest, job| Some(age(job)?.max(longest))).unwrap_or(0)
     }
 
     /// Waits until each client has seen the end of a job that takes minutes.
@@ -619,6 +631,9 @@ impl Seen {
             Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
                 if shape == Shape::Lingering {
                     self.lingering.insert(job, (size - 1, None));
+                }
+                if shape == Shape::Doomed {
+                    self.doomed.insert(job, at);
                 }
                 self.open_jobs.insert(job, process);
             }
