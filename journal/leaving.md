@@ -49,3 +49,4 @@ The replacement at the top of this page, with Python workers, now loses none of 
 - **Two ranks of traffic were too few.** Signals come milliseconds apart, so a table's repair has often begun before its last holder has notice, and would have made way for all else. So every copy for which a worker waits ranks with small reads.
 - **After a `stop`, workers first exited with 0.** But a stop can be called off, and a machine that got notice just then took five of five tables with it. Exit code 0 now has one meaning: the folder is not needed.
 - **`drain --wait` asked only about the disks of live workers,** and so cleared a host whose dead worker had the only copies. A disk without a worker has no known host, so it now counts as on every one that is drained.
+- **It then went by a list of disks that was up to a tick old,** as [`status` once did](bugs/short-count-lagged-a-tick.md). A bank now says "not yet" while it lists a disk whose worker it has lost. Another bank's loss still takes a moment to reach it.

@@ -150,7 +150,10 @@ impl Leader {
             Query::Drain(workers) => self.to_drain(state, workers)?,
             Query::Reliance(disks) => {
                 let disks = disks.iter().copied().collect();
-                Answer::Reliance(self.placer.reliance(&bank.catalog, &disks)?)
+                let mut reliance = self.placer.reliance(&bank.catalog, &disks)?;
+                // Until the next tick, the placer counts on the disk of a worker that has just gone.
+                reliance.short = reliance.short.max(self.lists_a_lost_disk(bank).into());
+                Answer::Reliance(reliance)
             }
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),

@@ -47,7 +47,7 @@ impl Leader {
         self.placer.short_of_copies(&own.catalog).max(is_unsure.into())
     }
 
-    fn lists_a_lost_disk(&self, own: &Bank) -> bool {
+    pub fn lists_a_lost_disk(&self, own: &Bank) -> bool {
         let mut listed = self.disk_lists.get(&own.id).into_iter().flatten();
         listed.any(|(worker, _)| !own.identities.live.contains_key(worker))
     }
