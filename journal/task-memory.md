@@ -74,3 +74,8 @@ The note names a task by its id at the dead worker. Its successor may join after
 These are development builds, with all 12 workers and their banks on four cores of a machine whose load was 30 to 135. No machine was lost in any run. With `hog`, its job failed in 6.0 s, and the search took 1.05 times its bound.
 `memory` took 1.48 to 1.52 before the last two trials above, and 1.36 after, against the model's 1.30. A real restart costs more than the model's: tables that the worker had not saved are lost, with the work that used them.
 Near the limit a look took 0.6 ms, a sixth of all the processor time. It now asks the control groups only when they could have filled, and only the threads that have runs. What that gained by itself was not measured.
+
+## What the worker's own process keeps
+
+A task of 204 MiB failed its job on a worker with 300. An earlier run there had panicked, and the symbols for its backtrace probably took the rest. A worker restarted only if such a leftover was larger than every run, so each try
+met the same shortage, and after three the task was blamed. Now it also restarts when it stops its only run while over an eighth of the limit belongs to no run.

@@ -191,10 +191,12 @@ impl Ledger {
         let dying = runs.iter().filter(|it| it.taker == Taker::Processes);
         let dying = dying.filter(|it| is_abandoned(it.run.at) || orders.stop == Some(it.run));
         let can_kill = orders.kill_idle || dying.count() > 0;
+        // Every later try would lack the same, and its task would be blamed. A restart costs no other run.
+        let is_crowded_out = orders.stop.is_some() && counting == 1 && leftover > limit / 8;
         orders.restart = match can_kill {
             false if free < -4 * step => Some(Restart::AtOnce),
             false if is_bloated || dead.iter().any(is_stuck) => Some(Restart::AfterGoodbye),
-            _ => None,
+            _ => is_crowded_out.then_some(Restart::AfterGoodbye),
         };
         orders.leeway = (free - 2 * step).max(0) as u64;
 
