@@ -38,3 +38,27 @@ then recognised. The tenth of it does not.
   provers do, it runs at 0.8 of the first working version's rate, where we aimed for twice that rate.
 - **That a [bound](../docs/bounds.md) reaches 4,000 workers in 250 ms is shown only in the simulator.** 200 real workers had it in 33 ms, and 500 on four cores in 133 ms, unless [their tasks took all the cores](bounds.md#how-it-spreads).
 - **That scopes and fair shares cost under 5% when unused is not shown:** we measured 1% on one workload and 7% on another.
+
+## What loans and unsaved tables changed
+
+Commit 0d33f31 against 51f5187, which had neither, in turns, three times each. Ranges.
+
+| workload | before | now | target |
+|---|---|---|---|
+| `chain`, ms a hop | 1.33 to 1.51 | **0.16 to 0.21** | 0.25: met |
+| `relay` with 4 KB tables, ms a hop | 6.8 to 8.1 (loans without unsaved tables, another VM) | **0.39 to 0.40** | 1: met |
+| `search --shuffle --blocking`, 100,000 tasks of 0.5 ms, 1,000 deep, thousand/s | 46 to 54 | **77 to 98** | |
+| `search --blocking`, 3 million such tasks | 287 to 293 | 212 to 264 | **slower** |
+| the same, against `baseline` | 279 to 343 | 217 to 292: 0.80 of the median | 2 times: **missed** |
+| `search --shuffle`, the same tasks | 866 to 947 | 652 to 801 | **slower** |
+| `search --spin --shuffle`, a million tasks of 1 ms, 1,000 deep: part of the cores' time in tasks | | **91.6%** (one run) | 90%: met |
+| the same with 100,000 tasks | | 72 to 76% | |
+| `scatter`, thousand/s | 965 to 1,054 | 805 to 884 | no worse: **missed** |
+| `uts` T1L, million/s | 84 to 89 | 89 to 107 | no worse: met |
+| last task to verdict, 99th percentile, ms | 2.8 to 3.4 | 5.9 to 7.6 | no worse: **missed** |
+| last reference to free, 99th percentile, ms | 2.8 to 3.4 | 5.9 to 7.6 | no worse: **missed** |
+
+So a search that is bound by its depth gains, and one that is bound by the machine's cores loses a tenth to a fifth. [The journal](when-cores-are-the-limit.md) says where that goes.
+A verdict now waits for the save of a small table that its `put` used to wait for; those jobs as a whole take a third less time.
+On 6 workers with Zipf-hot keys, 99.9% or more of keyed tasks ran on their key's worker, except in a new cluster's first moments, while its banks find each other.
+A table that was put by a borrowed task and passed on is freed after 2 to 3 s.
