@@ -100,6 +100,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
+- [Past runs of that check](past-checks.md), with every failure.
 - [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.

@@ -53,7 +53,7 @@ some members never finish, and P5's clock runs as if they were not there.
 **Provers and Python write the same record,** so the judge has no rule of their own. A prover goes by another name than
 its worker, since a node's start resets the clock on its files, and provers start often.
 
-Trial runs, before the one that `docs/faults.md` reports, failed in these ways. None was a broken promise.
+Trial runs, before the first [whole one](past-checks.md), failed in these ways. None was a broken promise.
 
 - Every continuation in Python failed as an "unknown task type". The package had been built a few commits before the
   banks. Built from one tree, it passed. So the protocol's version does not tell such builds apart.
@@ -63,7 +63,7 @@ Trial runs, before the one that `docs/faults.md` reports, failed in these ways. 
 - A paused worker died of SIGHUP just as the shell that had started the check exited, and once the machine's disk filled up
   under the records.
 
-On real machines the script that injected the faults was the weak part, as `docs/faults.md` tells. Next time, ask who leads
+On real machines the script that injected the faults was the weak part, as [the past runs](past-checks.md) tell. Next time, ask who leads
 once and from one place, and after each restart record whether every process is really there. Without that, one replica's
 absence could not be put down to the script or to the runtime.
 
@@ -140,7 +140,7 @@ those of five machines of the first.
 ## The fourth round
 
 The promises were listed again by someone who had not read the code, and the check was extended to loans, shapes, crashing tasks, the cache, the removal of
-banks, restarts, copied folders and restores. Commit a184a50 passed all 83 scenarios with seed 6101. The figures are in `docs/faults.md`.
+banks, restarts, copied folders and restores. Commit a184a50 passed all 83 scenarios with seed 6101. The figures are [with the past runs](past-checks.md).
 
 **Tasks that are not deterministic need no new rule.** Each run divides its range of task numbers anew, and each result names its parent's run. Two lines that
 both count then show as a number twice, a number missing, or a child of a run that did not count. Only a flush must agree between runs, so it is always one leaf, and
@@ -201,3 +201,35 @@ for P4 forbids it, and stays.
 - **`floods-outage`** passed eight times, so its one failure is still unexplained, and it is unchanged. In two of those runs nothing of the flood was at the second bank, whose replicas had 2 MiB. `floods-outage-late` puts all of it there.
 
 The first three causes were found by reading the tests, and none of those failures was seen again.
+
+## Stops, departures and bad machines
+
+Eighteen scenarios try `stop`, workers that leave, a lost zone, sick workers, parking, `on_failure`, slots and memory.
+
+**New features became shapes of the usual job.** A job that judges itself is quicker to write, but only its client sees it. As shapes, parked and replaced tasks
+meet every old rule: a `done` beside a parked task is P1, a task that counts beside its replacement is P2, and their tables are under P3. P5 needed one change, since its
+clock starts anew at `retry`. Only the jobs for memory, and the one that outlasts every worker, judge themselves.
+
+**An error on a sick worker has a name of its own in the record.** Otherwise four of them would pass for a reason to fail a job.
+
+**A departure is judged as it happens.** A table that is left with one copy can still be read, and repair soon hides the gap. So the rig counts the copies on the
+other disks when a worker exits with 0.
+
+**Two rules would have gone silent.** Python's tasks moved out of the worker's process, and the rules for drains and fences find a worker by its process id. They would have
+found none, and passed. The worker's own start is now recorded.
+
+The first runs had seed 1, three at a time on four busy cores. Thirteen passed, and five failed:
+
+| scenario | what failed | what was done |
+|---|---|---|
+| `stop-nesting`, `stop-everything` | A whole bank was killed at its barrier. When it came back, it waited 5 s there for a command that had long given up, and jobs stood still for 6 s. | A barrier that is replayed no longer holds a bank up. |
+| `quick-bad-tasks` | A sick worker was kept out but never named. Other jobs' bad tasks erred everywhere, so no worker was sound enough to bear witness. | The proof is now relative to the witness's own errors. |
+| `stop-seen-keys` | A verdict took 5.5 s before any fault. Even `status` took up to 2.5 s then, which points to the load but does not prove it. | Nothing. |
+| `notice-everyone` | The last workers exited with 2, not 1. That was the check's own `main`. | It now exits as a user's would. |
+
+The old `quick-disks` failed once on those cores. A replica that had met a full disk exited, rightly, 0.36 s after room was made, and the rig allows 0.25 s. Nothing was changed.
+`python-processes` and `stalled-python` failed P5 there too, beside three other scenarios and a build. Jobs stood still for up to 11 s while each worker started many interpreters at once.
+`nesting-processes` had one stall of 5.05 s.
+
+**The rig still assumed three tries.** In the first whole run, a job whose task always errs sat out a cut of 65 s, so that task was then tried for 65 s, and the rig gave up after 20.
+It now adds such a job's age, but only while no other kind of job is open. That change was reviewed independently.

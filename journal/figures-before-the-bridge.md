@@ -20,7 +20,7 @@ All with three replicas and fsync, and every answer checked. The details and the
 | Tasks of about 100 ns (UTS T1L) | 89 to 107 million/s; a little over half of rayon's rate | the same |
 | A chain of tasks, each on another worker | 0.2 ms a hop; 0.4 if each puts a table of 4 KB | the same |
 | From the last task to the verdict, 99th percentile | at most 7.6 ms | the same |
-| 1,245 faults under load, [checked from outside](../docs/faults.md) | no wrong answer or early free; the slowest verdict took 3.5 s, but one job stood still for 6.8 s | one machine; an earlier commit also on 20 VMs |
+| 1,245 faults under load, [checked from outside](past-checks.md#at-c548e79) | no wrong answer or early free; the slowest verdict took 3.5 s, but one job stood still for 6.8 s | one machine; an earlier commit also on 20 VMs |
 
 Only the first two rows and the last are of the current design. The search of 2 billion tasks owes something to the benchmark: its tasks waited without a thread, and it spawned a chain's next step last, which the runtime
 then recognised. The tenth of it does not.
@@ -33,7 +33,7 @@ then recognised. The tenth of it does not.
 - **A replica's memory is not quite flat:** it crept from 67 to 74 MB in an hour of steady load, and we do not know why.
 - **A verdict within 5 s** needs [links between banks](channels.md#what-is-left) of some 0.5 MB/s after an outage, or more if results are large, and [disks](bugs/late-verdict-after-puts.md) that do not suddenly slow to under 2 MB/s.
 - **A deep search is still bound by its depth,** at 17 ms a level for tasks of 10 ms. It made 1.87 million tasks a second, where we aimed for
-  2 million. While its slots are full, its long lines also [go slowly](../docs/scheduling.md). The current design has run the full 2 billion tasks only [on one machine](../docs/faults.md), and with empty tasks.
+  2 million. While its slots are full, its long lines also [go slowly](../docs/scheduling.md). The current design has run the full 2 billion tasks only [on one machine](past-checks.md#at-52346ea8), and with empty tasks.
 - **A search that is bound by one machine's cores is [slower than it was](../docs/performance.md),** by a tenth to a fifth. With tasks that block, as
   provers do, it runs at 0.8 of the first working version's rate, where we aimed for twice that rate.
 - **That a [bound](../docs/bounds.md) reaches 4,000 workers in 250 ms is shown only in the simulator.** 200 real workers had it in 33 ms, and 500 on four cores in 133 ms, unless [their tasks took all the cores](bounds.md#how-it-spreads).
