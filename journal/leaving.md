@@ -19,7 +19,7 @@ These were weighed on paper. Only the last was built.
 | **Home logs that the worker leaves, and releases table by table.** | One change for each worker and bank. The log orders the leavers, so the last holder sees all the others as leaving. |
 
 - **The disk closes only after the last task.** With three disks, the leaver's own puts have nowhere else to go. A copy that lands after the last list is refused, so none is acknowledged and then forgotten.
-- **With too few disks, fewer copies do,** down to one. Otherwise every restart in a cluster of three would take 30 s and fail. But not within 2 s of a disk's joining: when a whole fleet is replaced,
+- **With too few disks, fewer copies do,** down to one. Otherwise every restart in a cluster of three would take 30 s and fail. But not within 2 s of a disk's joining or notice: when a whole fleet is replaced,
   the first newcomer would get the only copy of everything.
 - **The last workers wait out their time and fail,** since their successors may be seconds away. After `allback stop` they go at once.
 - **`allback drain --wait` asks the homes,** since a worker is gone too if it was killed. A drained worker that its supervisor restarted would take new copies, so ours are told by an exit code not to.
@@ -50,3 +50,4 @@ The replacement at the top of this page, with Python workers, now loses none of 
 - **After a `stop`, workers first exited with 0.** But a stop can be called off, and a machine that got notice just then took five of five tables with it. Exit code 0 now has one meaning: the folder is not needed.
 - **`drain --wait` asked only about the disks of live workers,** and so cleared a host whose dead worker had the only copies. A disk without a worker has no known host, so it now counts as on every one that is drained.
 - **It then went by a list of disks that was up to a tick old,** as [`status` once did](bugs/short-count-lagged-a-tick.md). A bank now says "not yet" while it lists a disk whose worker it has lost. Another bank's loss still takes a moment to reach it.
+- **At first only a join began the 2 s before fewer copies do.** The outside check saw 19 tables released with two copies, by the logs 30 ms before three new disks joined. A notice now begins them too.

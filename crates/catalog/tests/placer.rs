@@ -548,6 +548,17 @@ fn a_new_leader_releases_nobody_on_the_strength_of_those_that_the_last_has_relea
 }
 
 #[test]
+fn fewer_copies_do_only_once_successors_have_had_time_to_join() {
+    let (mut bank, tables) = (Bank::new(), [table(0)]);
+    bank.disk_list(0..3, |n| n);
+    bank.save(table(0), 1000, [0, 1, 2]);
+    (0..2).for_each(|_| _ = bank.wait(Time::from_secs(3)));
+    assert_eq!(bank.leave(0, &tables), []);
+    bank.wait(Time::from_secs(3));
+    assert_eq!(bank.leave(0, &tables), tables);
+}
+
+#[test]
 fn a_worker_that_has_left_is_forgotten() {
     let mut bank = Bank::with_a_table();
     let before = bank.catalog.clone();

@@ -13,8 +13,8 @@ use super::{Action, Placer};
 use crate::disk_list::DiskList;
 use crate::{Catalog, Change, Record};
 
-/// Whether disks are still joining. When a whole fleet is replaced, the old workers must not all leave as
-/// soon as the first new one has a copy of everything.
+/// Whether disks may be about to join, since some have just come or begun to go. When a fleet is replaced, the old
+/// workers must not leave just before their successors come, or as soon as the first has a copy of everything.
 #[derive(Default)]
 pub(super) struct Growth {
     disks: usize,
@@ -26,7 +26,7 @@ const MORE_MAY_JOIN: Time = Time::from_secs(2);
 impl Growth {
     pub fn watch(&mut self, list: &DiskList, now: Time) {
         let disks = list.staying().values().sum();
-        if disks > std::mem::replace(&mut self.disks, disks) {
+        if disks != std::mem::replace(&mut self.disks, disks) {
             self.until = Some(now + MORE_MAY_JOIN);
         }
         self.until.take_if(|until| now >= *until);
@@ -74,6 +74,7 @@ impl Placer {
                 self.actions.push_back(Action::Propose(Change::Leaving(worker)));
             }
         }
+        self.growth.watch(&self.disk_list, now);
         for table in tables {
             let may_go = match self.look_up(from, table, catalog) {
                 None => catalog.is_orphan(table),
