@@ -35,7 +35,9 @@ impl Task for Eat {
             Eat::OnAnotherThread(mib) => drop(thread::spawn(move || eat(mib)).join()),
             Eat::InAProcess(mib) => {
                 let code = format!("{EAT}\neat({mib})");
-                assert!(Command::new("python3").args(["-c", &code]).status()?.success());
+                // A panic would take memory of its own, by `RUST_BACKTRACE` and the size of this program's symbols.
+                let status = Command::new("python3").args(["-c", &code]).status()?;
+                status.success().then_some(()).ok_or("its process has failed")?;
             }
             Eat::OrElseCount(mib) => {
                 cx.limit(Duration::MAX, &Do::Count)?;
