@@ -145,13 +145,8 @@ fn up_restarts_and_guards_its_processes_after_their_group_is_killed_and_their_lo
 }
 
 #[test]
-fn a_python_worker_is_told_how_to_log() {
-    let turn = Turn::take();
-    let python = turn.path("python");
-    // Another process writes it, or a fork of this one might still have it open when it is run.
-    let write =
-        r#"printf '#!/bin/sh\necho $ALLBACK_LOG $ALLBACK_LOG_FORMAT\n' >"$0"; chmod +x "$0""#;
-    assert_eq!(run(Command::new("sh").args(["-c", write]).arg(&python)).code, Some(0));
-    let mut worker = allback("worker --python tasks --json --log debug --join 127.0.0.1:1");
-    assert_eq!(run(worker.env("ALLBACK_PYTHON", &python)).stdout, "debug json\n");
+fn a_python_worker_whose_interpreter_lacks_the_package_says_so_in_json() {
+    let mut worker = allback("worker --python tasks --json --join 127.0.0.1:1");
+    let error = run(worker.env("ALLBACK_PYTHON", "true")).json_lines(1).remove(0);
+    assert!(error["error"].as_str().unwrap().contains("this version of allback"), "{error}");
 }
