@@ -79,4 +79,4 @@ Near the limit a look took 0.6 ms, a sixth of all the processor time. It now ask
 
 A task of 204 MiB failed its job on a worker with 300. An earlier run there had panicked, and the symbols for its backtrace probably took the rest. A worker restarted only if such a leftover was larger than every run, so each try
 met the same shortage, and after three the task was blamed. Now it also restarts when it stops its only run while over an eighth of the limit belongs to no run.
-The job was then right in four runs of four, but some restarts were too hasty for a goodbye, which the test forbids. Its task now returns an error instead, since what a panic takes depends on `RUST_BACKTRACE` and on the build. So this rule has no test of its own.
+The job was then right in four runs of four, but some restarts were too hasty for a goodbye, which the test forbids. Its task now returns an error instead, since what a panic takes depends on `RUST_BACKTRACE` and on the build. The panic stays as [a known issue](../known/programs/panic_while_memory_is_short.sh), and this rule has no passing test of its own.

@@ -20,6 +20,7 @@ pub enum Eat {
     Itself(usize),
     OnAnotherThread(usize),
     InAProcess(usize),
+    InAProcessOrPanic(usize),
     OrElseCount(usize),
     OrOnFailureCount(usize),
     AndWait(usize, Gate),
@@ -39,6 +40,7 @@ impl Task for Eat {
                 let status = Command::new("python3").args(["-c", &code]).status()?;
                 status.success().then_some(()).ok_or("its process has failed")?;
             }
+            Eat::InAProcessOrPanic(mib) => Eat::InAProcess(mib).run(cx).unwrap(),
             Eat::OrElseCount(mib) => {
                 cx.limit(Duration::MAX, &Do::Count)?;
                 eat(mib);
@@ -98,10 +100,20 @@ fn expect_only_the_second_to_fail(client: &Client, fitting: &Job, tasks: u64, ho
 
 #[test]
 fn rust_tasks_take_turns_and_only_one_that_fits_nowhere_fails() {
+    take_turns(&[Eat::Itself, Eat::OnAnotherThread, Eat::InAProcess]);
+}
+
+#[test]
+#[ignore = "a known issue: known/programs/panic_while_memory_is_short.sh runs it"]
+fn so_do_tasks_that_panic_when_their_child_is_killed() {
+    take_turns(&[Eat::Itself, Eat::OnAnotherThread, Eat::InAProcessOrPanic]);
+}
+
+fn take_turns(ways: &[fn(usize) -> Eat]) {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, FLAGS);
     let client = up.client();
-    for (n, eat) in [Eat::Itself, Eat::OnAnotherThread, Eat::InAProcess].into_iter().enumerate() {
+    for (n, eat) in ways.iter().enumerate() {
         let tasks = Eat::Each([200, 40, 200, 200, 40].map(eat).into());
         let fitting = client.submit(&format!("fitting {n}"), &tasks).unwrap();
         let hog = client.submit(&format!("hog {n}"), &eat(1000)).unwrap();
