@@ -59,6 +59,7 @@ The simulator's `--weather` and its stories found the first four.
 - **A trial of one task for each slot took 147.** A commit counted the tasks that it handed back as still held, so the bank saw a free slot for each error. That was in the released code too, and had fed the black hole.
 - **Every error waited for the next review, up to 10 ms.** A sick worker's slots are refilled every 3 ms, so with two slots it was stopped after 12 errors, and a trial took 6 to 8 runs: 58 in 7 s, of two types.
   Now the eighth error, and one on trial, are judged in the entry that brings them. The others still wait, since a review looks at every worker.
+- **A fourth crash if the third was on a worker with many failures.** Bad tasks alone give any worker those, so a test of "three crashes" failed in two runs of about ten. Now the worker must stand out from the others.
 - **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
 - **Proof only from a worker that hardly ever fails.** Beside other jobs' bad tasks there is none, so a sick worker was kept out but never named. The outside check found that.
 

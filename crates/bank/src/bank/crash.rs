@@ -50,7 +50,7 @@ impl Bank {
             if !is_proven || crashes < self.rules.max_attempts {
                 continue;
             }
-            let may_be_the_machine = repute >= Repute::Failing || history.tries.sites().len() == 1;
+            let may_be_the_machine = repute == Repute::Doubted || history.tries.sites().len() == 1;
             let is_reprieved = may_be_the_machine && self.has_better_place(worker, id);
             let identity = self.identities.committing(worker);
             if let Some(task) = identity.tasks.get_mut(&id).filter(|_| is_reprieved) {
