@@ -119,6 +119,7 @@ Each says what happened, what found it, and what fixed it.
 - [A task crashed four workers, not three, if it was on loan](bugs/crash-on-loan.md).
 - [A time limit ran out while its worker was crashing](bugs/limit-ran-out-during-a-crash.md).
 - [Loans waited for names to be looked up](bugs/loans-waited-for-names.md).
+- [A halt looked like a divergence](bugs/halt-looked-like-divergence.md).
 - [A prover that was always killed was retried for ever, unseen](bugs/killed-prover-retried-unseen.md).
 - [The newest job lost every tie for a slot](bugs/newest-job-lost-every-tie.md).
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).

@@ -36,6 +36,10 @@ impl Bank {
         let Ok((Command::Checksum { position, checksum }, _)) = codec::decode_first(entry) else {
             return Ok(());
         };
+        // A bank that has halted counts entries but applies none, and must live to say why it has halted.
+        if self.halt.is_some() {
+            return Ok(());
+        }
         let age = self.position.checked_sub(position).ok_or(Disagreement(position))?;
         let is_same = self.checksums.0.get(age as usize) == Some(&checksum);
         is_same.then_some(()).ok_or(Disagreement(position))
@@ -97,4 +101,15 @@ fn a_replica_that_has_handed_out_the_same_tasks_in_another_order_takes_no_later_
         assert!(same.verify(&entry).is_ok() && other.verify(&entry).is_err());
         _ = (same.apply(&tick), other.apply(&tick));
     }
+}
+
+#[test]
+fn a_bank_that_has_halted_does_not_differ_from_itself() {
+    let mut bank = Bank::new(allback_protocol::BankId::FIRST);
+    let tick = codec::encode(&Command::Clock { unix_ms: 0 });
+    bank.apply(&tick);
+    let entry = codec::encode(&bank.checksum().unwrap());
+    bank.halt = Some(super::Halt("it has lost state".into()));
+    bank.apply(&tick);
+    assert!(bank.verify(&entry).is_ok());
 }
