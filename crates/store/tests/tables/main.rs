@@ -62,17 +62,30 @@ async fn a_put_of_what_another_node_has_saved_does_not_wait_for_disks() {
 }
 
 #[tokio::test]
-async fn a_put_waits_for_enough_failure_domains() {
+async fn a_put_waits_for_a_second_failure_domain_and_uses_every_one_that_it_can() {
     let cluster = Cluster::new();
-    let nodes = cluster.workers(2).await;
-    let _twin =
-        cluster.start(Options { domain: Some("1".into()), ..cluster.options("twin") }).await;
+    let mut nodes = cluster.workers(1).await;
+    for name in ["twin", "triplet"] {
+        let options = Options { domain: Some("0".into()), ..cluster.options(name) };
+        nodes.push(cluster.start(options).await);
+    }
+    // A new leader waits for a while in any case.
+    cluster.home.lock().skipped += std::time::Duration::from_secs(2);
+    let check = |table, folders: &[&str]| {
+        let files = cluster.files(table);
+        assert_eq!(files.len(), 3);
+        for folder in folders.iter().map(|name| cluster.dir.path().join(name)) {
+            assert!(files.iter().any(|file| file.starts_with(&folder)), "{files:?}");
+        }
+    };
     let mut put = pin!(cluster.put(&nodes[0], 1000));
     still_waiting(&mut put).await;
+    let _second = cluster.start(cluster.options("second")).await;
+    check(put.await.id, &["second"]);
     let _third = cluster.start(cluster.options("third")).await;
-    let files = cluster.files(put.await.id);
-    assert_eq!(files.len(), 3);
-    assert!(files.iter().any(|file| file.starts_with(cluster.dir.path().join("third"))));
+    for _ in 0..10 {
+        check(cluster.put(&nodes[0], 1000).await.id, &["second", "third"]);
+    }
 }
 
 #[tokio::test]
