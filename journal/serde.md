@@ -29,12 +29,14 @@ Now the tables are numbered, and each reading repeats a member in those with one
 Under `tag`, `flatten` and `untagged`, nothing shows what serde skips. So the value is written again (`payload/lost.rs`). The same bytes end the check. Otherwise the two are compared map by map, which also finds an infinity that has become `null`.
 
 **Keys alone were not enough.** An alias, a `skip_serializing_if` and a variant with `#[serde(other)]` all lose a key and are sound. A value that shows under a new name counts as read.
-For the rest, one field is spoilt and the result read again, once for all maps that differ in the same way. Where the old tries gave up they accepted the result, and these refuse it.
+For the rest, one field is spoilt and the result read again. Where the old tries gave up they accepted the result, and these refuse it.
 None is made more than ten maps deep, where an untagged tree would backtrack for ever, so none has to be broken off by unwinding.
 
 **The price** is that a reader's type needs `Serialize`. Rust cannot ask whether a generic type has it, so the old way could not stay for those that lack it. Two types in our own end-to-end tests had to add it.
 
-**What it does not see.** A field that is null, over ten maps deep, may be dropped without an error. So may a field where another type, in the same place and with the same keys, reads it and does not write it.
+**Two shortcuts were wrong.** A null or empty field too deep for a try was let through, and one try stood for all maps that looked alike. The old tries had caught both: an empty proof became no proof, and so did one whose
+type looked like its neighbour's, which read that field and did not write it. Spoiling all such fields at once shows only that some are read. So a value that is not written again now takes a try of its own, and is an error when there is none left.
+The price is that one result with hundreds of such fields is refused, with the cure. Only a null still goes by its class, since it holds nothing.
 
 ## What each gained
 

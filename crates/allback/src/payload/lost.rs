@@ -117,10 +117,10 @@ fn compare_maps<'a>(
     }
     let mut is_waived = vec![false; given.len()];
     if !doubtful.is_empty() {
-        // Maps that lie in the same field and differ in the same way have the same fate.
+        // Maps that lie in the same field and differ in the same way are of one class.
         let keys = |entries: &[Entry]| Vec::from_iter(entries.iter().map(|it| exact(&it.0)));
-        let change =
-            |&at: &usize| (at, substance(&given[at].1) == 0, twins[at].and(given[at].1.as_text()));
+        let texts = |at: usize| twins[at].map(|twin| (given[at].1.as_text(), twin.as_text()));
+        let change = |&at: &usize| (at, substance(&given[at].1) == 0, texts(at));
         let reappears = |&at: &usize| is_struct && new.values().any(|it| **it == given[at].1);
         let changes = Vec::from_iter(doubtful.iter().map(|at| (change(at), reappears(at))));
         let class = hash((map.field, keys(given), keys(written), changes));
@@ -132,24 +132,15 @@ fn compare_maps<'a>(
             if value.is_text() && written.first() == Some(&given[at]) {
                 continue;
             }
-            let fate = match trials.fate(class, given, at, depth)? {
-                Some(fate) => fate,
-                // Where nothing can be tried, it must be plain that nothing is lost.
-                None if value.is_null() || reappears(&at) => Fate::Read,
-                None if new.is_empty()
-                    && (value.is_array() || value.is_map())
-                    && parts(value).count() == 0 =>
-                {
-                    Fate::Read
-                }
-                None if twins[at].is_some_and(|it| is_like(value, it) || substance(it) != 0) => {
-                    Fate::Read
-                }
-                None if written.len() == 1 && doubtful.iter().any(|at| change(at).2.is_some()) => {
-                    Fate::Waived
-                }
-                None => return Err(Loss::Unwritten(name.clone())),
+            let is_kept = reappears(&at)
+                || twins[at].is_some_and(|it| is_like(value, it) || substance(it) != 0);
+            let fate = match trials.fates.get(&(class, at)) {
+                Some(Fate::Waived) => Some(Fate::Waived),
+                // Another type may look the same and not read it, so what is gone takes a try of its own.
+                Some(Fate::Read) if is_kept || value.is_null() => Some(Fate::Read),
+                _ => trials.fate(class, given, at, depth)?.or(is_kept.then_some(Fate::Read)),
             };
+            let fate = fate.ok_or_else(|| Loss::Unwritten(name.clone()))?;
             is_waived[at] = matches!(fate, Fate::Waived);
         }
     }
@@ -185,9 +176,8 @@ impl Trials<'_> {
         at: usize,
         depth: usize,
     ) -> Result<Option<Fate>, Loss> {
-        let known = self.fates.get(&(class, at)).copied();
-        if known.is_some() || depth > MAX_TRIED_DEPTH || self.tries_left == 0 {
-            return Ok(known);
+        if depth > MAX_TRIED_DEPTH || self.tries_left == 0 {
+            return Ok(None);
         }
         // A type with a random default would seem to read every field.
         if self.fates.is_empty() && !(self.reads_the_same)(self.given) {

@@ -315,7 +315,37 @@ fn a_field_that_is_read_and_not_written_is_not_lacked() {
         cost: f32,
     }
     let item = |n| json!({"kind": "A", "proof": {"proof": n}, "steps": [], "cost": 0.1});
-    reads::<Vec<Tagged<Quiet>>>((0..10_000).map(item).collect());
+    reads::<Vec<Tagged<Quiet>>>((0..100).map(item).collect());
+    // There are too many to try each.
+    lacks_proof::<Vec<Tagged<Flat<Unwritten>>>>(json!(vec![
+        json!({"kind": "A", "proof": 1});
+        1000
+    ]));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unwritten {
+    #[serde(skip_serializing, rename = "proof")]
+    _proof: u64,
+}
+
+#[test]
+fn a_field_is_lacked_though_a_type_that_looks_the_same_reads_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Nothing {}
+    let pair = json!([{"kind": "A", "proof": 1}, {"kind": "A", "proof": 1}]);
+    reads::<(Tagged<Unwritten>, Tagged<Unwritten>)>(pair.clone());
+    lacks_proof::<(Tagged<Unwritten>, Tagged<Nothing>)>(pair);
+}
+
+#[test]
+fn an_empty_field_is_lacked_however_deep_it_lies() {
+    let leaf = json!({"kind": "Leaf", "name": "x"});
+    for proof in [json!(null), json!([]), json!({})] {
+        let last = json!({"kind": "A", "cost": 1, "proof": proof});
+        let above = |left, _| json!({"kind": "Pair", "left": left, "right": leaf});
+        lacks_proof::<Tree<Cost>>((0..20).fold(last, above));
+    }
 }
 
 #[test]
