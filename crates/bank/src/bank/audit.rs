@@ -101,6 +101,7 @@ impl Bank {
         vec![
             ("jobs", self.jobs.items()),
             ("bytes of jobs", self.jobs.bytes()),
+            ("parts of jobs", self.parts.iter().len()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),
@@ -227,7 +228,11 @@ impl Bank {
         self.scopes
             .shares()
             .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));
-        all(&mut self.shared.shares().chain(self.lemmas.shares()), Spot::Shared, unknown);
+        all(
+            &mut self.shared.shares(&self.parts).chain(self.lemmas.shares()),
+            Spot::Shared,
+            unknown,
+        );
         self.jobs
             .shares()
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));

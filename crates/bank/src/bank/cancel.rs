@@ -60,7 +60,7 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.add(account);
-        self.shared.end(account);
+        self.shared.end(&mut self.parts, account);
     }
 
     /// Drops some of what is here of cancelled accounts. Millions at once would take seconds.

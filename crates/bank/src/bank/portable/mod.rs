@@ -11,11 +11,11 @@
 //! | a new field whose default is right for them | `#[serde(default)]` |
 //! | a new variant | nothing |
 //! | another name | `#[serde(alias = "old")]` |
-//! | another shape, or a field that goes | an old copy of the type to read into, and a `From` |
-//! | a value that must be worked out | a step in `MIGRATIONS`, which raises [`FORMAT`] |
+//! | anything else | a step in `migration`, in a new list once the last has been released |
 //!
 //! A field or variant that this release does not know is an error: it may hold credit.
 
+mod migration;
 mod strict;
 
 use std::io::{self, Read, Write};
@@ -31,11 +31,7 @@ use super::Bank;
 use super::spill::{MovedRuns, PortableRun};
 
 /// The format that this release writes. It reads every earlier one too.
-pub const FORMAT: u32 = MIGRATIONS.len() as u32 + 1;
-
-/// The first brings a state of format 1 to format 2, and so on. Every replica runs them, so they must be
-/// deterministic. None is ever removed.
-const MIGRATIONS: &[fn(&mut Bank)] = &[];
+pub const FORMAT: u32 = migration::STEPS.len() as u32 + 1;
 
 /// The three things that stay bytes. A test holds each to its number, so to change one, raise that and
 /// convert the bytes of lower numbers in [`read_state`].
@@ -101,13 +97,14 @@ pub fn read_state(
     format: u32,
     keep: &mut dyn FnMut(&Blob) -> io::Result<()>,
 ) -> io::Result<(Bytes, Vec<Blob>)> {
-    let migrations = format.checked_sub(1).and_then(|done| MIGRATIONS.get(done as usize..));
-    let migrations = migrations.ok_or_else(|| invalid(format!("unknown format {format}")))?;
+    if !(1..=FORMAT).contains(&format) {
+        return Err(invalid(format!("unknown format {format}")));
+    }
     let frozen: Frozen = read(source)?;
     if frozen != FROZEN {
         return Err(invalid(format!("unknown formats: {frozen:?}")));
     }
-    let mut bank: Bank = read(source)?;
+    let mut bank = migration::read_bank(source, format)?;
     let (mut moved, mut unchanged) = (MovedRuns::new(), Vec::new());
     loop {
         match read(source)? {
@@ -134,7 +131,6 @@ pub fn read_state(
     bank.goals.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
     bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
     bank.channels.measure();
-    migrations.iter().for_each(|migrate| migrate(&mut bank));
     Ok((codec::encode(&bank), bank.all_blobs()))
 }
 

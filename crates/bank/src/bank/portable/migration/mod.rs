@@ -1,0 +1,68 @@
+//! Brings a state that an earlier release wrote into today's shape, before any type of today's reads it.
+//!
+//! A step edits the [`Tree`] of the `Bank`, so no old type has to be kept. Every replica runs the steps, so they
+//! must be deterministic. None is ever removed.
+
+mod job_parts;
+mod tree;
+
+use std::io::{self, Read};
+
+use self::tree::Tree;
+use super::{invalid, read};
+use crate::Bank;
+
+type Step = fn(&mut Tree) -> io::Result<()>;
+
+/// The first list brings a state of format 1 to format 2, and so on.
+pub(super) const STEPS: &[&[Step]] = &[&[
+    // Each step has a file of its own.
+    job_parts::gather,
+]];
+
+/// Reads a bank that was written in `format`.
+pub(super) fn read_bank(source: &mut impl Read, format: u32) -> io::Result<Bank> {
+    let due = &STEPS[format as usize - 1..];
+    if due.is_empty() {
+        return read(source);
+    }
+    let mut bank = Tree::read(source)?;
+    due.iter().copied().flatten().try_for_each(|step| step(&mut bank))?;
+    bank.parse()
+}
+
+/// Shows `edit` the name and the contents of each `Item` that is on its way to another bank, and drops those for
+/// which it says no. They must hold no credit. Call it before a step that reshapes the channels.
+#[allow(dead_code, reason = "only a format that changes an item needs it")]
+fn edit_items(
+    bank: &mut Tree,
+    mut edit: impl FnMut(&str, &mut Tree) -> io::Result<bool>,
+) -> io::Result<()> {
+    let mut edit_list = |list: &mut Tree| {
+        for mut item in std::mem::take(list.items()?) {
+            let [(name, contents)] = &mut item.entries()?[..] else {
+                return Err(invalid("an item is no variant"));
+            };
+            if edit(&name.parse::<String>()?, contents)? {
+                list.items()?.push(item);
+            }
+        }
+        Ok(())
+    };
+    for path in ["channels.by_bank", "channels.parked"] {
+        for (_, channel) in bank.at(path)?.entries()? {
+            for outbox in channel.at("outboxes")?.items()? {
+                for batch in outbox.at("batches")?.items()? {
+                    batch.items()?.iter_mut().skip(1).try_for_each(&mut edit_list)?;
+                }
+                edit_list(outbox.at("unsealed")?)?;
+                for (_, queue) in outbox.at("queued.queues")?.entries()? {
+                    for turn in queue.at("turns")?.items()? {
+                        edit_list(turn.at("items")?)?;
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
+}
