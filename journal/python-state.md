@@ -44,8 +44,22 @@ Each variable is digested in the client, in a clean import on the client's machi
 | the whole folder, with an error past a limit | a notebook in a home folder cannot run, or sends that folder |
 | **a small folder whole, and otherwise its code** | a folder that grows past the limit starts to fail, but by name |
 
-A file that stays behind is a socket in the copy, which no program can read as empty. An audit hook fails a task that opens or lists what is not there.
+Every name that stays behind is in the copy: a file as a socket, which no program can read as empty, and a folder without the right to list it. Each of Python's ways to ask about a path gives the client's answer or fails the task.
+At first hidden files and caches were simply left out, and a task took them for missing. To fail at any `stat` of one would break `iterdir` beside a `.gitignore`, so a socket's mode says what it stands for.
+The folders above the code bring their hidden names, or each search upwards for a `.env` would fail though there is none.
+An unreadable regular file would also be right for a child's `test -f`, but root would read it as zeros. Root cannot give up `CAP_DAC_READ_SEARCH`, since its Python may lie in another user's home.
 Root ignores modes, so a job's process gives up `CAP_DAC_OVERRIDE`. A read-only mount needs a right that containers lack and that `up --tls` takes away, and inotify allows a user only 128 watchers.
+
+### What is compared
+
+An object was first compared by its pickle. But `__getstate__` is written to leave things out, so a change to those was lost. The user's objects are now taken apart by their real attributes, and a package's by its pickle and its public attributes that hold plain data.
+The user's `__reduce__` is asked only for an object that keeps its own hash. A container that a package's variable holds too must stay that object, so its contents are a variable of their own, and are put back in place.
+Of 19 more cases that were then written against this, 8 were wrong. So what is added to `builtins`, and an object that stands in for a module, count as the user's variables too. A logger's level stays state inside a package.
+
+### Which modules
+
+A process once imported every module with `@task` that any function might import, in case it got such a task. Those imports then acted on a job that never asked for them.
+Now it imports what the client had. A task of any other module carries that module's name after its arguments.
 
 ## What it costs
 
@@ -72,7 +86,8 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 
 ## What is left
 
-- Of 42 cases that were written against this code to make a task differ from its client, 22 did. Those that are neither mended nor under a stated rule are [known issues](../docs/known-issues.md).
+- Of 42 cases that were written against this code to make a task differ from its client, 22 did. All are mended or under a stated rule.
+- Compiled code and child programs get only the system's answer about what has stayed behind, and may take that for "no such file".
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
 - Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
 - An object that keeps a hash of an address is refused only if one of its methods both calls `hash` and sets an attribute. That is the one guess that remains, and it can only turn a copy into an error.

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import importlib
 import json
 import os
 import pickle
@@ -13,15 +12,15 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from . import _copy, _hashes, _modules, _packages, _poison, _unshipped
+from . import _copy, _hashes, _modules, _packages, _poison
 from ._sending import State
-from ._task import TASKS
+from ._task import AT_START, TASKS
 from .errors import AllbackError
 
 # The folder with the read-only copy, and the files that a client or `submit --program` has added to it.
 COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
 # Raise it when a plan or a digest comes to mean something else.
-FORMAT = 1
+FORMAT = 2
 # An earlier release has sent a client's state in these.
 EARLIER = "__notebook__.pickle", "__settings__.pickle", "__arguments__.json"
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
@@ -37,7 +36,6 @@ class Launch(NamedTuple):
     secret: str
     seed: str | None
     optimize: int
-    tasks: list[str]
 
 
 class Plan(NamedTuple):
@@ -48,9 +46,7 @@ class Plan(NamedTuple):
     versions: dict[str, str]
     # A digest for each installed module that has tasks.
     libraries: dict[str, str]
-    # The modules that the job's functions import as they run.
-    later: list[str]
-    # The outermost of those that the client can import.
+    # The packages that the job's functions import as they run, if the client can import them.
     found: list[str]
 
 
@@ -88,13 +84,14 @@ def load(modules: list[str]) -> list[str]:
     copy, launch = os.path.abspath(COPY), _launch()
     if not launch:
         _load_program(copy, modules)
-        return [*TASKS]
-    try:
-        _load_clients(copy, launch)
-        _poison.check()
-    except BaseException as error:  # noqa: BLE001
-        _failure = str(error) if type(error) is AllbackError else traceback.format_exc()
-    return [*dict.fromkeys([*TASKS, *launch.tasks])] if _failure else [*TASKS]
+    else:
+        try:
+            _load_clients(copy, launch)
+            _poison.check()
+        except BaseException as error:  # noqa: BLE001
+            _failure = str(error) if type(error) is AllbackError else traceback.format_exc()
+    AT_START.update(TASKS)
+    return [*TASKS]
 
 
 def check() -> None:
@@ -127,7 +124,6 @@ def _load_clients(copy: str, launch: Launch) -> None:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
     plan.state.restore(plan.imports, copy)
     sys.argv[:] = plan.argv
-    _import_later_tasks(plan.later)
     sys.meta_path.append(_Lacking(plan.found))
 
 
@@ -140,12 +136,12 @@ def _load_program(copy: str, modules: list[str]) -> None:
     _enter(copy, "", [""])
     sys.path.insert(0, copy)
     if not modules:
-        files = (it for it in Path().rglob("*.py") if DEFINES_A_TASK.search(it.read_bytes()))
+        sources = (Path(it) for it in _copy.files_in(".") if it.endswith(".py"))
+        files = (it for it in sources if DEFINES_A_TASK.search(it.read_bytes()))
         modules = sorted(
             ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
         )
     _modules.load(modules, _modules.Finder(copy, origin))
-    _import_later_tasks([*_modules.Imports.here(()).files])
     if not TASKS:
         sys.exit("error: the program defines no task")
 
@@ -156,14 +152,3 @@ def _enter(copy: str, folder: str, path: list[str]) -> None:
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):
         os.environ["PYTHONPATH"] = os.pathsep.join([*(copy + it for it in path), originals])
-
-
-def _import_later_tasks(modules: list[str]) -> None:
-    """A task may import another inside its body, and the process that gets that one must know it too."""
-    _modules.is_loading = True
-    for name, text in _unshipped.closure(modules).items():
-        if name not in sys.modules and DEFINES_A_TASK.search(text):
-            # No task may ever import it.
-            with suppress(Exception, SystemExit):
-                importlib.import_module(name)
-    _modules.is_loading = False

@@ -6,10 +6,12 @@ by both names, so that objects of its classes can travel either way.
 
 from __future__ import annotations
 
+import builtins
 import functools
 import importlib
 import importlib.util
 import os
+import posix
 import sys
 import traceback
 from collections.abc import Callable, Collection, Sequence
@@ -29,6 +31,11 @@ is_loading = False
 is_shipped = False
 # The user's files as `Finder` first had them. A later edit does not get into this process.
 texts: dict[str, bytes] = {}
+# What Python and its prompts keep in `builtins`, besides functions and classes.
+OF_PROMPTS = frozenset(
+    """None True False Ellipsis NotImplemented _ copyright credits license exit quit help display
+    get_ipython""".split()  # noqa: SIM905
+)
 
 
 @dataclass
@@ -125,7 +132,7 @@ class Finder:
         if isinstance(file, list):
             spec = ModuleSpec(name, None, is_package=True)
             spec.submodule_search_locations = [self.copy + it for it in file]
-        elif file and os.path.lexists(file := self.copy + file):
+        elif file and posix.access(file := self.copy + file, os.F_OK):
             # A script's name need not end in `.py`.
             loader = None if file.endswith((".so", ".pyc")) else _Loader(name, file)
             spec = importlib.util.spec_from_file_location(name, file, loader=loader)
@@ -164,6 +171,28 @@ def variables(module: object) -> dict[str, Any]:
 
 def loaded() -> dict[str, ModuleType]:
     return {name: it for name, it in sys.modules.copy().items() if issubclass(type(it), ModuleType)}
+
+
+def added_to_builtins() -> dict[str, Any]:
+    """Each module finds these as if they were its own variables."""
+    names = variables(builtins).copy().items()
+    return {
+        name: it
+        for name, it in names
+        if not (name in OF_PROMPTS or name.startswith("__"))
+        and not (type(it) in (type, type(len)) and it.__module__ in ("builtins", "io", "_io"))
+    }
+
+
+def stand_ins(own: Collection[str]) -> dict[str, Any]:
+    """The objects that the user's modules have put in `sys.modules` in place of a module."""
+
+    def is_users(name: str) -> bool:
+        spec = PathFinder.find_spec(name.partition(".")[0])
+        return name in own or bool(spec and spec.origin and not is_installed(spec.origin))
+
+    others = {k: v for k, v in sys.modules.copy().items() if not issubclass(type(v), ModuleType)}
+    return {k: v for k, v in others.items() if v is not None and is_users(type(v).__module__)}
 
 
 def script() -> str | None:
@@ -283,7 +312,7 @@ def _with_copy(copy: str, origin: str, place: str) -> list[str]:
         for path in map(Path, (os.path.normpath(place), os.path.realpath(place))):
             with suppress(OSError, ValueError):
                 # Only a folder that has travelled is readable.
-                if os.lstat(there := copy / path.relative_to(origin)).st_mode & 0o400:
+                if posix.lstat(there := copy / path.relative_to(origin)).st_mode & 0o400:
                     return [str(there), place]
     return [place]
 

@@ -5,6 +5,7 @@ import csv
 import functools
 import hashlib
 import os
+import posix
 import stat
 import sys
 import sysconfig
@@ -80,7 +81,7 @@ def _installed_in(place: Path) -> set[Path]:
     """The files that `pip install --target` has put there. A package that was edited is the user's."""
     files: set[Path] = set()
     # In a job, to list a folder that has stayed behind would fail the task.
-    is_readable = os.path.lexists(place) and os.lstat(place).st_mode & stat.S_IRUSR
+    is_readable = posix.access(place, os.F_OK) and posix.stat(place).st_mode & stat.S_IRUSR
     for _, folder in _distributions([place] if is_readable else []).values():
         hashes = {place / file: hash for file, hash, *_ in _record(folder)}
         if not any(_is_edited(*it) for it in hashes.items()):

@@ -1,7 +1,8 @@
 """Takes objects apart, as `__reduce__` does. A variable is both compared and sent by these parts.
 
 The user's classes, functions and instances are put together again without running any of their code: that
-has run in the client, and what came of it travels too.
+has run in the client, and what came of it travels too. Nor is their `__getstate__` or `__reduce__` asked, since a
+change to what that leaves out would be lost.
 """
 
 from __future__ import annotations
@@ -21,7 +22,6 @@ import sys
 import threading
 import typing
 import weakref
-from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable
 from contextlib import suppress
 from types import (
@@ -79,6 +79,7 @@ class Parts:
         self.omitted: dict[int, dict[str, Call]] = {}
         self._spaces: dict[int, object] = {}
         self._bases: dict[int, type | None] = {}
+        self._with_own_way: set[int] = set()
 
     def of(self, it: Any) -> Reduced | str | None:
         """Its parts, or its name if it is a package's, or None if it is opaque."""
@@ -106,19 +107,53 @@ class Parts:
             return ModuleType, (it.__name__,), entries(it), None, None, assign
         if special := _special(it, cls):
             return special
-        if not usual and (base := self._plain_base(cls)):
+        if not usual and (base := self._plain_base(cls)) and not self._rehashes(it):
             return self._instance(it, cls, base)
-        parts: Reduced | str = usual(it) if usual else it.__reduce_ex__(PROTOCOL)
-        if cls.__module__ not in self.own:
-            return parts
+        # First, since to ask for them makes an empty `__dict__`, which some pickles then show.
+        attributes = self._beside_pickle(it, cls)
+        parts: Reduced | str = usual(it) if usual else self._reduce(it, cls)
         if isinstance(parts, str):
             # The user's own singleton would arrive as the import has made it.
-            return None
-        return parts if self._has_own_way(cls) else _with_attributes(it, parts)
+            return None if cls.__module__ in self.own else parts
+        return _with_attributes(parts, attributes)
 
-    def _has_own_way(self, cls: type) -> bool:
-        """Whether the user says how its instances are pickled."""
-        return any(OWN_WAYS & vars(it).keys() for it in cls.__mro__ if it.__module__ in self.own)
+    def _reduce(self, it: Any, cls: Any) -> Any:
+        """A compiled base, such as `deque`, is asked past the user's class, which may leave out its items."""
+        if id(cls) in self._with_own_way and not self._rehashes(it):
+            base = _native_base(cls)
+            if base.__reduce__ is not object.__reduce__:
+                make, arguments, state, items, pairs = (*base.__reduce__(it), None, None, None)[:5]
+                # The user's constructor may want other arguments than the base's.
+                if make is cls:
+                    make, arguments = _construct, (cls, base, arguments)
+                setter = getattr(base, "__setstate__", None)
+                return make, arguments, state if setter else None, items, pairs, setter
+        return it.__reduce_ex__(PROTOCOL)
+
+    def _beside_pickle(self, it: Any, cls: Any) -> dict[str, Any]:
+        """The attributes that count whether or not its pickle shows them."""
+        # The containers of `collections` have no attributes of their own.
+        if cls.__module__ == "collections" or any(it.__module__ in self.own for it in cls.__mro__):
+            kept = _kept_hashes(it)
+            return {k: v for k, v in _attributes(it).items() if k not in kept}
+        is_whole = all(getattr(cls, name) is getattr(object, name) for name in OWN_WAYS)
+        if is_whole or not cls.__dictoffset__ or issubclass(cls, logging.Logger | type):
+            return {}
+        # The rest is the package's own business, such as caches and handles that it makes anew.
+        return {k: v for k, v in vars(it).items() if k[:1] != "_" and self._is_setting(v)}
+
+    def _is_setting(self, it: Any, depth: int = 3) -> bool:
+        """Whether it is plain data, or an object or a function of the user's."""
+        if any(type(it) is cls for cls in (list, tuple, set, frozenset, dict)):
+            parts = [*it, *it.values()] if type(it) is dict else it
+            return depth > 0 and all(self._is_setting(part, depth - 1) for part in parts)
+        maker = it if issubclass(type(it), FunctionType | type) else type(it)
+        is_value = id(type(it)) in ATOMS or maker.__module__ in ("fractions", "decimal", "pathlib")
+        return is_value or maker.__module__ in self.own
+
+    def _rehashes(self, it: object) -> bool:
+        """Whether it keeps its hash, which may be of addresses, and the user says how it is made anew."""
+        return id(type(it)) in self._with_own_way and bool(_kept_hashes(it))
 
     def _is_installed(self, it: Any, name: str) -> bool:
         found: Any = None if it.__module__ in self.own else sys.modules.get(it.__module__)
@@ -151,25 +186,20 @@ class Parts:
     def _plain_base(self, cls: Any) -> type | None:
         """If its instances are the user's, and are nothing but that and their attributes."""
         if id(cls) not in self._bases:
-            own = any(it.__module__ in self.own for it in cls.__mro__)
-            has_own_way = self._has_own_way(cls)
+            own = [it for it in cls.__mro__ if it.__module__ in self.own]
+            if any(OWN_WAYS & vars(it).keys() for it in own):
+                self._with_own_way.add(id(cls))
             # A generic alias would look into its class before that is whole.
             is_taken = own or cls.__module__ in ("typing", "allback._task")
             base = _native_base(cls)
-            is_plain = is_taken and not has_own_way and base in (*PLAIN_BASES, typing.Generic)
+            is_plain = is_taken and base in (*PLAIN_BASES, typing.Generic)
             self._bases[id(cls)] = (base if base in PLAIN_BASES else object) if is_plain else None
         return self._bases[id(cls)]
 
     def _instance(self, it: Any, cls: type, base: Any) -> Reduced:
-        space = object.__getattribute__(it, "__dict__") if cls.__dictoffset__ else None
-        slots = {}
-        for owner in cls.__mro__:
-            for name, slot in vars(owner).items() if "__slots__" in vars(owner) else ():
-                if type(slot) is MemberDescriptorType:
-                    with suppress(AttributeError):
-                        slots[name] = slot.__get__(it)
+        space, slots = _space_and_slots(it)
         if cls.__module__ == "allback._task":
-            space = {k: v for k, v in vars(it).items() if k not in ("_type", "_load")}
+            space = {k: v for k, v in vars(it).items() if k not in ("_type", "_origin", "_load")}
         for name, other in self.omitted.get(id(it), {}).items():
             if space is None or name in slots:
                 slots = {k: v for k, v in slots.items() if k != name} | {name: other}
@@ -242,7 +272,13 @@ def assign(holder: object, values: dict[str, Any]) -> None:
     """Sets attributes past any `__setattr__` of the user's, and deletes those that are `ABSENT`."""
     base = _native_base(type(holder))
     for name, value in values.items():
-        if value is ABSENT:
+        if base is ModuleType and name != "__class__":
+            # The module's class may have a property of that name.
+            if value is ABSENT:
+                del vars(holder)[name]
+            else:
+                vars(holder)[name] = value
+        elif value is ABSENT:
             base.__delattr__(holder, name)
         else:
             base.__setattr__(holder, name, value)
@@ -300,19 +336,49 @@ def _special(it: Any, cls: Any) -> Reduced | None:
     return None
 
 
-def _with_attributes(it: Any, parts: Reduced) -> Reduced:
-    """The parts of a `defaultdict` or an array lack those of a subclass, so no change to one would show."""
-    forgetful = defaultdict, getattr(sys.modules.get("numpy"), "ndarray", defaultdict)
-    if not isinstance(it, forgetful) or not getattr(it, "__dict__", None):
+def _space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:
+    cls, slots = type(it), {}
+    for owner in cls.__mro__:
+        for name, slot in vars(owner).items() if "__slots__" in vars(owner) else ():
+            if type(slot) is MemberDescriptorType:
+                with suppress(AttributeError):
+                    slots[name] = slot.__get__(it)
+    return object.__getattribute__(it, "__dict__") if cls.__dictoffset__ else None, slots
+
+
+def _attributes(it: object) -> dict[str, Any]:
+    space, slots = _space_and_slots(it)
+    return {**(space or {}), **slots}
+
+
+def _kept_hashes(it: object) -> list[str]:
+    """The attributes that have its hash. A small number that is its own hash is not made of an address."""
+    large = {k: v for k, v in _attributes(it).items() if type(v) is int and abs(v) >> 32}
+    with suppress(Exception):
+        return [name for name, value in large.items() if hash(it) in (value, hash(value))]
+    return []
+
+
+def _with_attributes(parts: Reduced, attributes: dict[str, Any]) -> Reduced:
+    if not attributes:
         return parts
-    make, arguments, state, items, pairs = (*parts, None, None, None)[:5]
-    return make, arguments, (state, {**vars(it)}), items, pairs, _set_with_attributes
+    make, arguments, state, items, pairs, setter = (*parts, None, None, None, None)[:6]
+    return make, arguments, (state, setter, attributes), items, pairs, _set_with_attributes
 
 
-def _set_with_attributes(it: Any, state: Any) -> None:
-    if state[0] is not None:
-        it.__setstate__(state[0])
-    vars(it).update(state[1])
+def _set_with_attributes(it: Any, all: Any) -> None:
+    """Sets the state as `pickle` would, and then the attributes."""
+    state, setter, attributes = all
+    if state is not None and (setter := setter or getattr(type(it), "__setstate__", None)):
+        setter(it, state)
+    elif state is not None:
+        space, slots = state if type(state) is tuple else (state, None)
+        attributes = {**(space or {}), **(slots or {}), **attributes}
+    for name, value in attributes.items():
+        if type(getattr(type(it), name, None)) is MemberDescriptorType:
+            assign(it, {name: value})
+        else:
+            vars(it)[name] = value
 
 
 def _view(array: Any) -> Reduced | None:
@@ -368,6 +434,12 @@ def _is_constant(it: Any, depth: int = 2) -> bool:
 def _allocate(cls: type, base: Any, value: Any, space: Any, slots: Any) -> object:
     it = base.__new__(cls, *value)
     _fill(it, (space or None, slots, None))
+    return it
+
+
+def _construct(cls: type, base: Any, arguments: Any) -> object:
+    it = base.__new__(cls, *arguments)
+    base.__init__(it, *arguments)
     return it
 
 

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from . import _context, _job, _native, _output, _pickling, _threads, _unshipped
 from ._context import Context
-from ._task import TASKS
+from ._task import named
 
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
@@ -54,11 +54,12 @@ def run(
         _job.check()
         try:
             proof, script = _unshipped.check(name, arguments)
+            task = named(name, arguments)
             args, kwargs, *_ = (
                 _pickling.loads(arguments, tables, script) if is_pickle else from_json(arguments)
             )
             cx = Context(native, proof)
-            result = TASKS[name].function(cx, *args, **kwargs)
+            result = task.function(cx, *args, **kwargs)
             if process is not _context.process:
                 end_child(SystemExit())
             cx._check_scopes()

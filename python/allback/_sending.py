@@ -8,6 +8,7 @@ import importlib
 import io
 import pickle
 import random
+import sys
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from types import BuiltinMethodType, MethodType
@@ -15,7 +16,7 @@ from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _modules, _native, _parts
+from . import _contents, _modules, _native, _parts
 from ._hashes import KeptHashes
 from ._parts import ABSENT, ATOMS, Call, assign
 from ._pickling import PROTOCOL
@@ -61,6 +62,8 @@ class State:
         sent, unfit = spread(changed, variables.needs), dict[str, str]()
         chosen = [it for key, it in variables.all.items() if key in sent]
         holders = {id(it.holder): it.holder for it in chosen if it.kind == "name"}
+        # To order these would take `vars` and `len` away for a moment.
+        holders.pop(id(sys.modules["builtins"]), None)
         while True:
             sender = _Sender(file := io.BytesIO(), variables, digests.keys() - sent, unfit)
             try:
@@ -107,10 +110,11 @@ class State:
                 _set(here.all[key], ABSENT)
         for module, name in self.unnamed:
             why = f"`{module}.{name}` has not travelled, since no code of the job names it"
-            assign(here.modules[module], {name: poison(why)})
+            assign(sys.modules[module], {name: poison(why)})
         sent = receiver.variables()
         now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
-        for key in unsteady:
+        # A package's container cannot be poisoned, and is as the imports leave it.
+        for key in (it for it in unsteady if ".<contents of " not in it):
             if key not in now or (now[key].kind == "subclasses" and unsteady[key] == key):
                 raise AllbackError(receiver.why(key))
             if key in self.references:
@@ -270,6 +274,8 @@ def _expect(key: str) -> None:
 def _receive(_: None, *fields: Any) -> Variable:
     variable = Variable(*fields)
     _set(variable, variable.value)
+    if variable.kind == "contents":
+        _contents.replace(variable.holder, variable.value)
     for abstract, member in variable.value if variable.kind == "members" else ():
         abc.ABCMeta.register(abstract, member)
     return variable
@@ -280,6 +286,8 @@ def _set(variable: Variable, value: Any) -> None:
         assign(variable.holder, {variable.path.rpartition(".")[2]: value})
     elif variable.kind == "task" and value is not ABSENT:
         TASKS[variable.holder] = value
+    elif variable.kind == "module" and value is not ABSENT:
+        sys.modules[variable.holder] = value
 
 
 def _rehash(tables: dict[int, tuple[str, Any]]) -> None:

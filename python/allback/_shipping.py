@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 from . import _clean, _hashes, _job, _native, _packages
 from ._modules import Imports
 from ._sending import State
-from ._task import TASKS, Task, modules_with_tasks
+from ._task import Task, modules_with_tasks
 from ._variables import Variables, spread
 from .errors import AllbackError
 
@@ -61,11 +61,12 @@ def gather(
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
     whole = {*imports.files, *imports.hand_made} - {imports.script}
-    variables.digest(key for key, it in variables.all.items() if it.module in whole)
+    variables.digest(
+        key for key, it in variables.all.items() if it.module in whole or it.kind == "module"
+    )
     roots = (key for it in [task, *named] for key in variables.keys_of(it))
     variables.digest(roots, and_what_they_name=True)
     # An editable package is not on the path, and a task may be the first to import it.
-    later = sorted(variables.imported)
     found = {it for it in variables.imported if "." not in it and sys.modules.get(it) is not None}
     for name in variables.imported - sys.modules.keys():
         with suppress(ImportError, ValueError):
@@ -74,6 +75,9 @@ def gather(
                 found.add(name)
             if spec and spec.has_location and not _packages.is_installed(spec.origin):
                 _add(program, [str(spec.origin)])
+
+    for above in {str(it) for path in [start, *imports.path[0]] for it in Path(path).parents}:
+        program.add_hidden_names(above, _place(above))
 
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
@@ -89,11 +93,10 @@ def gather(
         _hashes.secret().hex(),
         os.environ.get("PYTHONHASHSEED"),
         sys.flags.optimize,
-        [*TASKS],
     )
     state = State.of(variables, clean)
     versions = _packages.versions()
-    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, later, sorted(found))
+    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, sorted(found))
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(identity.encode()).digest()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import copy
 import functools
 import hashlib
+import importlib
 import inspect
 import sys
 import traceback
@@ -42,6 +43,10 @@ WRITTEN_OUT = b"\xffallback.python:"
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}
+# The names of those that each of a shipped job's processes has from its start.
+AT_START: set[str] = set()
+# Any other has the name of its module after its arguments, between two of these. A pickle ends in a full stop.
+MODULE_MARK = b"\0"
 
 
 @overload
@@ -189,7 +194,8 @@ class Task(Generic[P]):
         return other
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _find, (self.name, self._priority, self._key, self._slots)
+        origin = [self._origin] if self._origin else []
+        return _find, (self.name, self._priority, self._key, self._slots, *origin)
 
     def __repr__(self) -> str:
         return f"<task {self.name}>"
@@ -198,6 +204,17 @@ class Task(Generic[P]):
     def _type(self) -> tuple[str, str]:
         """Its name and shape. It is found late, when the classes in its annotations are defined."""
         return self._type_now()
+
+    @functools.cached_property
+    def _origin(self) -> bytes:
+        """What follows its arguments, so that a process which has yet to import it can do so."""
+        if not _modules.is_shipped or not self._is_defined or self.name in AT_START:
+            return b""
+        if not self._load or self._load.co_filename.endswith("allback/_prover.py"):
+            raise AllbackError(
+                f"the task {self.name} is defined too late: put it at a module's top"
+            )
+        return MODULE_MARK + self._module.encode() + MODULE_MARK
 
     def _type_now(self) -> tuple[str, str]:
         from ._unshipped import version
@@ -217,7 +234,7 @@ def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: 
         checked(task)
         raise
     arguments, tables = _pickling.dumps((args, kwargs))
-    return type, arguments + proof, tables, priority, key, task._slots
+    return type, arguments + (proof or task._origin), tables, priority, key, task._slots
 
 
 def checked(task: Task[P]) -> Task[P]:
@@ -230,10 +247,19 @@ def checked(task: Task[P]) -> Task[P]:
     raise TypeError(f"expected a task, and then its arguments, not {task!r}")
 
 
-def _find(name: str, priority: float, key: int | None, slots: int = 1) -> Task[...]:
+def named(name: str, arguments: bytes) -> Task[...]:
+    """The task of this name. If its arguments end in its origin, that is imported first."""
+    if arguments.endswith(MODULE_MARK):
+        importlib.import_module(arguments.rsplit(MODULE_MARK, 2)[1].decode())
     if name not in TASKS:
         raise AllbackError(f"there is no task called {name} here: import its module")
-    return TASKS[name].options(priority=priority, key=key, slots=slots)
+    return TASKS[name]
+
+
+def _find(
+    name: str, priority: float, key: int | None, slots: int = 1, origin: bytes = b""
+) -> Task[...]:
+    return named(name, origin).options(priority=priority, key=key, slots=slots)
 
 
 def goal_key(key: GoalKey) -> bytes:

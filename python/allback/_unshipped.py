@@ -81,6 +81,7 @@ def prove(task: Task[...], named: list[object]) -> bytes:
         key
         for key, it in variables.all.items()
         if it.module not in imports.typed_in
+        and (key in clean or it.module != "builtins")
         and (
             key in clean
             or it.module != imports.script
@@ -96,7 +97,7 @@ def prove(task: Task[...], named: list[object]) -> bytes:
         if key not in variables.all:
             if key.startswith(tuple(f"{it}." for it in needed)):
                 raise AllbackError(f"`{key}` has been deleted, so leave out `ship=False`")
-        elif (module := variables.all[key].module) in needed or module in imports.hand_made:
+        elif (module := variables.all[key].module) in needed or module not in imports.files:
             problem = "cannot be compared with" if key in variables.opaque else "differs from"
             if key in variables.opaque or variables.digests[key] != clean.get(key):
                 raise AllbackError(

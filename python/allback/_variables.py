@@ -18,7 +18,7 @@ from contextlib import suppress
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
 
-from . import _code, _modules, _native, _parts
+from . import _code, _contents, _modules, _native, _parts
 from ._parts import ABSENT, ATOMS, Parts, entries, is_code
 from ._task import TASKS, Task
 
@@ -29,7 +29,7 @@ DESCRIPTIONS: dict[str, Callable[[Any], Any]] = {
         *(it.co_code, it.co_exceptiontable, it.co_flags, it.co_argcount, it.co_kwonlyargcount),
         *(it.co_posonlyargcount, str([it.co_names, it.co_varnames]), *it.co_consts),
     ),
-    "pickle.PickleBuffer": lambda it: (hashlib.sha256(it.raw()).digest(),),
+    "pickle.PickleBuffer": lambda it: (hashlib.sha256(it.raw()).digest(), it.raw().readonly),
     "pathlib.PurePath": lambda it: (str(it),),
     "re.Pattern": lambda it: (it.pattern, it.flags),
     "typing.ForwardRef": lambda it: (it.__forward_arg__,),
@@ -51,8 +51,9 @@ class Variable(NamedTuple):
     holder: Any
     value: Any
     # Besides what has a name, these are state too: a class without its attributes, a task in `TASKS`, a
-    # class's subclasses, and the abstract classes with which classes are registered.
-    kind: Literal["name", "class", "task", "subclasses", "members"] = "name"
+    # class's subclasses, the abstract classes with which classes are registered, the contents of a
+    # container that a package holds too, and an object that stands in for a module.
+    kind: Literal["name", "class", "task", "subclasses", "members", "contents", "module"] = "name"
 
     @property
     def key(self) -> str:
@@ -83,6 +84,7 @@ class Variables:
         self._spaces = {id(vars(module)): name for name, module in self.modules.items()}
         self.named: dict[int, str] = {}
         self.parts = Parts({*names, "__main__"}, self.named)
+        self._builtins = _modules.added_to_builtins()
         self._name_what_is_installed()
         self.all: dict[str, Variable] = {}
         self.staying: set[str] = set()
@@ -109,7 +111,7 @@ class Variables:
                 self.digester.claim(key, gc.get_referents(vars(it.value))[0])
 
     def digest(self, keys: Iterable[str], *, and_what_they_name: bool = False) -> None:
-        for key in keys:
+        for key in [*keys]:
             self._digest(key)
         while and_what_they_name and self._wanted:
             self._digest(self._wanted.popleft())
@@ -125,7 +127,7 @@ class Variables:
 
     def cure(self, key: str) -> str:
         module, path, *_ = self.all[key]
-        if module in self.imports.typed_in:
+        if module in self.imports.typed_in or module not in self.modules:
             return "Make it in the task, or pass it as an argument"
         names = [*self.imports.stays_behind.get(module, []), path.partition(".<")[0]]
         holder = "" if module == self.imports.script else f"{module}."
@@ -164,7 +166,8 @@ class Variables:
             return
 
         def describe(it: object) -> Any:
-            if (description := self.describe(it)) is None:
+            # What a package keeps in its own container must not be replaced by poison for no reason.
+            if (description := self.describe(it)) is None and kind != "contents":
                 self.opaque.add(key)
             return description or lineage(type(it))[:1]
 
@@ -177,6 +180,13 @@ class Variables:
             needs.append(bare)
         self.needs[key] = needs
         self._wanted += needs
+        for address in self.digester.take_met():
+            if _contents.is_container(shared := self._of_packages.get(address)):
+                _, package, name = self.named[address].split(" ", 2)
+                it = Variable(package, f"<contents of {name}>", shared, None, "contents")
+                if it.key not in self.all:
+                    self.all[it.key] = it._replace(value=_contents.of(shared))
+                self._digest(it.key)
 
     def _meet(self, function: FunctionType) -> None:
         code, space = function.__code__, function.__globals__
@@ -184,6 +194,7 @@ class Variables:
         if module:
             self.words.update(name for it in _code.codes(code) for name in it.co_names)
             self.imported.update(_code.imports_of(code, space.get("__package__") or ""))
+            self._wanted += (f"builtins.{name}" for name in self._builtins if name in self.words)
         if module in self.imports.typed_in or module == self.imports.script:
             self._wanted += (f"{module}.{name}" for name in _code.globals_of(code))
 
@@ -216,6 +227,7 @@ class Variables:
         by_value = type, FunctionType, BuiltinFunctionType, ModuleType, CodeType, _parts.CACHE
         skipped = {*ATOMS, id(tuple), id(frozenset), id(Task), *map(id, by_value)}
         self._held: list[object] = []
+        self._of_packages: dict[int, object] = {}
         for name in "stdin", "stdout", "stderr":
             self.named[id(getattr(sys, name))] = f"variable sys {name}"
         for module, holder in [*self.modules.items(), *_modules.loaded().items()]:
@@ -226,11 +238,16 @@ class Variables:
                 # A prompt keeps the user's latest value and error there.
                 if id(cls := type(it)) in skipped or name in ("_", "last_value", "last_exc"):
                     continue
+                if module == "builtins" and name in self._builtins:
+                    continue
                 # A package may have got these from a cache, from which the user gets them too.
                 is_cached = cls.__module__ in ("typing", "re") and module not in ("typing", "re")
                 if not (is_cached or issubclass(cls, by_value) or cls.__module__ in self.parts.own):
                     self.named.setdefault(id(it), f"variable {module} {name}")
-                    self._held.append(it)
+                    self._of_packages[id(it)] = it
+        spaces = map(_modules.variables, _modules.loaded().values())
+        for it in [*spaces, *(getattr(sys, name) for name in _contents.OF_THE_PROCESS)]:
+            self._of_packages.pop(id(it), None)
 
     def _list(self) -> None:
         found: list[Variable] = []
@@ -241,6 +258,13 @@ class Variables:
                 is_class = issubclass(type(it), type) and it.__qualname__ == path + name
                 if is_class and self._name(it.__module__) == module:
                     holders.append((module, f"{path}{name}.", it))
+        for module, it in self.modules.items():
+            if module not in self.imports.typed_in:
+                found.append(Variable(module, "__class__", it, type(it)))
+        for name, it in self._builtins.items():
+            found.append(Variable("builtins", name, sys.modules["builtins"], it))
+        for name, it in _modules.stand_ins(self.parts.own).items():
+            found.append(Variable(name, "<module>", name, it, "module"))
         classes = holders[len(self.modules) :]
         known = {id(cls) for _, _, cls in classes}
         if any(id(it) not in known for _, _, cls in classes for it in type.__subclasses__(cls)):
@@ -284,6 +308,7 @@ class Variables:
             and not issubclass(type(it), type | tuple)
         ):
             self.named.setdefault(id(it), f"variable {module} {path}")
+            self._of_packages.pop(id(it), None)
             self._held.append(it)
         if "." in path:
             holder, _, name = path.rpartition(".")

@@ -22,6 +22,8 @@ pub(crate) struct Digester {
     places: FxHashMap<usize, (u32, u32)>,
     variables: Vec<(String, Vec<Py<PyAny>>)>,
     numbers: FxHashMap<String, u32>,
+    /// The addresses of the named objects that have been met since Python last asked.
+    met: Vec<usize>,
     /// The folder with a job's copy of the files. Texts are digested without it.
     copy: String,
     /// The name under which a job imports its script. `__main__` is digested as that.
@@ -32,8 +34,8 @@ pub(crate) struct Digester {
 impl Digester {
     #[new]
     fn new(copy: String, script: String) -> Self {
-        let (places, variables, numbers) = Default::default();
-        Digester { places, variables, numbers, copy, script }
+        let (places, variables, numbers, met) = Default::default();
+        Digester { places, variables, numbers, met, copy, script }
     }
 
     /// Gives an object a place in a variable, without looking into it.
@@ -50,6 +52,10 @@ impl Digester {
     fn at(&self, py: Python, variable: &str, number: usize) -> Option<Py<PyAny>> {
         let objects = &self.variables[*self.numbers.get(variable)? as usize].1;
         Some(objects.get(number)?.clone_ref(py))
+    }
+
+    fn take_met(&mut self) -> Vec<usize> {
+        std::mem::take(&mut self.met)
     }
 
     /// The digest of a variable's value, and the other variables in which it has met objects.
@@ -81,6 +87,7 @@ impl Digester {
             let before = unread.len();
             let (kind, has_place) = if let Some(name) = named.get_item(address)? {
                 unread.push(name);
+                digester.met.push(address);
                 (b'=', false)
             } else if let Ok(list) = value.cast_exact::<PyList>() {
                 unread.extend(list);

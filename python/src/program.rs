@@ -34,6 +34,10 @@ impl Program {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
     }
 
+    fn add_hidden_names(&self, py: Python, folder: PathBuf, name: PathBuf) {
+        exit::detach(py, || self.0.lock().add_hidden_names(&folder, &name));
+    }
+
     fn digest(&self, with_surroundings: bool) -> String {
         self.0.lock().digest(with_surroundings).to_string()
     }

@@ -141,6 +141,61 @@ CASES = {
         "rules.D.n = rules.A.n = 9; rules.D['a'] += 1",
         "rules.D.n, rules.A.n, rules.D['a'], rules.D['b'], rules.A.tolist()",
     ),
+    "what a pickle leaves out": (
+        "class E:\n def __init__(s): s.f = lambda: 1\n def __getstate__(s): return {}\nIT = E()",
+        "rules.IT.f = lambda: 9",
+        "rules.IT.f()",
+    ),
+    "an object that is pickled by its name": (
+        "class E:\n __slots__ = 'n'\n def __reduce__(s): return get, ()\ndef get(): return IT\nIT = E(); IT.n = 1",
+        "rules.IT.n = 9",
+        "rules.IT.n",
+    ),
+    "what the pickle of a subclass leaves out": (
+        "import collections\nclass Q(collections.deque):\n def __reduce__(s): return Q, ()\nA, B = Q(), Q(); A.n = 1",
+        "rules.A.n = 9; rules.B.append(9)",
+        "rules.A.n, [*rules.B]",
+    ),
+    "what a package's pickle leaves out": (
+        "import json\nE = json.JSONDecodeError('a', 'b', 0); E.n = [1]",
+        "rules.E.n[0] = 9",
+        "rules.E.n, rules.E.msg",
+    ),
+    "containers that a package holds too": (
+        "import builtins, string, types\nbuiltins.A = A = {'n': [1]}\nstring.B = [1]; B = [string.B]\nstring.C = C = types.SimpleNamespace(n=1)",
+        "rules.A['n'][0] = rules.B[0][0] = rules.C.n = 9",
+        "rules.A, rules.B, rules.C.n, rules.A is rules.builtins.A, rules.string.B",
+    ),
+    "a package's own container": (
+        "from mimetypes import suffix_map",
+        "rules.suffix_map['.a'] = '.b'",
+        "rules.suffix_map",
+    ),
+    "the class of a module": (
+        "N = M = 1",
+        "rules.M, rules.__class__ = 2, type('M', (type(rules),), {'N': property(lambda _: 9)})",
+        "rules.N, rules.M, vars(rules)['N']",
+    ),
+    "variables that were put in builtins": (
+        "import builtins\nclass A: pass\nbuiltins.N, builtins.IT = 1, A()\ndef f(): return N, IT.n, NEW",
+        "rules.builtins.N = rules.builtins.IT.n = rules.builtins.NEW = 9",
+        "rules.f()",
+    ),
+    "an object in place of a module": (
+        "import sys\nclass M: N = 1\nsys.modules[__name__] = M()",
+        "rules.N = 9",
+        "__import__('rules').N",
+    ),
+    "attributes of a counter": (
+        "import collections\nC = collections.Counter(); C._n = 1",
+        "rules.C._n = 9",
+        "rules.C._n",
+    ),
+    "an array that is locked": (
+        "import numpy\nA = numpy.ones(2)",
+        "rules.A.flags.writeable = False",
+        "rules.A.flags.writeable",
+    ),
     "a part of a package": ("", "import xml.dom.minidom", "xml.dom.minidom.Node.TEXT_NODE"),
     "a choice by the environment": (
         "import os\nA, B = object(), object()\nC = A if 'ALLBACK_SHIPPED' in os.environ else B\nD = os.environ.get('ALLBACK_SHIPPED')",
@@ -295,8 +350,80 @@ def test_secrets_and_clusters_do_not_travel(bare):
     put({"bank/lock": "", "bank/end-of-log": "", "worker/lock": "", "worker/disk-1.v2": ""})
     os.symlink(bare.dir, "cluster")
     os.symlink(bare.dir / "credentials/operator", "credentials")
-    answer = "sorted(map(str, pathlib.Path().rglob('*')))"
-    assert ask(bare, answer) == "['data.txt', 'deploy', 'deploy/notes']"
+    answer = "sorted(subprocess.getoutput('find . -type f 2>/dev/null').split())"
+    assert ask(bare, answer) == "['./data.txt', './deploy/notes']"
+
+
+def put_what_stays_behind():
+    put({".rc": "1", ".lemmas/a": "", "target/CACHEDIR.TAG": "", "target/solver": "", ".run": ""})
+    put({os.fsdecode(b"caf\xe9.cnf"): "p", "src/rules.py": ""})
+    os.chmod(".run", 0o755)
+
+
+def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
+    put_what_stays_behind()
+    looks = """[
+        [test(it) for it in (".rc", ".lemmas", "target", ".none") for test in
+            (os.path.exists, os.path.lexists, os.path.isfile, os.path.isdir, os.path.islink)],
+        [os.access(it, os.X_OK) for it in (".rc", ".run", ".none")],
+        sorted((it.name, it.is_file(), it.is_dir(), it.is_symlink()) for it in os.scandir()),
+        sorted(it.name for it in pathlib.Path().glob("*") if it.is_file()),
+        [open(it).read() for it in glob.glob("*.cnf")],
+        pathlib.Path("target/solver").resolve().name,
+    ]"""
+    start = f"def look(): return {' '.join(looks.split())}\nHERE = look()"
+    assert ask(bare, "look() == HERE or ascii(look())", start) == "True"
+    assert ask(bare, "os.path.exists('../.none')", cwd="src") == "False"
+    named = f"client = allback.Client({bare.join!r}, data=['.lemmas', '.rc'])"
+    assert ask(bare, "os.listdir('.lemmas'), open('.rc').read()", named) == "(['a'], '1')"
+
+
+@pytest.mark.parametrize(
+    "look",
+    [
+        "open('.rc')",
+        "os.path.getsize('.rc') > 0",
+        "os.access('.rc', os.R_OK)",
+        "[it.stat().st_size > 0 for it in os.scandir()]",
+        "subprocess.run('./.run')",
+        "glob.glob('.lemmas/*')",
+        "os.path.exists('target/solver')",
+        "os.path.lexists('target/solver')",
+        "os.access('target/solver', os.F_OK)",
+        "os.stat('target/solver', dir_fd=os.open('.', 0))",
+        "(os.chdir('target'), os.listdir())",
+        "[*os.walk('.')]",
+        "[*pathlib.Path().rglob('solver')]",
+    ],
+)
+def test_a_look_into_what_stays_behind_fails_and_names_it(bare, look):
+    put_what_stays_behind()
+    start = "HOME = []"
+    again = "HOME.append(os.getcwd()), os.chdir(HOME[0])"
+    assert "has not travelled" in ask(bare, f"{again}, bool(caught(lambda: {look}))", start)
+
+
+def test_a_hidden_file_above_the_code_is_not_taken_for_missing(bare):
+    put_what_stays_behind()
+    assert ask(bare, "os.path.isfile('../.rc')", cwd="src") == "True"
+    assert ".rc has not travelled" in ask(bare, "caught(lambda: open('../.rc'))", cwd="src")
+
+
+def test_a_module_with_tasks_is_imported_only_where_it_is_needed(bare):
+    rules = "ALL = []\ndef cuts():\n import plugin\n return plugin.cut"
+    plugin = f"import rules\nrules.ALL.append('cut')\n{task('return rules.ALL', 'cut')}"
+    put({"rules.py": rules, "plugin.py": plugin})
+    assert ask(bare, "rules.ALL", "import rules") == "[]"
+
+
+@pytest.mark.parametrize("spawn", ["cut.options(slots=2)", "relay.options(slots=2), cut"])
+def test_a_process_imports_the_module_of_a_task_that_is_new_to_it(spawn):
+    # A task of two slots gets another process than its parent's.
+    put({"plugin.py": task("return 7", "cut")})
+    start = f"def go(cx):\n from plugin import cut\n cx.spawn({spawn})\n"
+    start += task("cx.spawn(it)", "relay").replace("(cx)", "(cx, it)")
+    with allback.LocalCluster(1, slots=2) as cluster:
+        assert ask(cluster, "go(cx)", start) == "7"
 
 
 @pytest.mark.parametrize("is_home", [True, False], ids=["home", "large"])
@@ -317,8 +444,8 @@ def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_ho
 def test_the_folder_of_a_command_does_not_travel(bare):
     start = f"BIN = {os.path.dirname(sys.executable)!r}; sys.path.insert(0, BIN)"
     assert (
-        ask(bare, "os.path.lexists(os.getcwd().split('/files/')[0] + '/files' + BIN)", start)
-        == "False"
+        ask(bare, "os.system('test -e ' + os.getcwd().split('/files/')[0] + '/files' + BIN)", start)
+        == "256"
     )
 
 

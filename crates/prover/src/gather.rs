@@ -1,7 +1,8 @@
 //! Which of the user's files go into a [`Program`].
 //!
 //! What the user names travels whole. The **surroundings** of Python code, the folder that it lies in, travel
-//! whole only if they are small. Secrets and clutter never do.
+//! whole only if they are small. Secrets and clutter never do. Of all that stays behind the name travels, or a task
+//! would take it for missing.
 
 use std::ffi::OsStr;
 use std::io::{self, Read};
@@ -11,12 +12,14 @@ use std::{env, fs};
 
 use crate::Error;
 use crate::archive::{self, KEYS};
-use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
+use crate::program::{File, Kind, LEFT_BEHIND, MAX_PROGRAM_BYTES, Program};
 
 /// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
 const SMALL: (u64, usize) = (32 << 20, 2000);
 /// A folder that has one of these is a virtual environment or a build's output.
 const CACHE_SIGNS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "CACHEDIR.TAG"];
+/// Tells Python that a folder has all of its hidden names, though it lacks others.
+const HIDDEN_LISTED: &str = ".allback-hidden-listed";
 /// So much of a file is searched for a key, which may follow a chain of certificates.
 const PEM_BYTES: u64 = 1 << 16;
 
@@ -43,7 +46,9 @@ impl Program {
         self.note_folder(name);
         for path in entries {
             let name = name.join(path.file_name().unwrap_or_default());
-            if path.join("__init__.py").is_file() {
+            if !may_travel(&path) {
+                self.leave_behind(&path, &name);
+            } else if path.join("__init__.py").is_file() {
                 self.add_surroundings(&path, &name)?;
             } else if is_code(&path) && path.is_file() {
                 self.add_whole(&path, &name, false)?;
@@ -54,12 +59,27 @@ impl Program {
         Ok(())
     }
 
+    /// Marks the hidden entries of a folder that lies above the code. Tools search upwards for those, such as
+    /// `.env`, and a task may be told that there is none only if that is true.
+    pub fn add_hidden_names(&mut self, folder: &Path, name: &Path) {
+        let Ok(entries) = entries(folder) else { return };
+        if !self.files.contains_key(name) {
+            for path in entries.iter().filter(|it| is_hidden(it)) {
+                self.leave_behind(path, &name.join(path.file_name().unwrap_or_default()));
+            }
+            self.mark(name.join(HIDDEN_LISTED), Vec::new());
+        }
+    }
+
     fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
         let added = if path.is_dir() {
             entries(path).map_err(unreadable(path)).and_then(|entries| {
                 self.note_folder(name);
                 let inner = |it: &PathBuf| name.join(it.file_name().unwrap_or_default());
-                entries.iter().try_for_each(|it| self.add_whole(it, &inner(it), is_named))
+                let (going, staying): (Vec<_>, Vec<_>) =
+                    entries.iter().partition(|it| may_travel(it));
+                staying.into_iter().for_each(|it| self.leave_behind(it, &inner(it)));
+                going.into_iter().try_for_each(|it| self.add_whole(it, &inner(it), is_named))
             })
         } else {
             self.read(path, name, is_named)
@@ -83,8 +103,7 @@ impl Program {
         if self.bytes > MAX_PROGRAM_BYTES {
             return Err(Error::TooLarge(path.into()));
         }
-        let is_executable = metadata.permissions().mode() & 0o100 != 0;
-        let kind = if is_executable { Kind::Executable } else { Kind::Plain };
+        let kind = if is_executable(&metadata) { Kind::Executable } else { Kind::Plain };
         let bytes = fs::read(path).map_err(unreadable(path))?;
         // To leave out an archive would take the user's other files along.
         if archive::has_key(path, &bytes) {
@@ -102,41 +121,46 @@ impl Program {
     }
 
     fn leave_behind(&mut self, path: &Path, name: &Path) {
-        // A folder that is not noted itself stays behind, and it is there only if something is in it.
-        let name = if path.is_dir() { name.join(".allback-left-behind") } else { name.into() };
-        let mark = File { kind: Kind::LeftBehind, bytes: Vec::new(), is_surrounding: true };
+        match path.metadata() {
+            // A folder that is not noted itself stays behind, and it is there only if something is in it.
+            Ok(it) if it.is_dir() => self.mark(name.join(LEFT_BEHIND), Vec::new()),
+            Ok(it) if it.is_file() => self.mark(name.into(), vec![is_executable(&it).into()]),
+            _ => self.mark(name.into(), Vec::new()),
+        }
+    }
+
+    fn mark(&mut self, name: PathBuf, bytes: Vec<u8>) {
+        let mark = File { kind: Kind::LeftBehind, bytes, is_surrounding: true };
         self.files.entry(name).or_insert(mark);
     }
 }
 
-/// Those of a folder that may travel.
+/// All of a folder's, but for Python's bytecode, which comes and goes by itself.
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let name = path.file_name().unwrap_or_default();
-        let is_clutter = || match path.is_dir() {
-            true => {
-                name == "__pycache__"
-                    || CACHE_SIGNS.iter().any(|sign| path.join(sign).exists())
-                    || is_cluster(&path)
-            }
-            false => !path.is_file(),
-        };
-        // A program's names are texts.
-        if !(name.to_str().is_none_or(|name| name.starts_with('.'))
-            || is_clutter()
-            || is_secret(&path))
-        {
-            paths.push(path);
-        }
-    }
-    Ok(paths)
+    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+    paths.filter(|path| !path.as_ref().is_ok_and(|it| it.ends_with("__pycache__"))).collect()
+}
+
+/// Whether it goes along with the folder that it is in.
+fn may_travel(path: &Path) -> bool {
+    let is_clutter = || match path.is_dir() {
+        true => CACHE_SIGNS.iter().any(|sign| path.join(sign).exists()) || is_cluster(path),
+        false => !path.is_file(),
+    };
+    !(is_hidden(path) || is_clutter() || is_secret(path))
+}
+
+fn is_hidden(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+}
+
+fn is_executable(file: &fs::Metadata) -> bool {
+    file.permissions().mode() & 0o100 != 0
 }
 
 /// Takes all that is in a folder from `room`, and stops as soon as that is used up.
 fn fits(folder: &Path, room: &mut (u64, usize)) -> Option<()> {
-    for path in entries(folder).unwrap_or_default() {
+    for path in entries(folder).unwrap_or_default().into_iter().filter(|it| may_travel(it)) {
         room.1 = room.1.checked_sub(1)?;
         match path.is_dir() {
             true => fits(&path, room)?,

@@ -19,6 +19,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 const COPY: &str = "files";
 /// The file that tells Python which folder a program was taken from.
 const ORIGIN: &str = ".allback-origin";
+/// The only entry of a folder that has stayed behind.
+pub(crate) const LEFT_BEHIND: &str = ".allback-left-behind";
 
 /// Some files, and how to start a prover among them.
 ///
@@ -32,6 +34,7 @@ const ORIGIN: &str = ".allback-origin";
 pub struct Program {
     pub(crate) start: Start,
     /// A name that ends in a slash stands for a folder whose entries are all here.
+    #[serde(with = "by_bytes")]
     pub(crate) files: BTreeMap<PathBuf, File>,
     #[serde(skip)]
     pub(crate) bytes: u64,
@@ -62,7 +65,7 @@ pub(crate) struct File {
 pub(crate) enum Kind {
     Plain,
     Executable,
-    /// Only its name travels.
+    /// Only its name travels. If it is a regular file, one byte says whether it is executable.
     LeftBehind,
 }
 
@@ -156,13 +159,24 @@ impl Program {
             if is_sealed { (folder.join(COPY), 0) } else { (folder.into(), 0o200) };
         fs::create_dir_all(&folder)?;
         for (name, File { kind, bytes, .. }) in &self.files {
+            let is_named_too = name.ends_with(LEFT_BEHIND)
+                && name.parent().is_some_and(|folder| self.files.contains_key(folder));
+            if *kind == Kind::LeftBehind && (is_named_too || !is_sealed) {
+                continue;
+            }
             let path = folder.join(name);
             fs::create_dir_all(path.parent().unwrap_or(&folder))?;
             if is_folder(name) {
                 fs::create_dir_all(path)?;
             } else if *kind == Kind::LeftBehind {
-                // A listing shows it, and no program can take it for an empty file.
+                // A listing shows it, and no program can take it for an empty file. `_copy.py` reads the mode.
+                let mode = match bytes[..] {
+                    [0] => Mode::RGRP,
+                    [1] => Mode::RGRP | Mode::XUSR,
+                    _ => Mode::empty(),
+                };
                 mknodat(CWD, &path, FileType::Socket, Mode::empty(), 0)?;
+                rustix::fs::chmod(&path, mode)?;
             } else {
                 let mode = write | if *kind == Kind::Executable { 0o500 } else { 0o400 };
                 let mut options = OpenOptions::new();
@@ -210,6 +224,28 @@ pub(crate) fn task(
     DynamicTask { name, shape: DynamicTask::SHIPPED.into(), arguments, tables, priority: 0 }
 }
 
+/// A file's name need not be UTF-8, as serde demands of a path. One that is has the same encoding either way.
+mod by_bytes {
+    use std::ffi::OsStr;
+    use std::os::unix::ffi::OsStrExt;
+
+    use serde::{Deserializer, Serializer};
+    use serde_bytes::{ByteBuf, Bytes};
+
+    use super::*;
+
+    type Files = BTreeMap<PathBuf, File>;
+
+    pub fn serialize<S: Serializer>(files: &Files, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map(files.iter().map(|(name, it)| (Bytes::new(name.as_os_str().as_bytes()), it)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Files, D::Error> {
+        let files = BTreeMap::<ByteBuf, File>::deserialize(from)?;
+        Ok(files.into_iter().map(|(name, it)| (OsStr::from_bytes(&name).into(), it)).collect())
+    }
+}
+
 fn is_folder(name: &Path) -> bool {
     name.as_os_str().as_encoded_bytes().ends_with(b"/")
 }
@@ -251,7 +287,8 @@ mod tests {
         let names = Program::at(folder)
             .unwrap()
             .files
-            .into_keys()
+            .into_iter()
+            .filter_map(|(name, it)| (it.kind != Kind::LeftBehind).then_some(name))
             .filter(|name| !is_folder(name) && name != ORIGIN);
         names.map(|name| name.display().to_string()).collect()
     }
@@ -263,8 +300,8 @@ mod tests {
         fs::create_dir_all(folder.path().join("out/proofs")).unwrap();
         let bytes = postcard::to_stdvec(&Program::at(folder.path()).unwrap()).unwrap();
         Program::decode(&bytes).unwrap().unpack(there.path()).unwrap();
-        for name in ["logs", "out/proofs"] {
-            assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), 0);
+        for (name, names) in [("logs", 1), ("out/proofs", 0)] {
+            assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), names);
         }
         unseal(there.path()).unwrap();
     }

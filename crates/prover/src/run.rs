@@ -62,7 +62,10 @@ fn converse(
     program: Option<&TableRef>,
     cx: &mut Context,
 ) -> Result<(), Error> {
-    if !process.types.contains_key(&task.name) {
+    // A shipped task whose arguments are a pickle brings the name of any module that must be imported for it.
+    let may_be_new =
+        program.is_some() && process.link.is_some() && task.arguments.starts_with(b"\x80");
+    if !may_be_new && !process.types.contains_key(&task.name) {
         return Err(Error::UnknownType(process.types.keys().cloned().collect()));
     }
     process.stderr.attribute_to(&task.name, cx);

@@ -102,7 +102,7 @@ impl Link {
         loop {
             let request = self.hear(process, &|| false)?;
             let first_new = self.held.next;
-            let mut calls = Calls { held: &mut self.held, types: &process.types, program };
+            let mut calls = Calls { held: &mut self.held, program };
             process.has_spoken |= request.is_some();
             match request {
                 None => {}
@@ -212,7 +212,6 @@ impl Held {
 /// Turns the process's numbers and names into tables and tasks.
 struct Calls<'a> {
     held: &'a mut Held,
-    types: &'a Types,
     program: Option<&'a TableRef>,
 }
 
@@ -301,16 +300,10 @@ impl Calls<'_> {
         let (arguments, tables) = (arguments.into_vec(), self.held.tables(&tables)?);
         let task = match self.program {
             None => DynamicTask { name, shape, arguments, tables, priority: 0 },
-            Some(it) if self.types.contains_key(&name) => {
+            Some(it) => {
                 // Whoever runs it takes off what follows the last `@`.
                 let name = if name.contains('@') { name + "@" } else { name };
                 program::task(name, arguments, tables, it)
-            }
-            // It would wait for ever, for a worker that has it.
-            Some(_) => {
-                let why =
-                    format!("the task {name} is defined too late: import it at a module's top");
-                return Err(Fault(Exception::AllbackError, why));
             }
         };
         Ok(task.with_priority(priority).with_slots(slots))
