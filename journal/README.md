@@ -30,6 +30,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
+- [Holdings](holdings.md): one sum and a count for all that waits, so that a cancellation reads no task.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.
 - [Plain names](names.md), with a key to the older words of this journal.
 - [What a commit costs a bank](bank-cpu.md): mostly wake-ups, so commits share entries.

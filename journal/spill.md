@@ -21,13 +21,13 @@ A best-first search reads the beginning of every run, and might never reach the 
 
 ## Their credit
 
-A verdict needs all credit back, and reading a billion tasks only to drop them would take minutes. So a job's spill keeps the *sums* of its tasks' shares, by account and issuer, in a
-[`Bundle`](../crates/credit/src/bundle.rs). Cancelling gives the sums back and deletes the files unread. `explain` and the simulator's audit read the sums too, and a
-write-off [reads no shares at all](removing-banks.md#a-running-balance-after-all). A task that comes back is taken out of the sums, and they must end at exactly zero.
+A verdict needs all credit back, and reading a billion tasks only to drop them would take minutes. So their shares of their job and scopes are in [holdings](holdings.md), and a spill keeps the *sums* of their shares of tables in a
+[`Bundle`](../crates/credit/src/bundle.rs). Cancelling gives all that back and deletes the files unread. `explain` and the simulator's audit read the sums too, and a
+write-off [reads no shares at all](removing-banks.md#a-running-balance-after-all).
 
 A scope that has an eighth of a volume's tasks gets a run of its own in it, and sums of its own, so it is dropped in the same way. A search may have millions of small scopes, so those share
-a run and its sums. If all of them are cancelled, such runs are dropped unread too. If a quarter are, the [others are sifted out](bugs/small-scopes-on-disk.md), and what is left of the sums
-is given back. Otherwise the runs are read again, oldest first, until the sums no longer name the scope.
+a run and its sums. Their cancelled members are passed over when their turn comes. If they are a quarter of the tasks, or may have tables, the [others are sifted out](bugs/small-scopes-on-disk.md) before that, and what is left of the sums
+is given back.
 
 ## A disk that fills
 

@@ -75,24 +75,3 @@ until_status() { # FILTER
     for _ in $(seq 100); do "$ALLBACK" status --json 2>/dev/null | jq -e "$1" >/dev/null && return; sleep 0.2; done
     exit 2
 }
-# Submits a `Glut` task in a scope, and once it has filled that, has it cancelled while the bank has half a core.
-cancel_a_glut() { # TASK FLAGS-OF-THE-BANK...
-    export TMPDIR=$top ALLBACK_JOIN=127.0.0.1:7400
-    "$ALLBACK" bank create --bank 0 --dir "$top/b" --peers $ALLBACK_JOIN >/dev/null || exit 2
-    "$ALLBACK" bank --dir "$top/b" "${@:2}" 2>/dev/null &
-    local bank=$! core began idle
-    "$KNOWN" --slots 1 >/dev/null 2>&1 &
-    pids="$pids $bank $!"
-    "$ALLBACK" submit job glut "{\"Open\": $1}" >/dev/null || exit 2
-    for _ in $(seq 900); do [ -e "$top/full" ] && break; sleep 0.1; done
-    [ -e "$top/full" ] || exit 2
-    sleep "${REST:-0}"
-    core=$(awk '{ print $39 }' /proc/$bank/stat) && taskset -apc "$core" $bank >/dev/null || exit 2
-    taskset -c "$core" sh -c 'while :; do :; done' &
-    pids="$pids $!"
-    began=$(date +%s%3N) && touch "$top/go"
-    "$ALLBACK" wait job --timeout 60s >/dev/null 2>&1 || exit 2
-    idle=$(($(date +%s%3N) - began))
-    echo "no verdict for $idle ms"
-    ((idle <= 5000))
-}

@@ -8,6 +8,6 @@
 
 **Fix.** A scope that has an eighth of the tasks that go to disk together gets its own run in their file, and its own sums. Runs that hold nothing but cancelled members are dropped unread.
 
-**Test.** `a_large_scope_is_dropped_unread_and_the_tasks_between_its_members_keep_their_order` in `ready_queue.rs`. A tester of the fix found that no test reached the runs that small scopes share any more: `the_members_of_a_small_scope_are_found_in_the_runs_that_they_share` does.
+**Test.** `a_scope_closes_unread_its_table_is_freed_later_and_the_other_tasks_keep_their_order` in `queue_tests.rs`. At first no test reached the runs that small scopes share, so it has both kinds.
 
 **Cost.** Snapshots have another encoding. A file has up to nine runs, each of which counts 512 bytes of memory.

@@ -8,6 +8,6 @@
 
 **Fix.** They move one file at a time, the one with the best task first. And their coming back to disk is not taken for growth on a replica that is short of room.
 
-**Test.** `a_queue_that_moves_gives_up_its_disk_as_it_goes`, in `ready_queue.rs`.
+**Test.** `a_queue_that_moves_gives_up_its_disk_as_it_goes`, in `queue_tests.rs`.
 
 **Cost.** For the seconds of the move, priorities are kept less well. An entry may read one whole file more.

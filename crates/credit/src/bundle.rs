@@ -54,6 +54,26 @@ impl Bundle {
         Some(Share { account, issuer, units: 1 })
     }
 
+    pub(crate) fn merge(&mut self, more: Bundle) {
+        for (book, Sum { shares, units }) in more.0 {
+            let sum = self.0.entry(book).or_default();
+            (sum.shares, sum.units) = (sum.shares + shares, sum.units + units);
+        }
+    }
+
+    /// Takes the equal parts of up to `most` shares out of one sum of `account`, and says of how many.
+    pub(crate) fn take_part(&mut self, account: AccountId, most: u64) -> Option<(Return, u64)> {
+        let first = self.0.range_mut((account, Issuer::Account)..).next();
+        let (&(_, issuer), sum) = first.filter(|((of, _), _)| *of == account)?;
+        let shares = most.min(sum.shares);
+        let units = sum.units * u128::from(shares) / u128::from(sum.shares);
+        (sum.shares, sum.units) = (sum.shares - shares, sum.units - units);
+        if sum.shares == 0 {
+            self.0.remove(&(account, issuer));
+        }
+        Some((Return::new(account, issuer, units), shares))
+    }
+
     /// How many sums it has: one for each account and issuer.
     pub fn len(&self) -> usize {
         self.0.len()

@@ -33,6 +33,7 @@
 
 mod balance;
 mod bundle;
+mod holdings;
 mod ledger;
 mod pool;
 mod recount;
@@ -40,6 +41,7 @@ mod share;
 
 pub use balance::Balance;
 pub use bundle::Bundle;
+pub use holdings::Holdings;
 pub use ledger::{Books, Ledger, Return};
 pub use pool::Pool;
 pub use recount::{Loss, Recount, Surplus};

@@ -36,19 +36,9 @@ impl<T> Pack<T> {
 impl<T: Serialize + DeserializeOwned> Pack<T> {
     /// Packs `values` in order, and takes no more of them once it has `enough_bytes`.
     fn new(values: impl IntoIterator<Item = T>, enough_bytes: usize) -> Self {
-        Pack::handing_on(values, enough_bytes, drop)
-    }
-
-    /// The same, and hands each value on to `then` once it is encoded.
-    pub fn handing_on(
-        values: impl IntoIterator<Item = T>,
-        enough_bytes: usize,
-        mut then: impl FnMut(T),
-    ) -> Self {
         let (mut len, mut bytes) = (0, Vec::new());
         for value in values {
             codec::append(&mut bytes, &value);
-            then(value);
             len += 1;
             if bytes.len() >= enough_bytes {
                 break;
@@ -83,7 +73,7 @@ impl<T: Serialize + DeserializeOwned> FromIterator<T> for Pack<T> {
 /// A stack whose bottom is packed, if it is tall.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(bound = "T: Serialize + DeserializeOwned")]
-pub(crate) struct Pile<T> {
+pub struct Pile<T> {
     /// The top, oldest first.
     loose: VecDeque<T>,
     packs: Vec<Pack<T>>,
@@ -92,7 +82,7 @@ pub(crate) struct Pile<T> {
 }
 
 /// More than a busy worker holds or one commit brings, so that only what really waits is packed.
-pub(crate) const MAX_LOOSE: usize = 8192;
+pub const MAX_LOOSE: usize = 8192;
 /// Small enough to pack or unpack without holding anything up.
 const PACK_BYTES: usize = 64 << 10;
 
@@ -103,18 +93,22 @@ impl<T> Default for Pile<T> {
 }
 
 impl<T> Pile<T> {
+    /// How many values it holds.
     pub fn len(&self) -> usize {
         self.loose.len() + self.packed
     }
 
+    /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
+    /// The values that are not packed.
     pub fn loose(&self) -> impl Iterator<Item = &T> {
         self.loose.iter()
     }
 
+    /// The others, which are slow to read.
     pub fn packs(&self) -> &[Pack<T>] {
         &self.packs
     }
@@ -127,6 +121,7 @@ impl<T> Pile<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Pile<T> {
+    /// Adds a value, and packs some if `most_loose` are not packed.
     #[inline]
     pub fn push(&mut self, value: T, most_loose: usize) {
         if self.loose.len() >= most_loose {

@@ -142,6 +142,7 @@ impl Books {
         let removal = |id| self.bank(BankId::FIRST).removal(id);
         for bank in banks.clone().map(|id| self.bank(id)) {
             assert!(bank.is_in_balance(), "credit: a balance differs from the ledger");
+            assert!(bank.has_right_counts(), "credit: a holding has miscounted its tasks");
         }
         // The ledgers balance again, without the lost banks, once their loss has been counted.
         if banks.clone().any(|id| removal(id) == Some(Removal::Recounting)) {

@@ -1,19 +1,20 @@
 //! Opens the books to a checker. Over all banks, the credit out must equal the credit held.
 
+use std::collections::BTreeMap;
 use std::iter::once;
 
 use allback_credit::{Bundle, Credit, Loss, Recount, Share};
 use allback_protocol::bound::Bound;
 use allback_protocol::message::Lane;
-use allback_protocol::pack::Pack;
 use allback_protocol::status::Event;
 use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
+use super::child_batch::ChildBatch;
 use super::events::Stamp;
+use super::holdings::{TaskHoldings, Waiting};
 use super::identities::Staged;
-use super::ready_queue::ReadyQueue;
-use super::task::Task;
+use super::task_queue::TaskQueue;
 use super::task_report::TaskReport;
 
 /// Where in a bank a piece of credit is.
@@ -25,6 +26,9 @@ pub(super) enum Spot<'a> {
     Parked,
     /// Many shares come as one sum.
     Spilled,
+    /// The sums for tasks in memory, which are shown where they wait.
+    Holding,
+    Scrap,
     Staged(WorkerId),
     Scope(ScopeId),
     Shared,
@@ -101,7 +105,7 @@ impl Bank {
         vec![
             ("jobs", self.jobs.items()),
             ("bytes of jobs", self.jobs.bytes()),
-            ("parts of jobs", self.parts.iter().len()),
+            ("parts of jobs", self.parts.remembered()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),
@@ -149,6 +153,18 @@ impl Bank {
         found == *self.channels.balance.now()
     }
 
+    /// Whether the holdings in memory count as many tasks of each account as a search finds.
+    pub fn has_right_counts(&self) -> bool {
+        let mut surplus = BTreeMap::<_, i64>::new();
+        for sums in holdings(self) {
+            sums.shares().for_each(|(of, tasks)| *surplus.entry(of).or_default() += tasks as i64);
+        }
+        let mut find = |account| *surplus.entry(account).or_default() -= 1;
+        visit_waiting(self, |task, _| task.job.iter().for_each(&mut find));
+        self.scopes.continuations().for_each(|(_, task)| find(task.job));
+        surplus.values().all(|&tasks| tasks == 0)
+    }
+
     /// Shows `visit` every piece of credit here, with where it is and since when.
     pub(super) fn visit_credit<'a>(
         &'a self,
@@ -156,11 +172,16 @@ impl Bank {
         mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
     ) {
         self.visit_unpacked_credit(&mut visit);
-        for (pack, spot) in self.packs() {
-            pack.visit(|task| {
-                let since = if spot == Spot::Queued { task.since } else { Stamp::default() };
-                task.shares().for_each(|share| visit(share.credit(), spot, since));
+        visit_waiting(self, |task, spot| {
+            task.tables.iter().for_each(|share| visit(share.credit(), spot, task.since));
+        });
+        for stack in self.parts.scrap.stacks() {
+            stack.tasks().visit(|task| {
+                task.tables.iter().for_each(|share| visit(share.credit(), Spot::Scrap, task.since));
             });
+        }
+        for sums in holdings(self) {
+            sums.credit().for_each(|sum| visit(sum, Spot::Holding, Stamp::default()));
         }
         for (bank, item) in self.channels.in_transit(received) {
             let credit = item.credit_held().into_iter();
@@ -170,30 +191,7 @@ impl Bank {
 
     /// The shares of the tasks that are on disk, or were dropped there.
     pub(super) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.queues.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
-    }
-
-    /// Every pack of tasks here, with where it is.
-    pub(super) fn packs(&self) -> impl Iterator<Item = (&Pack<Task>, Spot<'_>)> {
-        let staged = self.identities.live.iter().flat_map(|(&id, identity)| {
-            let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
-            child_batches.map(move |child_batch| (&child_batch.tasks, Spot::Staged(id)))
-        });
-        let queued = self
-            .queues_with_spots()
-            .flat_map(|(tasks, spot)| tasks.in_memory().packs().map(move |pack| (pack, spot)));
-        let child_batches = self
-            .unplaced
-            .child_batches()
-            .chain(self.deferred.child_batches())
-            .map(|child_batch| &child_batch.tasks);
-        staged.chain(queued).chain(child_batches.map(|pack| (pack, Spot::Queued)))
-    }
-
-    fn queues_with_spots(&self) -> impl Iterator<Item = (&ReadyQueue, Spot<'_>)> {
-        let parked = self.queues.set_aside.parked().map(|(_, tasks)| (tasks, Spot::Parked));
-        let pausing = self.queues.set_aside.pausing().map(|tasks| (tasks, Spot::Pausing));
-        self.queues.waiting().map(|tasks| (tasks, Spot::Queued)).chain(pausing).chain(parked)
+        self.parts.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
     }
 
     /// The same as [`Bank::visit_credit`], without packs and channels.
@@ -215,9 +213,6 @@ impl Bank {
                 all(&mut once(share), Spot::Handle(id), *since);
             }
             all(&mut identity.remote_calls.shares(), Spot::Handle(id), unknown);
-        }
-        for (tasks, spot) in self.queues_with_spots() {
-            tasks.in_memory().loose().for_each(|task| all(&mut task.shares(), spot, task.since));
         }
         for (id, share) in self.early_results.shares() {
             all(&mut once(share), Spot::Staged(id), unknown);
@@ -255,4 +250,35 @@ impl Bank {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
         }
     }
+}
+
+/// Shows `visit` each task in memory that is alive and has its credit in holdings, but for continuations.
+pub(super) fn visit_waiting(bank: &Bank, mut visit: impl FnMut(&Waiting, Spot<'static>)) {
+    for (tasks, spot) in queues(bank) {
+        tasks.levels().stacks().for_each(|stack| stack.tasks().visit(|task| visit(task, spot)));
+    }
+    child_batches(bank).for_each(|(children, spot)| children.tasks.visit(|task| visit(task, spot)));
+}
+
+/// The credit of those tasks, and of continuations.
+fn holdings(bank: &Bank) -> impl Iterator<Item = &Bundle> {
+    let queued = bank.parts.queues().map(|(.., tasks)| tasks.holdings());
+    let all = queued.chain(child_batches(bank).map(|(children, _)| &children.holdings));
+    all.flat_map(TaskHoldings::sums).chain([bank.scopes.holdings().sums()])
+}
+
+fn queues(bank: &Bank) -> impl Iterator<Item = (&TaskQueue, Spot<'static>)> {
+    let parked = bank.queues.set_aside.parked().map(|(_, queue)| (queue, Spot::Parked));
+    let pausing = bank.queues.set_aside.pausing().map(|queue| (queue, Spot::Pausing));
+    let all = bank.queues.waiting().map(|queue| (queue, Spot::Queued)).chain(pausing).chain(parked);
+    all.flat_map(|(queue, spot)| queue.jobs(&bank.parts).map(move |(_, tasks)| (tasks, spot)))
+}
+
+fn child_batches(bank: &Bank) -> impl Iterator<Item = (&ChildBatch, Spot<'static>)> {
+    let staged = bank.identities.live.iter().flat_map(|(&id, identity)| {
+        let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
+        child_batches.map(move |children| (children, Spot::Staged(id)))
+    });
+    let others = bank.unplaced.child_batches().chain(bank.deferred.child_batches());
+    staged.chain(others.map(|children| (children, Spot::Queued)))
 }

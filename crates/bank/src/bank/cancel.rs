@@ -9,13 +9,15 @@ use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 use super::Bank;
 use super::channel::Item;
 use super::child_batch::ChildBatch;
-use super::deferred::{Budget, Deferred};
+use super::continuations::SCOPE_UNITS;
+use super::deferred::Budget;
+use super::holdings::TaskHoldings;
 use super::scopes::Opening;
 use super::task::Task;
 use super::task_report::TaskReport;
 
-/// Unpacking so many shares of a task takes about as long as dropping it.
-const SHARES_PER_UNIT: usize = 32;
+/// Giving back so many shares of a task takes about as long as dropping it.
+const SHARES_PER_UNIT: usize = 2;
 
 impl Bank {
     /// Has every bank drop the job's tasks, unless it is ending already.
@@ -63,83 +65,73 @@ impl Bank {
         self.shared.end(&mut self.parts, account);
     }
 
-    /// Drops some of what is here of cancelled accounts. Millions at once would take seconds.
+    /// Gives back the credit of what waits here for cancelled accounts. The tasks themselves become scrap.
     ///
     /// A task that is handed out before its turn comes is given back by its worker.
     pub(super) fn sweep(&mut self, budget: &mut Budget) {
         while !budget.is_spent()
             && let Some(account) = self.cancelled.next_to_sweep()
         {
-            let spills = self.queues.all_mut().filter_map(|it| it.take_spill(account));
-            spills.for_each(|spill| self.deferred.add(spill.into_deferred()));
+            self.scopes.cancel_job(account, &mut self.ledger);
             // These come first, so that the verdict need not wait for their scopes to close.
             self.drop_continuations(account, budget);
-            let mut tasks = Vec::new();
-            while !budget.is_spent() {
-                let Some(task) = self.queues.pop_next_of(account) else { break };
-                budget.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
-                tasks.push(task);
-            }
-            self.drop_tasks(tasks);
+            self.parts.cancel(account, budget, &mut self.ledger, &mut self.deferred);
             if budget.is_spent() {
                 self.cancelled.sweep_again(account);
             }
         }
         if self.cancelled.needs_sweeping() && !budget.is_spent() {
-            self.sweep_members(budget);
+            let unsent = self.channels.take_cancelled(&self.cancelled, budget, &mut self.deferred);
+            if !budget.is_spent() {
+                self.cancelled.swept_channels();
+            }
+            unsent.into_iter().for_each(|task| self.drop_task(task));
         }
     }
 
-    fn sweep_members(&mut self, budget: &mut Budget) {
-        for tasks in self.queues.all_mut() {
-            self.deferred.add(tasks.drop_runs_of(|scope| self.cancelled.contains(&scope)));
+    /// Frees some of the memory, disk and tables of dead tasks.
+    pub(super) fn clear_scrap(&mut self, [in_memory, on_disk]: &mut [Budget; 2]) {
+        let is_moving = |queue| self.queues.is_displaced(queue);
+        self.parts.tidy_disk(is_moving, self.position, on_disk, &mut self.deferred);
+        while !in_memory.is_spent() {
+            let (task, continuation) = (self.parts.pop_scrap(), self.scopes.pop_dead());
+            if task.is_none() && continuation.is_none() {
+                return;
+            }
+            if let Some(task) = task {
+                in_memory.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
+                self.bury(task);
+            }
+            if let Some(task) = continuation {
+                in_memory.spend(SCOPE_UNITS + task.tables.len(), task.payload.len());
+                self.bury(task);
+            }
         }
-        self.queues.displace_to_sift(&self.cancelled, self.rules.work_per_entry as usize);
-        let unsent = self.channels.take_cancelled(&self.cancelled, budget, &mut self.deferred);
-        self.drop_tasks(unsent);
-        if budget.is_spent() {
-            return;
-        }
-        let members = self.queues.take_members(|scope| self.cancelled.contains(&scope), budget);
-        if !budget.is_spent() {
-            self.cancelled.swept_members();
-        }
-        self.drop_tasks(members);
     }
 
-    /// Whether all of these children would be dropped if they were placed, and need not be read for that.
-    pub(super) fn can_drop_unread(&self, children: &ChildBatch, opening: &Opening) -> bool {
-        let (Some(sums), Some((job, _))) = (children.sums(), children.memory_size()) else {
-            return false;
-        };
+    /// Drops children that would all be dropped if they were placed, or else gives them back.
+    pub(super) fn drop_unread(
+        &mut self,
+        children: ChildBatch,
+        opening: &mut Opening,
+    ) -> Option<ChildBatch> {
+        let Some((job, _)) = children.memory_size() else { return Some(children) };
         let is_cancelled = |account| self.cancelled.contains(&account);
         let is_scope_cancelled = match opening.scope_of(job, children.len()) {
             Some(scope) => is_cancelled(scope),
-            None if opening.is_empty() => sums.are_all_members_of(is_cancelled),
-            None => return false,
+            None if opening.is_empty() => children.holdings.are_all_members_of(is_cancelled),
+            None => return Some(children),
         };
-        is_cancelled(job) || is_scope_cancelled && !children.has_goals
-    }
-
-    pub(super) fn drop_unread(&mut self, children: ChildBatch, opening: &mut Opening) {
-        let scope = opening.skip(children.len(), &mut self.ledger);
-        let sums = children.into_sums().expect("the caller has seen them");
-        // The members of a new scope have left that of their parent.
-        self.deferred.add(if scope.is_some() { sums.discard() } else { sums.abandon() });
-        scope.into_iter().for_each(|scope| self.abandon_scope(scope));
-    }
-
-    /// The tasks' jobs and scopes do not wait while many shares of tables are given back.
-    fn drop_tasks(&mut self, tasks: Vec<Task>) {
-        let mut later = Vec::new();
-        for mut task in tasks {
-            if task.tables.len() > SHARES_PER_UNIT && !task.is_cleanup() {
-                task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
-                later.push(Deferred::GiveBack(std::mem::take(&mut task.tables).into_vec()));
-            }
-            self.drop_task(task);
+        if !(is_cancelled(job) || is_scope_cancelled && !children.has_goals) {
+            return Some(children);
         }
-        self.deferred.add(later);
+        let scope = opening.skip(children.len(), &mut self.ledger);
+        let holdings = children.scrap(&mut self.parts.scrap);
+        // The members of a new scope have left that of their parent.
+        let end = if scope.is_some() { TaskHoldings::discard } else { TaskHoldings::abandon };
+        self.deferred.add(end(holdings, &mut self.ledger));
+        scope.into_iter().for_each(|scope| self.abandon_scope(scope));
+        None
     }
 
     /// The account has closed, so none of its tasks can come any more.
@@ -181,22 +173,28 @@ impl Bank {
     }
 
     /// Ends an accepted task that will never finish.
-    ///
-    /// A clean-up may only have shared its job with one whose descendants have outgrown a bank. So it gets
-    /// a job of its own instead, and is given up only if that is cancelled too.
-    pub(super) fn drop_task(&mut self, mut task: Task) {
-        if task.is_cleanup()
-            && !std::mem::replace(&mut task.history.get_or_insert_default().is_set_apart, true)
-        {
-            let job = std::mem::replace(&mut task.job, self.ledger.open());
-            self.ledger.give_back(job);
-            return self.place_here(Place::Anywhere, task);
-        }
-        let job = self.abandon(task);
+    pub(super) fn drop_task(&mut self, task: Task) {
+        let (task, job) = task.with_job(());
+        self.bury(task);
         self.ledger.give_back(job);
     }
 
-    /// The same, but leaves the task's share of its job to the caller.
+    /// The same for one that has no share of its job.
+    ///
+    /// A clean-up may only have shared its job with one whose descendants have outgrown a bank. So it gets
+    /// a job of its own instead, and is given up only if that is cancelled too.
+    pub(super) fn bury<J>(&mut self, mut task: Task<J>) {
+        if task.is_cleanup()
+            && !std::mem::replace(&mut task.history.get_or_insert_default().is_set_apart, true)
+        {
+            let (task, _) = task.with_job(self.ledger.open());
+            return self.place_here(Place::Anywhere, task);
+        }
+        task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
+        task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
+    }
+
+    /// Ends a task that is given up, and leaves its share of its job to the caller.
     pub(super) fn abandon(&mut self, mut task: Task) -> Share {
         task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
         task.tables.into_iter().for_each(|share| self.ledger.give_back(share));

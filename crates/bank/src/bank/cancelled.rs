@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Cancelled {
     accounts: BTreeSet<AccountId>,
     unswept: BTreeSet<AccountId>,
-    /// Whether the queues may have members of cancelled scopes. One search finds those of all.
+    /// Whether the channels may have cancelled tasks that have not set out. One search finds those of all.
     has_members: bool,
     /// Those that were added in this entry, of which workers have yet to hear.
     news: BTreeSet<AccountId>,
@@ -66,8 +66,8 @@ impl Cancelled {
         self.unswept.pop_last()
     }
 
-    /// Notes that the queues have no members of cancelled scopes left.
-    pub(super) fn swept_members(&mut self) {
+    /// Notes that the channels have no cancelled tasks left.
+    pub(super) fn swept_channels(&mut self) {
         self.has_members = false;
     }
 
@@ -102,7 +102,7 @@ fn only_a_cancelled_account_is_swept_again() {
     cancelled.add(scope);
     for _ in 0..2 {
         assert_eq!(cancelled.next_to_sweep(), Some(scope));
-        cancelled.swept_members();
+        cancelled.swept_channels();
         assert!(!cancelled.needs_sweeping());
         cancelled.sweep_again(scope);
     }

@@ -1,25 +1,23 @@
 //! Children that were staged together. They may be millions, so they stay packed while they wait.
 
-use allback_credit::{Bundle, Ledger, Pool};
+use allback_credit::{Ledger, Pool};
 use allback_protocol::pack::Pack;
 use allback_protocol::task::{Label, Members, Place, Spawn};
 use allback_protocol::{JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
+use super::holdings::{TaskHoldings, Waiting};
+use super::levels::Stack;
+use super::scrap::Scrap;
 use super::sizes::MemorySize;
 use super::task::{Placed, Task};
-use super::task_sums::TaskSums;
-
-/// Fewer children are dropped one by one about as quickly.
-const SUMS_FROM: usize = 256;
-/// The sums are kept only while each stands for so many children, since they take memory.
-const CHILDREN_PER_SUM: usize = 16;
 
 /// The children of one task that came in one commit.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ChildBatch {
-    pub(super) tasks: Pack<Task>,
+    pub(super) tasks: Pack<Waiting>,
+    pub(super) holdings: TaskHoldings,
     /// Where each should run. Those for whom it has none may run anywhere.
     places: Pack<Place>,
     /// Their label, if they all have the same and may run anywhere.
@@ -27,9 +25,6 @@ pub(crate) struct ChildBatch {
     /// What they count for together.
     bytes: usize,
     job: Option<JobId>,
-    /// Their credit once more, so that a wide task's children can be dropped unread. There is none if it
-    /// would take much memory.
-    sums: Option<Box<TaskSums>>,
     /// Whether any is a unique task or a wait, which a cancelled scope does not simply drop.
     pub(super) has_goals: bool,
 }
@@ -47,29 +42,23 @@ impl ChildBatch {
         let is_common = |label: &Label| {
             spawns.iter().all(|spawn| (spawn.label, spawn.place) == (*label, Place::Anywhere))
         };
-        let mut bytes = 0;
-        let has_sums =
-            spawns.len() >= SUMS_FROM && spawns.iter().all(|spawn| spawn.place != Place::Parked);
-        // However many tables they have, those that they all have in common take little room: a sum for each issuer.
-        let common = spawns.first().map_or(0, |spawn| spawn.tables.len());
-        let most_sums = spawns.len() / CHILDREN_PER_SUM + 3 * common;
-        let mut sums = has_sums.then(Box::<TaskSums>::default);
-        let tasks = Pack::handing_on(spawns.iter().map(accept), usize::MAX, |task| {
-            bytes += task.memory_size().1;
-            if let Some(sums) = &mut sums {
-                sums.add(task);
-            }
-            sums.take_if(|sums| sums.bundles().map(Bundle::len).iter().sum::<usize>() > most_sums);
-        });
-        ChildBatch {
-            tasks,
-            sums,
-            has_goals: spawns.iter().any(|it| matches!(it.place, Place::Once(_) | Place::Wait(..))),
-            bytes,
-            job: spawns.first().map(|spawn| spawn.label.job),
-            places: spawns.iter().map(|spawn| spawn.place).collect(),
-            alike: spawns.first().map(|spawn| spawn.label).filter(is_common),
-        }
+        let alike = spawns.first().map(|spawn| spawn.label).filter(is_common);
+        let places = Vec::from_iter(spawns.iter().map(|spawn| spawn.place));
+        ChildBatch { alike, ..ChildBatch::new(&places, spawns.iter().map(accept)) }
+    }
+
+    pub(super) fn new(places: &[Place], tasks: impl IntoIterator<Item = Task>) -> ChildBatch {
+        let (mut holdings, mut bytes, mut job) = (TaskHoldings::default(), 0, None);
+        let admit = |task| {
+            let task = holdings.admit(task);
+            (bytes, job) = (bytes + task.bytes(), job.or(Some(task.job.id)));
+            task
+        };
+        let tasks = tasks.into_iter().map(admit).collect();
+        let has_goals =
+            places.iter().any(|it| matches!(it, Place::Once(_) | Place::Wait(..) | Place::Parked));
+        let places = places.iter().copied().collect();
+        ChildBatch { tasks, holdings, places, alike: None, bytes, job, has_goals }
     }
 
     /// Children are in their parent's job, so they are all in one.
@@ -98,36 +87,25 @@ impl ChildBatch {
     }
 
     fn of(children: Vec<Placed>) -> ChildBatch {
-        ChildBatch {
-            places: children.iter().map(|&(place, _)| place).collect(),
-            alike: None,
-            sums: None,
-            has_goals: true,
-            bytes: children.iter().map(|(_, task)| task.memory_size().1).sum(),
-            job: children.first().map(|(_, task)| task.job()),
-            tasks: children.into_iter().map(|(_, task)| task).collect(),
-        }
+        let (places, tasks): (Vec<_>, Vec<_>) = children.into_iter().unzip();
+        ChildBatch::new(&places, tasks)
     }
 
-    pub(super) fn sums(&self) -> Option<&TaskSums> {
-        self.sums.as_deref()
+    /// The children, what they count for together, and their credit.
+    pub(super) fn into_unread(self) -> (Pack<Waiting>, usize, TaskHoldings) {
+        (self.tasks, self.bytes, self.holdings)
     }
 
-    /// Throws the children away unread and gives their credit, if that has been added up.
-    pub(super) fn into_sums(self) -> Result<TaskSums, Box<ChildBatch>> {
-        match self.sums {
-            Some(sums) => Ok(*sums),
-            None => Err(self.into()),
-        }
+    /// Leaves children that will not run as scrap, and gives their credit.
+    pub(super) fn scrap(self, scrap: &mut Scrap) -> TaskHoldings {
+        scrap.add(Stack::of(self.tasks, self.bytes));
+        self.holdings
     }
 
     pub(super) fn unpack(self) -> impl Iterator<Item = Placed> {
-        let places = self.places.unpack().into_iter().chain(std::iter::repeat(Place::Anywhere));
-        places.zip(self.tasks.unpack())
-    }
-
-    /// Ends children that will not run.
-    pub(super) fn discard(self, ledger: &mut Ledger) {
-        self.tasks.unpack().into_iter().for_each(|child| child.discard(ledger));
+        let ChildBatch { tasks, mut holdings, places, .. } = self;
+        let places = places.unpack().into_iter().chain(std::iter::repeat(Place::Anywhere));
+        let release = move |task| holdings.release(task).expect("a batch dies only as a whole");
+        places.zip(tasks.unpack().into_iter().map(release))
     }
 }

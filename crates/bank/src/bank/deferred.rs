@@ -46,7 +46,7 @@ pub(super) enum Deferred {
     /// End the children of such a run.
     Discard(ChildBatch),
     GiveBack(Vec<Share>),
-    /// Give back the shares of tasks that were dropped on disk.
+    /// Give back the shares of tasks that were dropped unread.
     Spend(Bundle),
     /// The same for their shares of scopes, which must not take them for finished.
     Abandon(Bundle),
@@ -98,8 +98,10 @@ impl DeferredWork {
         if can_wait { &mut self.closing_later } else { &mut self.closing }.push_back(account);
     }
 
-    pub fn next_closing(&mut self) -> Option<AccountId> {
-        self.closing.pop_front().or_else(|| self.closing_later.pop_front())
+    /// Names an account to close, and says whether it could have waited.
+    pub fn next_closing(&mut self) -> Option<(AccountId, bool)> {
+        let can_wait = self.closing.is_empty();
+        Some((self.closing.pop_front().or_else(|| self.closing_later.pop_front())?, can_wait))
     }
 
     pub fn len(&self) -> usize {
@@ -150,7 +152,7 @@ impl Bank {
     pub(crate) fn is_behind(&self) -> bool {
         self.has_deferred_work()
             || self.can_advance_removals()
-            || self.queues.must_spill(&self.cancelled)
+            || self.queues.must_spill(&self.parts, &self.cancelled)
     }
 
     /// Whether credit is still to move here, though nothing new comes.
@@ -159,7 +161,7 @@ impl Bank {
     }
 
     /// Says of each kind of deferred work that moves credit whether any waits.
-    fn waiting_work(&self) -> [bool; 8] {
+    fn waiting_work(&self) -> [bool; 10] {
         [
             !self.unplaced.is_empty(),
             !self.deferred.items.is_empty(),
@@ -169,6 +171,8 @@ impl Bank {
             self.queues.has_displaced(),
             self.channels.has_parked(&self.directory),
             self.cancelled.needs_sweeping(),
+            !self.parts.scrap.is_empty() || self.scopes.has_dead(),
+            self.parts.has_untidy_disk(|queue| self.queues.is_displaced(queue)),
         ]
     }
 
@@ -194,10 +198,7 @@ impl Bank {
         {
             let (items, bytes) = match &item {
                 Deferred::Send(report) | Deferred::Undo(report) => size(report),
-                Deferred::Discard(child_batch) if child_batch.sums().is_some() => (UNREAD_UNITS, 0),
-                Deferred::Discard(child_batch) => {
-                    (1, child_batch.memory_size().map_or(0, |(_, bytes)| bytes))
-                }
+                Deferred::Discard(_) => (UNREAD_UNITS, 0),
                 Deferred::GiveBack(shares) => (shares.len(), 0),
                 Deferred::Spend(sums) | Deferred::Abandon(sums) => {
                     (sums.len().min(SHARES_PER_ITEM), 0)
@@ -208,10 +209,10 @@ impl Bank {
             match item {
                 Deferred::Send(report) => self.send_home(report),
                 Deferred::Undo(report) => report.discard(&mut self.ledger),
-                Deferred::Discard(child_batch) => match child_batch.into_sums() {
-                    Ok(sums) => self.deferred.add(sums.discard()),
-                    Err(child_batch) => child_batch.discard(&mut self.ledger),
-                },
+                Deferred::Discard(children) => {
+                    let holdings = children.scrap(&mut self.parts.scrap);
+                    self.deferred.add(holdings.discard(&mut self.ledger));
+                }
                 Deferred::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
                 Deferred::Spend(bundle) => self.spend(bundle, Deferred::Spend, |bank, share| {
                     bank.ledger.give_back(share);
@@ -295,9 +296,10 @@ mod tests {
         bank.deferred.give_back(shares.into_iter());
         bank.handle_cancel(job.account());
         bank.apply(&[]);
+        let scrap: usize = bank.parts.scrap.stacks().map(|stack| stack.len()).sum();
         let (mut shares_left, half) = (0, bank.rules.work_per_entry as usize / 2);
         bank.deferred.visit_shares(|_| shares_left += 1);
         assert_eq!(TABLES - shares_left, half.next_multiple_of(SHARES_PER_ITEM));
-        assert_eq!(TABLES - bank.queues.common().len(), half);
+        assert_eq!(TABLES - scrap, half);
     }
 }

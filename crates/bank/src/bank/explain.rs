@@ -7,9 +7,10 @@ use allback_protocol::limits::FRONTIER_TASK_BYTES;
 use allback_protocol::{AccountId, WorkerId};
 
 use super::Bank;
-use super::audit::Spot;
+use super::audit::{Spot, visit_waiting};
+use super::events::Stamp;
+use super::holdings::Waiting;
 use super::identities::Identity;
-use super::task::Task;
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
 pub(crate) const QUICK_ITEMS: usize = 100_000;
@@ -29,16 +30,20 @@ impl Bank {
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {
         let now = self.events.now();
         let mut spots = BTreeMap::<Spot, (u64, Option<u32>)>::new();
+        let mut count = |of, spot, since: Stamp| {
+            if of == account && spot != Spot::Holding {
+                let (shares, seconds) = spots.entry(spot).or_default();
+                (*shares, *seconds) = (*shares + 1, since.seconds_until(now).max(*seconds));
+            }
+        };
         // Whatever has not been trimmed may still be on its way.
-        self.visit_credit(
-            |_, _| 0,
-            |(of, ..), spot, since| {
-                if of == account {
-                    let (shares, seconds) = spots.entry(spot).or_default();
-                    (*shares, *seconds) = (*shares + 1, since.seconds_until(now).max(*seconds));
-                }
-            },
-        );
+        self.visit_credit(|_, _| 0, |(of, ..), spot, since| count(of, spot, since));
+        visit_waiting(self, |task, spot| {
+            task.job.iter().for_each(|of| count(of, spot, task.since))
+        });
+        for (id, task) in self.scopes.continuations() {
+            count(task.job, Spot::Scope(id), task.since);
+        }
         if let Some((shares, _)) = spots.get_mut(&Spot::Spilled) {
             *shares = self.bundles().map(|bundle| bundle.shares_of(account)).sum();
         }
@@ -52,14 +57,19 @@ impl Bank {
     }
 
     fn suspect(&self, account: AccountId) -> Option<Suspect> {
-        let mut likeliest = None;
-        let mut consider = |task: &Task| {
-            let holds = || task.shares().any(|share| share.account() == account);
-            likeliest = likeliest.max(task.suspect().filter(|_| holds()));
-        };
         let held = self.identities.live.values().flat_map(|identity| identity.tasks.values());
-        held.for_each(&mut consider);
-        self.queues.all().for_each(|tasks| tasks.in_memory().visit(&mut consider));
+        let held = held.filter(|task| task.shares().any(|share| share.account() == account));
+        let mut likeliest = held.filter_map(|task| task.suspect()).max();
+        let holds = |task: &Waiting| {
+            task.tables
+                .iter()
+                .map(|share| share.account())
+                .chain(task.job.iter())
+                .any(|of| of == account)
+        };
+        visit_waiting(self, |task, _| {
+            likeliest = likeliest.max(task.suspect_in(task.job.id).filter(|_| holds(task)));
+        });
         likeliest
     }
 
@@ -80,7 +90,8 @@ impl Bank {
         };
         match spot {
             Spot::Task(id) => (HolderKind::Task, identity(id)),
-            Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
+            Spot::Scrap => (HolderKind::Queued, format!("bank {}, cancelled", self.id)),
+            Spot::Queued | Spot::Holding => (HolderKind::Queued, format!("bank {}", self.id)),
             Spot::Pausing => (HolderKind::Queued, format!("bank {}, between two tries", self.id)),
             Spot::Parked => (HolderKind::Queued, format!("bank {}, parked", self.id)),
             Spot::Spilled => (HolderKind::Queued, format!("bank {}, on disk", self.id)),

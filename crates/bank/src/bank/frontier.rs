@@ -14,10 +14,10 @@ use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
 use super::goals::Goals;
 use super::identities::Identities;
-use super::queues::Queues;
-use super::ready_queue::ReadyQueue;
+use super::job_part::JobParts;
 use super::scopes::Scopes;
 use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
+use super::spill::Spill;
 use super::unplaced::Unplaced;
 
 use super::task_report::{Ending, Failure, TaskReport};
@@ -29,7 +29,7 @@ const TABLE_BYTES: usize = 256;
 /// Every place at a bank where unfinished tasks are, for adding up what each job has there.
 pub(crate) struct Frontier<'a> {
     identities: &'a Identities,
-    queues: &'a Queues,
+    parts: &'a JobParts,
     unplaced: &'a Unplaced,
     scopes: &'a Scopes,
     goals: &'a Goals,
@@ -40,7 +40,8 @@ impl Frontier<'_> {
     /// What the tasks count against the limit on memory, those of jobs that are ending included.
     pub fn bytes(&self) -> usize {
         let counted = self.counted_sizes().map(SizesByJob::total);
-        counted.chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
+        let queued = [self.parts.queued_bytes(), self.parts.scrap.bytes()];
+        counted.chain(queued).chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
     }
 
     /// The job with the most in memory, if those that are not ending anyway exceed `limit` together.
@@ -49,17 +50,24 @@ impl Frontier<'_> {
             return None;
         }
         let counted = self.counted_sizes().flat_map(SizesByJob::iter);
-        Some(self.largest_job(counted.chain(self.other_sizes()), limit)?.0)
+        let queued = self.parts.queues().map(|(job, _, tasks)| (job, tasks.bytes()));
+        Some(self.largest_job(counted.chain(queued).chain(self.other_sizes()), limit)?.0)
     }
 
     /// The same for the tasks on disk.
     pub fn job_over_disk_limit(&self, limit: usize) -> Option<JobId> {
-        Some(self.largest_job(self.queues.disk_sizes(), limit)?.0)
+        Some(self.largest_job(self.disk_sizes(), limit)?.0)
+    }
+
+    /// What each job's tasks count against the limit on disk.
+    pub fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.blobs.count() * MIN_BLOB_BYTES);
+        self.parts.spills().map(move |(job, spill)| (job, bytes(spill)))
     }
 
     /// The size of the clean-up tasks that wait for a worker.
     pub fn cleanup_bytes(&self) -> usize {
-        self.queues.all().map(ReadyQueue::cleanup_bytes).sum()
+        self.parts.queues().map(|(.., tasks)| tasks.cleanup_bytes()).sum()
     }
 
     /// Of the jobs that are not ending, if they exceed `limit` together.
@@ -83,8 +91,8 @@ impl Frontier<'_> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
         let child_batches =
             staged.flat_map(|staged| &staged.children).chain(self.unplaced.child_batches());
-        let queued = self.queues.all().flat_map(|it| it.sizes().chain(it.spill_sizes()));
-        child_batches.filter_map(ChildBatch::memory_size).chain(queued)
+        let spills = self.parts.spills().map(|(job, spill)| (job, spill.memory_bytes()));
+        child_batches.filter_map(ChildBatch::memory_size).chain(spills)
     }
 }
 
@@ -111,19 +119,20 @@ impl Bank {
 
     /// How many tasks wait on disk.
     pub fn spilled_tasks(&self) -> usize {
-        self.queues.spills().map(|(_, spill)| spill.len()).sum()
+        self.parts.spills().map(|(_, spill)| spill.len()).sum()
     }
 
     pub(crate) fn frontier(&self) -> Frontier<'_> {
-        let Bank { identities, queues, unplaced, scopes, goals, cancelled, .. } = self;
-        Frontier { identities, queues, unplaced, scopes, goals, cancelled }
+        let Bank { identities, parts, unplaced, scopes, goals, cancelled, .. } = self;
+        Frontier { identities, parts, unplaced, scopes, goals, cancelled }
     }
 
     /// The job that has the most on disk, as tasks, seen keys and lemmas, unless that is next to nothing.
     pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
+        let frontier = self.frontier();
         let lemmas = self.lemmas.disk_sizes().filter(|&(job, _)| self.jobs.is_open(job));
-        let all = self.queues.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
-        Some(self.frontier().largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
+        let all = frontier.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
+        Some(frontier.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
     }
 
     /// What must go with a snapshot that is taken now, in order of id.
@@ -136,7 +145,9 @@ impl Bank {
 
     /// Takes what came with the snapshot that this was decoded from.
     pub(crate) fn attach(&mut self, blobs: &[Blob]) -> Result<(), MissingBlob> {
-        self.blob_stores_mut().try_for_each(|store| store.attach(blobs.to_vec()))
+        let mut outcomes = Vec::new();
+        self.visit_blob_stores(|store| outcomes.push(store.attach(blobs.to_vec())));
+        outcomes.into_iter().collect()
     }
 
     /// The size of all the blobs that were ever made, whether or not they have gone.
@@ -145,8 +156,9 @@ impl Bank {
     }
 
     pub(super) fn count_new_blobs(&mut self) {
-        let new = self.blob_stores_mut().map(|store| std::mem::take(&mut store.new_bytes));
-        self.blob_bytes_made += new.sum::<u64>();
+        let mut new = 0;
+        self.visit_blob_stores(|store| new += std::mem::take(&mut store.new_bytes));
+        self.blob_bytes_made += new;
     }
 
     /// Fails a job, and drops its tasks here without waiting for its home, which may be down.
@@ -180,22 +192,20 @@ impl Bank {
     }
 
     fn blob_stores(&self) -> impl Iterator<Item = &Blobs> {
-        self.queues
+        self.parts
             .spills()
             .map(|(_, spill)| &spill.blobs)
             .chain([self.goals.blobs(), self.lemmas.blobs()])
     }
 
-    fn blob_stores_mut(&mut self) -> impl Iterator<Item = &mut Blobs> {
-        self.queues
-            .all_mut()
-            .flat_map(ReadyQueue::blobs_mut)
-            .chain([self.goals.blobs_mut(), self.lemmas.blobs_mut()])
+    fn visit_blob_stores(&mut self, mut visit: impl FnMut(&mut Blobs)) {
+        self.parts.visit_spills(|spill| visit(&mut spill.blobs));
+        [self.goals.blobs_mut(), self.lemmas.blobs_mut()].into_iter().for_each(visit);
     }
 
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.
     fn share_of_job(&mut self, job: JobId) -> Option<Share> {
-        if let Some(mut task) = self.queues.pop_next_of(job) {
+        if let Some(mut task) = self.queues.pop_next_of(&mut self.parts, job) {
             let share = self.ledger.split(&mut task.job);
             self.drop_task(task);
             return Some(share);
@@ -210,7 +220,9 @@ impl Bank {
             let tasks = identity.tasks.iter_mut().filter(|(_, task)| task.job() == job);
             tasks.min_by_key(|&(id, _)| id).map(|(_, task)| task)
         });
-        let task = held.or_else(|| self.scopes.first_continuation(job))?;
-        Some(self.ledger.split(&mut task.job))
+        match held {
+            Some(task) => Some(self.ledger.split(&mut task.job)),
+            None => self.scopes.share_of(job, &mut self.ledger),
+        }
     }
 }

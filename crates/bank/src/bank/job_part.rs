@@ -3,12 +3,22 @@
 //! A part is made when something is first put in it, and goes at the end of the entry that leaves it empty.
 //! So no bank has to be told that a job is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use allback_protocol::JobId;
+use allback_credit::Ledger;
+use allback_protocol::task::Label;
+use allback_protocol::{AccountId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
+use super::deferred::{Budget, DeferredWork};
+use super::holdings::Waiting;
+use super::levels::{Members, MembersOf};
+use super::ready_queue::{ReadyQueue, Rosters};
+use super::scrap::Scrap;
 use super::shared::Graph;
+use super::spill::Spill;
+use super::task::Task;
+use super::task_queue::TaskQueue;
 
 /// There may be tens of thousands, so no entry goes through them all. Whoever gives jobs turns keeps a list
 /// of those that want one.
@@ -19,24 +29,45 @@ pub(crate) struct JobParts {
     by_job: BTreeMap<JobId, Box<JobPart>>,
     /// The jobs whose parts this entry may have emptied. Empty between entries.
     changed: Vec<JobId>,
+    pub(super) scrap: Scrap,
+
+    // These only sum up the parts' queues. `change_queue` and `cancel_job` keep them right.
+    pub(super) rosters: Rosters,
+    members: Members,
+    /// The queues that have tasks on disk.
+    spilled: BTreeSet<(JobId, ReadyQueue)>,
+    /// The memory that the tasks in queues take.
+    queued_bytes: usize,
 }
 
 /// One job's part of a bank.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct JobPart {
+    /// Its tasks that wait for a worker. When all workers are alike and no task fails, it has one queue.
+    queues: BTreeMap<ReadyQueue, Box<TaskQueue>>,
     /// Its [waits for shared goals](super::shared), at its home.
     pub(super) graph: Option<Box<Graph>>,
 }
 
 impl JobPart {
-    fn is_empty(&self) -> bool {
-        let JobPart { graph } = self;
-        graph.is_none()
+    pub(super) fn queue(&self, queue: ReadyQueue) -> Option<&TaskQueue> {
+        self.queues.get(&queue).map(Box::as_ref)
+    }
+
+    /// Forgets what is empty, and says whether that was all.
+    fn tidy(&mut self) -> bool {
+        let JobPart { queues, graph } = self;
+        queues.retain(|_, tasks| tasks.len() > 0 || tasks.spill().is_some());
+        queues.is_empty() && graph.is_none()
     }
 }
 
 impl JobParts {
+    pub(super) fn get(&self, job: JobId) -> Option<&JobPart> {
+        self.by_job.get(&job).map(Box::as_ref)
+    }
+
     pub(super) fn get_mut(&mut self, job: JobId) -> Option<&mut JobPart> {
         self.note_change(job);
         self.by_job.get_mut(&job).map(Box::as_mut)
@@ -52,12 +83,154 @@ impl JobParts {
         self.by_job.iter().map(|(&job, part)| (job, &**part))
     }
 
+    /// What each job has in each queue.
+    pub(super) fn queues(&self) -> impl Iterator<Item = (JobId, ReadyQueue, &TaskQueue)> {
+        self.iter()
+            .flat_map(|(job, part)| part.queues.iter().map(move |(&id, it)| (job, id, &**it)))
+    }
+
+    pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
+        self.spilled
+            .iter()
+            .filter_map(|&(job, queue)| Some((job, self.get(job)?.queue(queue)?.spill()?)))
+    }
+
+    /// One of the queues that have tasks on disk, and each in its `turn`.
+    pub(super) fn spilled_in_turn(&self, turn: u64) -> Option<(JobId, ReadyQueue)> {
+        self.spilled.iter().nth(turn as usize % self.spilled.len().max(1)).copied()
+    }
+
+    /// `visit` must leave the tasks as they are.
+    pub(super) fn visit_spills(&mut self, mut visit: impl FnMut(&mut Spill)) {
+        for (job, queue) in &self.spilled {
+            let tasks = self.by_job.get_mut(job).and_then(|part| part.queues.get_mut(queue));
+            tasks.and_then(|tasks| tasks.spill_mut()).map(&mut visit);
+        }
+    }
+
+    pub(super) fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub(super) fn remembered(&self) -> usize {
+        self.by_job.len() + self.members.len() + self.spilled.len()
+    }
+
+    pub(super) fn change_queue<R>(
+        &mut self,
+        job: JobId,
+        queue: ReadyQueue,
+        change: impl FnOnce(&mut TaskQueue, &mut MembersOf) -> R,
+    ) -> R {
+        self.note_change(job);
+        let tasks = self.by_job.entry(job).or_default().queues.entry(queue).or_default();
+        let (len, bytes, was_spilled) =
+            (tasks.len(), tasks.levels().bytes(), tasks.spill().is_some());
+        let result = change(tasks, &mut self.members.of(job, queue));
+        self.rosters.note(queue, job, len, tasks.len());
+        self.queued_bytes = self.queued_bytes + tasks.levels().bytes() - bytes;
+        match (was_spilled, tasks.spill().is_some()) {
+            (false, true) => _ = self.spilled.insert((job, queue)),
+            (true, false) => _ = self.spilled.remove(&(job, queue)),
+            _ => {}
+        }
+        result
+    }
+
+    /// Takes a task with this label from any queue, unless an earlier run of it may have left something behind.
+    pub(super) fn take_untried(&mut self, label: &Label) -> Option<Task> {
+        let queues = Vec::from_iter(self.get(label.job)?.queues.keys().copied());
+        queues.into_iter().find_map(|queue| queue.take_untried(self, label))
+    }
+
+    /// Gives back the credit of the queued tasks of a job or scope, and leaves the tasks as scrap. If some of
+    /// `budget` is left, those were all. A job takes one step, and a scope one for each level that it has in memory.
+    pub(super) fn cancel(
+        &mut self,
+        account: AccountId,
+        budget: &mut Budget,
+        ledger: &mut Ledger,
+        deferred: &mut DeferredWork,
+    ) {
+        self.cancel_job(account, ledger, deferred);
+        self.cancel_scope(account, budget, ledger);
+    }
+
+    /// Whether cancellations have left work for [`JobParts::tidy_disk`].
+    pub(super) fn has_untidy_disk(&self, is_moving: impl Fn(ReadyQueue) -> bool) -> bool {
+        self.untidy(is_moving).next().is_some()
+    }
+
+    /// Clears some dead tasks off the disk. The queues go first in `turn`, or one could starve the rest.
+    pub(super) fn tidy_disk(
+        &mut self,
+        is_moving: impl Fn(ReadyQueue) -> bool,
+        turn: u64,
+        budget: &mut Budget,
+        deferred: &mut DeferredWork,
+    ) {
+        let mut untidy = Vec::from_iter(self.untidy(is_moving));
+        let first = turn as usize % untidy.len().max(1);
+        untidy.rotate_left(first);
+        for (job, queue) in untidy {
+            self.change_queue(job, queue, |tasks, members| tasks.tidy(budget, deferred, members));
+        }
+    }
+
+    pub(super) fn pop_scrap(&mut self) -> Option<Waiting> {
+        self.scrap.pop(&mut self.members)
+    }
+
     /// Forgets the parts that this entry has emptied.
     pub(super) fn tidy(&mut self) {
+        self.changed.sort_unstable();
+        self.changed.dedup();
         for job in self.changed.drain(..) {
-            if self.by_job.get(&job).is_some_and(|part| part.is_empty()) {
+            if self.by_job.get_mut(&job).is_some_and(|part| part.tidy()) {
                 self.by_job.remove(&job);
             }
+        }
+    }
+
+    /// A queue that is moving into others is read blob by blob anyway, until it has no live task.
+    fn untidy(
+        &self,
+        is_moving: impl Fn(ReadyQueue) -> bool,
+    ) -> impl Iterator<Item = (JobId, ReadyQueue)> {
+        self.spilled.iter().copied().filter(move |&(job, queue)| {
+            let tasks = self.get(job).and_then(|part| part.queue(queue));
+            tasks.is_some_and(|tasks| tasks.is_untidy() && (tasks.len() == 0 || !is_moving(queue)))
+        })
+    }
+
+    fn cancel_job(&mut self, job: JobId, ledger: &mut Ledger, deferred: &mut DeferredWork) {
+        let Some(part) = self.by_job.get_mut(&job) else { return };
+        for (queue, tasks) in std::mem::take(&mut part.queues) {
+            self.rosters.note(queue, job, tasks.len(), 0);
+            self.queued_bytes -= tasks.levels().bytes();
+            self.spilled.remove(&(job, queue));
+            self.scrap.add_queue(job, queue, tasks.cancel(ledger, deferred));
+        }
+        self.note_change(job);
+    }
+
+    fn cancel_scope(&mut self, scope: ScopeId, budget: &mut Budget, ledger: &mut Ledger) {
+        let has_members = |&(job, queue): &(JobId, ReadyQueue)| {
+            queue.of(self, job).and_then(TaskQueue::spill).is_some_and(|it| it.has_members(scope))
+        };
+        for (job, queue) in Vec::from_iter(self.spilled.iter().copied().filter(has_members)) {
+            self.change_queue(job, queue, |tasks, _| {
+                tasks.spill_mut().map(|it| it.cancel(job, scope, ledger))
+            });
+        }
+        while !budget.is_spent()
+            && let Some((job, queue, rank)) = self.members.pop(scope)
+        {
+            budget.spend(1, 0);
+            let cancel = |tasks: &mut TaskQueue, members: &mut MembersOf| {
+                tasks.cancel_level((job, scope, rank), ledger, members)
+            };
+            self.change_queue(job, queue, cancel).into_iter().for_each(|dead| self.scrap.add(dead));
         }
     }
 

@@ -22,14 +22,14 @@ pub(super) enum Prospect {
 
 impl Bank {
     pub(super) fn feed_large(&mut self) {
-        let mut queues = Vec::from_iter(self.queues.large_mut());
+        let mut queues = Vec::from_iter(self.queues.large());
         // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
         let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
         queues.rotate_left(first);
         for tasks in queues {
-            while let Some(task) = tasks.pop_ready(&self.throttle) {
+            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.throttle) {
                 let Some(worker) = self.identities.soonest_for(&task, &self.standings) else {
-                    tasks.put_back(task);
+                    tasks.put_back(&mut self.parts, task);
                     break;
                 };
                 self.identities.committing(worker).tasks.deliver(task, false);

@@ -313,7 +313,7 @@ fn members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_a
         assert_eq!(tables.map(|table| bank.catalog.contains(table)), [false, true]);
         assert!(bank.cancelled.accounts().is_empty());
         let mut left = Vec::new();
-        while let Some(task) = bank.queues.pop_next_of(id) {
+        while let Some(task) = bank.queues.pop_next_of(&mut bank.parts, id) {
             left.push(<[u8; 8]>::try_from(&*task.payload).unwrap());
             task.discard(&mut bank.ledger);
         }
@@ -360,7 +360,7 @@ fn tasks_that_are_sifted_out_come_into_memory_no_faster_than_they_go_back_to_dis
                 bank.attach(&blobs).unwrap();
             }
         }
-        assert_eq!(bank.queues.len(), 2000 * members);
+        assert_eq!(bank.queues.len(&bank.parts), 2000 * members);
     }
 }
 
@@ -375,7 +375,7 @@ fn readers_beyond_what_a_worker_may_keep_wait_at_the_bank() {
         bank.place_here(place, task);
     }
     let held = bank.identities.live[&worker].tasks.len();
-    assert_eq!((held, bank.queues.len()), (MAX_WAITING, MAX_WAITING));
+    assert_eq!((held, bank.queues.len(&bank.parts)), (MAX_WAITING, MAX_WAITING));
 }
 
 #[test]
@@ -641,7 +641,7 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
             true => story.apply(Command::Fence(story.worker)),
             false => _ = story.commit(Commit { given_up: ids, ..Commit::default() }),
         }
-        assert_eq!((story.bank.catalog.len(), story.bank.queues.len()), (0, 0));
+        assert_eq!((story.bank.catalog.len(), story.bank.queues.len(&story.bank.parts)), (0, 0));
         assert!(story.bank.cancelled.accounts().is_empty());
     }
 }
@@ -945,8 +945,11 @@ fn many_unknown_kinds() -> (Story, JobId, Vec<Kind>) {
     while story.bank.is_behind() {
         story.bank.apply(&[]);
     }
-    assert!(story.bank.queues.all().count() < 100, "every entry visits them all");
-    assert!(story.bank.queues.len() == kinds.len() && story.bank.spilled_tasks() > 10_000);
+    assert!(story.bank.queues.waiting().count() < 100, "every entry visits them all");
+    assert!(
+        story.bank.queues.len(&story.bank.parts) == kinds.len()
+            && story.bank.spilled_tasks() > 10_000
+    );
     (story, share.account(), kinds)
 }
 
@@ -963,7 +966,7 @@ fn tasks_of_many_unknown_kinds_share_a_queue_and_are_still_explained_and_cancell
     while bank.is_behind() {
         bank.apply(&[]);
     }
-    assert_eq!(bank.queues.len(), 1);
+    assert_eq!(bank.queues.len(&bank.parts), 1);
 }
 
 #[test]
@@ -984,5 +987,5 @@ fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_el
     settle(&mut story, Command::Types { bank, types: types(elsewhere) });
     story.bank.directory.route(bank, true, true);
     assert_eq!(story.bank.strays(bank), [((elsewhere.into(), job), (0, 0))]);
-    assert_eq!(story.bank.queues.len(), kinds.len() - 1);
+    assert_eq!(story.bank.queues.len(&story.bank.parts), kinds.len() - 1);
 }

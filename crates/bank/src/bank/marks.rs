@@ -83,7 +83,7 @@ mod tests {
     #[test]
     fn a_continuation_does_not_run_if_a_member_has_given_back_only_its_credit() {
         let mut bank = with_scope(Place::Anywhere);
-        let next = |bank: &mut Bank| bank.queues.iter_mut().find_map(|tasks| tasks.pop_next());
+        let next = |bank: &mut Bank| bank.queues.common().pop_next(&mut bank.parts);
         next(&mut bank).unwrap().discard(&mut bank.ledger);
         assert_eq!(failures(&mut bank), [fault("a scope", Mark(7)).unwrap()]);
         assert!(next(&mut bank).is_none());

@@ -18,8 +18,8 @@ use super::Bank;
 use super::channel::Item;
 use super::identities::Identity;
 use super::queues::{banks_that_run, other_banks, workers};
-use super::ready_queue::ReadyQueue;
 use super::task::Task;
+use super::task_queue::TaskQueue;
 
 /// A status lists no more waits than this, and no more other shapes in each.
 const MAX_LISTED: usize = 100;
@@ -32,7 +32,7 @@ impl Bank {
     pub(super) fn enqueue(&mut self, place: Place, task: Task) {
         let class = task.class();
         if self.queues.hands_out(class) {
-            return self.queues.push(task);
+            return self.queues.push(&mut self.parts, task);
         }
         let banks = banks_that_run(&self.directory, class);
         let choice = match place {
@@ -41,7 +41,7 @@ impl Bank {
         };
         match banks.clone().nth(choice as usize % banks.count().max(1)) {
             Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
-            None => self.queues.push(task),
+            None => self.queues.push(&mut self.parts, task),
         }
     }
 
@@ -56,15 +56,14 @@ impl Bank {
             return self.place_here(Place::Anywhere, task);
         }
         task.since = self.events.now();
-        self.queues.push(task);
+        self.queues.push(&mut self.parts, task);
     }
 
     /// The types and jobs of the strays that could go to bank `to`, each with the rank of its best.
     pub(crate) fn strays(&self, to: BankId) -> Vec<((Class, JobId), (i32, u32))> {
         let queues = self.queues.unmatched().filter(move |(class, _)| self.may_send(*class, to));
         let by_job = queues.flat_map(|(class, tasks)| {
-            let tasks = tasks.in_memory();
-            tasks.jobs().filter_map(move |job| Some(((class, job), tasks.best_of(job)?)))
+            tasks.jobs(&self.parts).filter_map(move |(job, it)| Some(((class, job), it.best()?)))
         });
         by_job.collect()
     }
@@ -77,10 +76,12 @@ impl Bank {
         best: (i32, u32),
         bytes: u32,
     ) -> bool {
-        let has_enough = |tasks: &ReadyQueue| {
-            tasks.is_stocked(job, bytes as usize) && tasks.in_memory().best_of(job) >= Some(best)
+        let has_enough = |tasks: &TaskQueue| {
+            (tasks.levels().task_bytes() >= bytes as usize || tasks.spill().is_some())
+                && tasks.best() >= Some(best)
         };
-        self.queues.can_run(class) && !self.queues.of_class(class).is_some_and(has_enough)
+        let tasks = self.queues.of_class(class).and_then(|queue| queue.of(&self.parts, job));
+        self.queues.can_run(class) && !tasks.is_some_and(has_enough)
     }
 
     /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
@@ -97,7 +98,7 @@ impl Bank {
             let takers = banks_that_run(&self.directory, class).count();
             let mut left = (part / takers).min(bytes as usize).max(1);
             while left > 0
-                && let Some(task) = self.queues.pop_of_class(class, job)
+                && let Some(task) = self.queues.pop_of_class(&mut self.parts, class, job)
             {
                 left = left.saturating_sub(task.memory_size().1);
                 self.channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
@@ -116,17 +117,14 @@ impl Bank {
         let is_unknown = |class| banks_that_run(&self.directory, class).next().is_none();
         let unknown = self.queues.unmatched().filter(move |(class, _)| is_unknown(*class));
         let by_job = unknown.flat_map(move |(class, tasks)| {
-            tasks
-                .in_memory()
-                .jobs()
-                .filter(move |&job| only.is_none_or(|it| it == job))
-                .map(move |job| (job, class, tasks.count(job, None, usize::MAX) as u64))
+            let jobs =
+                tasks.jobs(&self.parts).filter(move |&(job, _)| only.is_none_or(|it| it == job));
+            jobs.map(move |(job, tasks)| (job, class, tasks.len() as u64))
         });
         // Nobody counts the unsorted by type, so one task of each job stands for the rest.
-        let unsorted = self.queues.unsorted().in_memory();
-        let jobs = unsorted.jobs().filter(move |&job| only.is_none_or(|it| it == job));
-        let examples =
-            jobs.filter_map(|job| Some((job, unsorted.example_of(job, |task| task.class())?, 1)));
+        let unsorted = self.queues.unsorted().jobs(&self.parts);
+        let jobs = unsorted.filter(move |&(job, _)| only.is_none_or(|it| it == job));
+        let examples = jobs.filter_map(|(job, tasks)| Some((job, tasks.example(Task::class)?, 1)));
         by_job.chain(examples).take(MAX_LISTED).map(|(job, class, tasks)| {
             let unmatched = self.describe_unmatched(job, class.kind, tasks);
             let need = match (class.size, self.name_of(class.kind)) {
@@ -167,8 +165,7 @@ impl Bank {
     pub(super) fn place_displaced(&mut self) {
         let mut budget = self.budget();
         while !budget.is_spent()
-            && let Some(task) =
-                self.queues.pop_displaced(&self.cancelled, &mut budget, &mut self.deferred)
+            && let Some(task) = self.queues.pop_displaced(&mut self.parts, &mut budget)
         {
             // A spill counts every share too. It must keep up with this, or memory would fill.
             let aim = if task.history.as_ref().is_some_and(|it| it.next.is_some()) {

@@ -77,9 +77,13 @@ impl Bank {
 
     pub(super) fn fail_outgrown(&mut self, class: Class) {
         let tasks = self.queues.of_class(class).filter(|_| self.outgrown().any(|it| it == class));
-        let jobs = Vec::from_iter(tasks.into_iter().flat_map(|it| it.in_memory().jobs()));
+        let jobs = Vec::from_iter(
+            tasks.into_iter().flat_map(|it| it.jobs(&self.parts)).map(|(job, _)| job),
+        );
         for job in jobs.repeat(FAILED_AT_ONCE) {
-            let Some(mut task) = self.queues.pop_of_class(class, job) else { continue };
+            let Some(mut task) = self.queues.pop_of_class(&mut self.parts, class, job) else {
+                continue;
+            };
             let history = task.history.get_or_insert_default();
             let error = format!(
                 "{}. It does not fit even alone on a worker with {} MiB for its tasks, and none has more",

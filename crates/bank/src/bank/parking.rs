@@ -9,8 +9,10 @@ use allback_protocol::status::{JobStatus, Parked};
 use allback_protocol::wait::Need;
 
 use super::Bank;
+use super::holdings::Waiting;
 use super::ready_queue::ReadyQueue;
-use super::task::{History, Task};
+use super::task::History;
+use super::task_queue::TaskQueue;
 
 /// A job's status gives the reasons of at most so many.
 const MAX_LISTED: usize = 100;
@@ -18,7 +20,8 @@ const MAX_LISTED: usize = 100;
 impl Bank {
     /// That of a job whose home this is. Reasons are long, so a list of many jobs does not `list` them.
     pub fn job_status(&self, id: JobId, lists: bool) -> Option<JobStatus> {
-        let parked = self.queues.set_aside.parked_of(id).map(|tasks| Parked {
+        let tasks = self.queues.set_aside.parked_of(id).and_then(|it| it.of(&self.parts, id));
+        let parked = tasks.map(|tasks| Parked {
             tasks: tasks.len() as u64,
             reasons: reasons(tasks, if lists { MAX_LISTED } else { 0 }),
         });
@@ -29,6 +32,7 @@ impl Bank {
     /// Each job that has parked tasks, and what to tell an operator of them.
     pub(crate) fn parked_jobs(&self) -> impl Iterator<Item = (JobId, Need)> {
         self.queues.set_aside.parked().filter_map(|(job, tasks)| {
+            let tasks = tasks.of(&self.parts, job)?;
             let reason = first_line(reasons(tasks, 1).first()?);
             Some((job, Need::Retry { tasks: tasks.len() as u64, reason }))
         })
@@ -39,7 +43,7 @@ impl Bank {
         // A bank with more than this on its way is not searched, and is taken to be busy.
         const QUICK_BYTES: usize = 1 << 20;
         let in_transit = || self.channels.in_transit(|_, _| 0).flat_map(|(_, it)| it.credit_held());
-        let has_some = |tasks: &ReadyQueue| tasks.count(job, None, 1) > 0;
+        let has_some = |tasks: ReadyQueue| tasks.of(&self.parts, job).is_some();
         self.identities.live.values().any(|identity| identity.tasks.sizes().of(job) > 0)
             || self.queues.waiting().chain(self.queues.set_aside.pausing()).any(has_some)
             || self.goals.sizes().of(job) > 0
@@ -65,10 +69,12 @@ impl History {
     }
 }
 
-fn reasons(tasks: &ReadyQueue, most: usize) -> Vec<String> {
-    let reason = |task: &Task| task.history.as_ref().map(|it| it.error.clone()).unwrap_or_default();
-    let mut reasons = Vec::from_iter(tasks.in_memory().loose().take(most).map(reason));
-    for pack in tasks.in_memory().packs() {
+fn reasons(tasks: &TaskQueue, most: usize) -> Vec<String> {
+    let reason =
+        |task: &Waiting| task.history.as_ref().map(|it| it.error.clone()).unwrap_or_default();
+    let piles = || tasks.levels().stacks().map(|stack| stack.tasks());
+    let mut reasons = Vec::from_iter(piles().flat_map(|pile| pile.loose()).take(most).map(reason));
+    for pack in piles().flat_map(|pile| pile.packs()) {
         if reasons.len() >= most {
             break;
         }

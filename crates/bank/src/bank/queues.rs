@@ -10,21 +10,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::kind::TaskTypes;
-use allback_protocol::limits::MIN_BLOB_BYTES;
 use allback_protocol::size::{Class, Sizes};
-use allback_protocol::task::{Kind, Label};
-use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
+use allback_protocol::task::Kind;
+use allback_protocol::{BankId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::cancelled::Cancelled;
-use super::child_batch::ChildBatch;
-use super::deferred::{Budget, DeferredWork};
+use super::deferred::Budget;
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
+use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
-use super::sizes::MemorySize;
-use super::spill::Spill;
 use super::task::Task;
 use super::throttle::Throttle;
 
@@ -56,8 +53,7 @@ pub(crate) struct Queues {
     large: BTreeMap<Class, ReadyQueue>,
     /// Tasks that no worker of any bank can run, and that have found no room in those.
     unsorted: ReadyQueue,
-    /// Tasks that have a better place to wait now, or lie on disk among many that are cancelled. They may be
-    /// millions, and move a part at a time.
+    /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
     displaced: Vec<ReadyQueue>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
@@ -68,6 +64,11 @@ pub(crate) struct Queues {
 }
 
 impl Queues {
+    pub(super) fn new(parts: &mut JobParts) -> Queues {
+        let (common, unsorted) = (ReadyQueue::new(parts), ReadyQueue::new(parts));
+        Queues { common, unsorted, ..Queues::default() }
+    }
+
     pub fn known(&self) -> &TaskTypes {
         &self.known
     }
@@ -110,105 +111,83 @@ impl Queues {
     }
 
     /// Where such tasks wait, if any have.
-    pub(super) fn of_class(&self, class: Class) -> Option<&ReadyQueue> {
+    pub(super) fn of_class(&self, class: Class) -> Option<ReadyQueue> {
         match class.size {
-            Some(_) => self.large.get(&class),
-            None if self.is_common(class.kind) => Some(&self.common),
-            None => self.by_kind.get(&class.kind),
+            Some(_) => self.large.get(&class).copied(),
+            None if self.is_common(class.kind) => Some(self.common),
+            None => self.by_kind.get(&class.kind).copied(),
         }
     }
 
     /// The next task of a job, of a class that is not common.
-    pub(super) fn pop_of_class(&mut self, class: Class, job: JobId) -> Option<Task> {
-        let tasks = match class.size {
-            Some(_) => self.large.get_mut(&class),
-            None => self.by_kind.get_mut(&class.kind),
-        };
-        tasks?.pop_next_of(job)
+    pub(super) fn pop_of_class(
+        &self,
+        parts: &mut JobParts,
+        class: Class,
+        job: JobId,
+    ) -> Option<Task> {
+        self.of_class(class).filter(|&queue| queue != self.common)?.pop_next_of(parts, job)
     }
 
     /// The queues that have one class each.
-    fn by_class(&self) -> impl Iterator<Item = (Class, &ReadyQueue)> {
-        let by_kind = self.by_kind.iter().map(|(&kind, tasks)| (kind.into(), tasks));
-        by_kind.chain(self.large.iter().map(|(&class, tasks)| (class, tasks)))
+    fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
+        let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (kind.into(), tasks));
+        by_kind.chain(self.large.iter().map(|(&class, &tasks)| (class, tasks)))
     }
 
     /// How many tasks wait here, not counting the parked. More workers would not help those.
-    pub fn len(&self) -> usize {
-        self.waiting().chain(self.set_aside.pausing()).map(ReadyQueue::len).sum()
+    pub fn len(&self, parts: &JobParts) -> usize {
+        self.waiting().chain(self.set_aside.pausing()).map(|tasks| tasks.len(parts)).sum()
     }
 
-    /// About how many tasks could be handed out now.
-    pub fn ready(&self, throttle: &Throttle) -> usize {
-        self.runnable().map(|tasks| tasks.ready(throttle)).sum()
+    /// How many tasks could be handed out now.
+    pub fn ready(&self, parts: &JobParts, throttle: &Throttle) -> usize {
+        self.runnable().map(|tasks| tasks.ready(parts, throttle)).sum()
     }
 
-    pub fn common(&self) -> &ReadyQueue {
-        &self.common
+    pub fn common(&self) -> ReadyQueue {
+        self.common
     }
 
     /// The queues whose tasks some worker of this bank can run.
-    pub fn runnable(&self) -> impl Iterator<Item = &ReadyQueue> {
+    pub fn runnable(&self) -> impl Iterator<Item = ReadyQueue> {
         let known = self.by_class().filter(|&(class, _)| self.can_run(class));
-        known.map(|(_, tasks)| tasks).chain([&self.common])
+        known.map(|(_, tasks)| tasks).chain([self.common])
     }
 
     /// The others.
-    pub(super) fn unmatched(&self) -> impl Iterator<Item = (Class, &ReadyQueue)> {
+    pub(super) fn unmatched(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
         self.by_class().filter(|&(class, _)| !self.can_run(class))
     }
 
     /// Those that have no queue of their own kind.
-    pub(super) fn unsorted(&self) -> &ReadyQueue {
-        &self.unsorted
-    }
-
-    /// Every queue, those whose tasks are on their way to another included.
-    pub(super) fn all(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.waiting().chain(self.set_aside.iter())
+    pub(super) fn unsorted(&self) -> ReadyQueue {
+        self.unsorted
     }
 
     /// All but those that are set aside.
-    pub(super) fn waiting(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.by_class()
-            .map(|(_, tasks)| tasks)
-            .chain(&self.displaced)
-            .chain([&self.common, &self.unsorted])
+    pub(super) fn waiting(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.in_place().chain(self.displaced.iter().copied())
     }
 
-    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind
-            .values_mut()
-            .chain(self.large.values_mut())
-            .chain(&mut self.displaced)
-            .chain([&mut self.common, &mut self.unsorted])
-            .chain(self.set_aside.iter_mut())
+    /// All but those that are displaced.
+    pub(super) fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.in_place().chain(self.set_aside.iter())
+    }
+
+    /// Those that are neither.
+    pub(super) fn in_place(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.by_class().map(|(_, tasks)| tasks).chain([self.common, self.unsorted])
     }
 
     /// The queues that small tasks are handed out from, each with its kind unless it is the common one.
-    pub(super) fn by_kind_mut(&mut self) -> impl Iterator<Item = (Option<Kind>, &mut ReadyQueue)> {
-        let by_kind = self.by_kind.iter_mut().map(|(&kind, tasks)| (Some(kind), tasks));
-        by_kind.chain([(None, &mut self.common)])
+    pub(super) fn small(&self) -> impl Iterator<Item = (Option<Kind>, ReadyQueue)> {
+        let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (Some(kind), tasks));
+        by_kind.chain([(None, self.common)])
     }
 
-    pub(super) fn large_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.large.values_mut()
-    }
-
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind
-            .values_mut()
-            .chain(self.large.values_mut())
-            .chain([&mut self.common, &mut self.unsorted])
-            .chain(self.set_aside.iter_mut())
-    }
-
-    /// The same without those that are set aside.
-    pub(super) fn ready_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.by_kind
-            .values_mut()
-            .chain(self.large.values_mut())
-            .chain([&mut self.common, &mut self.unsorted])
+    pub(super) fn large(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.large.values().copied()
     }
 
     pub(super) fn unpark(&mut self, job: JobId) {
@@ -221,35 +200,30 @@ impl Queues {
         self.displaced.splice(..0, self.set_aside.take_due(now_ms));
     }
 
-    pub(super) fn push(&mut self, task: Task) {
+    pub(super) fn push(&mut self, parts: &mut JobParts, task: Task) {
         let class = task.class();
-        let has_room = |queues: usize| {
-            queues < self.known_anywhere.len() + UNKNOWN_KINDS || self.can_run_anywhere(class)
-        };
-        let queue = match class.size {
-            None if self.is_common(class.kind) => &mut self.common,
-            None if has_room(self.by_kind.len()) => self.by_kind.entry(class.kind).or_default(),
-            None => self.by_kind.get_mut(&class.kind).unwrap_or(&mut self.unsorted),
-            Some(_) if has_room(self.large.len()) => self.large.entry(class).or_default(),
-            Some(_) => self.large.get_mut(&class).unwrap_or(&mut self.unsorted),
-        };
-        queue.push(&task.label(), task);
-    }
-
-    /// Adds children of a common kind that all have this label, without unpacking them.
-    pub(super) fn push_children(&mut self, label: &Label, child_batch: ChildBatch) {
-        self.common.push_children(label, child_batch);
+        let queue = self.of_class(class).unwrap_or_else(|| {
+            let queues = if class.size.is_some() { self.large.len() } else { self.by_kind.len() };
+            let has_room = queues < self.known_anywhere.len() + UNKNOWN_KINDS;
+            match class.size {
+                _ if !has_room && !self.can_run_anywhere(class) => self.unsorted,
+                Some(_) => *self.large.entry(class).or_insert(ReadyQueue::new(parts)),
+                None => *self.by_kind.entry(class.kind).or_insert(ReadyQueue::new(parts)),
+            }
+        });
+        queue.push(parts, task);
     }
 
     /// The next task of a job, from whichever queue has one.
-    pub(super) fn pop_next_of(&mut self, job: JobId) -> Option<Task> {
-        self.iter_mut().find_map(|tasks| tasks.pop_next_of(job))
+    pub(super) fn pop_next_of(&self, parts: &mut JobParts, job: JobId) -> Option<Task> {
+        self.staying().find_map(|tasks| tasks.pop_next_of(parts, job))
     }
 
     /// Up to `most` of a job's tasks with a priority `above` that, for a worker that `can_run` them.
     /// Beyond the first, they are no larger than `budget` allows.
     pub(super) fn take_best(
-        &mut self,
+        &self,
+        parts: &mut JobParts,
         job: JobId,
         above: Option<i32>,
         most: usize,
@@ -257,15 +231,15 @@ impl Queues {
         budget: &mut Budget,
     ) -> Vec<Task> {
         let mut taken = Vec::new();
-        for queue in self.ready_mut() {
+        for queue in self.in_place() {
             let wanted = most - taken.len();
-            for _ in 0..queue.count(job, above, wanted).min(wanted) {
+            for _ in 0..queue.of(parts, job).map_or(0, |it| it.count(above, wanted).min(wanted)) {
                 if budget.is_spent() && !taken.is_empty() {
                     return taken;
                 }
-                let task = queue.pop_next_of(job).expect("it was just counted");
+                let Some(task) = queue.pop_next_of(parts, job) else { break };
                 if !can_run(task.kind) || task.is_large() {
-                    queue.push(&task.label(), task);
+                    queue.push(parts, task);
                     break;
                 }
                 budget.spend(0, task.payload.len());
@@ -275,45 +249,30 @@ impl Queues {
         taken
     }
 
-    /// Takes out tasks of the scopes that are cancelled. If some of `budget` is left, those were all.
-    pub(super) fn take_members(
-        &mut self,
-        is_cancelled: impl Fn(ScopeId) -> bool + Copy,
-        budget: &mut Budget,
-    ) -> Vec<Task> {
-        let has_spills = self.spills().next().is_some();
-        let (mut members, mut has_read) = (Vec::new(), false);
-        for tasks in self.iter_mut() {
-            members.extend(tasks.take_of_scopes(is_cancelled, budget.left() - members.len()));
-            if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
-                (members, has_read) = (tasks.take_of_scopes(is_cancelled, budget.left()), true);
-            }
-        }
-        // More may be on disk, or have just come from there in the place of these.
-        let must_look_again = has_read || has_spills && !members.is_empty();
-        budget.spend(if must_look_again { budget.left() } else { members.len() }, 0);
-        members
-    }
-
     /// A worker has joined or gone, or something has changed at another bank.
     pub(super) fn note_change(&mut self) {
         self.is_stale = true;
     }
 
     /// Displaces the tasks that have a better place to wait, now that the workers have changed.
-    pub(super) fn rematch(&mut self, identities: &Identities, directory: &Directory) {
-        self.by_kind.retain(|_, tasks| !tasks.is_empty());
-        self.large.retain(|_, tasks| !tasks.is_empty());
+    pub(super) fn rematch(
+        &mut self,
+        parts: &mut JobParts,
+        identities: &Identities,
+        directory: &Directory,
+    ) {
+        self.by_kind.retain(|_, tasks| !tasks.is_empty(parts));
+        self.large.retain(|_, tasks| !tasks.is_empty(parts));
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
         let is_less_common = self.count_types(identities, directory);
         let is_larger = self.count_sizes(identities, directory);
-        if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty() {
-            self.displaced.push(std::mem::take(&mut self.unsorted));
+        if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty(parts) {
+            self.displaced.push(std::mem::replace(&mut self.unsorted, ReadyQueue::new(parts)));
         }
         if is_less_common {
-            self.displaced.push(std::mem::take(&mut self.common));
+            self.displaced.push(std::mem::replace(&mut self.common, ReadyQueue::new(parts)));
         }
         for (kind, tasks) in std::mem::take(&mut self.by_kind) {
             if self.is_common(kind) {
@@ -328,36 +287,17 @@ impl Queues {
         !self.displaced.is_empty()
     }
 
-    /// Displaces the tasks that lie on disk among `fewest` or more cancelled ones, which then need not be read.
-    pub(super) fn displace_to_sift(&mut self, cancelled: &Cancelled, fewest: usize) {
-        let spills = self.ready_mut().filter_map(|it| it.take_spills_to_sift(cancelled, fewest));
-        let spills = Vec::from_iter(spills);
-        self.displaced.extend(spills);
+    pub(super) fn is_displaced(&self, queue: ReadyQueue) -> bool {
+        self.displaced.contains(&queue)
     }
 
     pub(super) fn pop_displaced(
         &mut self,
-        cancelled: &Cancelled,
+        parts: &mut JobParts,
         budget: &mut Budget,
-        deferred: &mut DeferredWork,
     ) -> Option<Task> {
-        loop {
-            match self.displaced.last_mut()?.pop_to_move(cancelled, budget, deferred) {
-                Some(task) => return Some(task),
-                None if budget.is_spent() => return None,
-                None => _ = self.displaced.pop(),
-            }
-        }
-    }
-
-    pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
-        self.all().flat_map(ReadyQueue::spills)
-    }
-
-    /// What each job's tasks count against the limit on disk.
-    pub fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
-        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.blobs.count() * MIN_BLOB_BYTES);
-        self.spills().map(move |(job, spill)| (job, bytes(spill)))
+        while self.displaced.pop_if(|tasks| tasks.is_empty(parts)).is_some() {}
+        self.displaced.last()?.pop_to_move(parts, budget)
     }
 
     pub fn spill_above(&self) -> Option<usize> {
@@ -369,43 +309,45 @@ impl Queues {
     }
 
     /// Whether [`Queues::spill`] would move tasks to disk.
-    pub(super) fn must_spill(&self, cancelled: &Cancelled) -> bool {
-        self.next_to_spill(cancelled).is_some()
+    pub(super) fn must_spill(&self, parts: &JobParts, cancelled: &Cancelled) -> bool {
+        self.next_to_spill(parts, cancelled).is_some()
     }
 
-    /// Moves one run of tasks to disk, if too many wait in memory.
-    pub(super) fn spill(&mut self, cancelled: &Cancelled, budget: Budget, turn: u64) {
-        match self.next_to_spill(cancelled) {
-            Some((queue, job)) => {
-                self.iter_mut().nth(queue).expect("it was just seen").spill(job, budget)
-            }
-            None => self.iter_mut().for_each(|tasks| tasks.recall_worn(turn)),
+    /// Moves one run of tasks to disk, if too many wait in memory. Or else frees some of the disk that is taken by
+    /// tasks which have been read.
+    pub(super) fn spill(
+        &self,
+        parts: &mut JobParts,
+        cancelled: &Cancelled,
+        budget: Budget,
+        turn: u64,
+    ) {
+        if let Some((job, queue)) = self.next_to_spill(parts, cancelled) {
+            parts.change_queue(job, queue, |tasks, members| tasks.move_to_disk(budget, members));
+        } else if let Some((job, queue)) = parts.spilled_in_turn(turn)
+            && !self.is_displaced(queue)
+        {
+            parts.change_queue(job, queue, |tasks, members| tasks.recall_worn(members));
         }
     }
 
-    /// One of [`Queues::iter_mut`], and the job that has more in it than any has in any.
-    fn next_to_spill(&self, cancelled: &Cancelled) -> Option<(usize, JobId)> {
-        let most = self.spill_above?;
-        let queues = || {
-            self.by_class()
-                .map(|(_, tasks)| tasks)
-                .chain([&self.common, &self.unsorted])
-                .chain(self.set_aside.iter())
-                .enumerate()
-        };
-        if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {
-            return None;
-        }
+    /// The job that has more in one queue than any has in any, and that queue.
+    fn next_to_spill(
+        &self,
+        parts: &JobParts,
+        cancelled: &Cancelled,
+    ) -> Option<(JobId, ReadyQueue)> {
+        let most = self.spill_above.filter(|&most| parts.queued_bytes() > most)?;
         let (mut total, mut largest) = (0, None);
-        for (queue, tasks) in queues() {
-            for (job, bytes) in tasks.sizes().filter(|(job, _)| !cancelled.contains(job)) {
-                total += bytes;
-                if bytes >= most / SMALLEST_PART && tasks.in_memory().count(job, None, 2) >= 2 {
-                    largest = largest.max(Some((bytes, queue, job)));
+        for queue in self.staying() {
+            for (job, tasks) in queue.jobs(parts).filter(|(job, _)| !cancelled.contains(job)) {
+                total += tasks.bytes() + tasks.cleanup_bytes();
+                if tasks.bytes() >= most / SMALLEST_PART && tasks.holdings().len() >= 2 {
+                    largest = largest.max(Some((tasks.bytes(), job, queue)));
                 }
             }
         }
-        largest.filter(|_| total > most).map(|(_, queue, job)| (queue, job))
+        largest.filter(|_| total > most).map(|(_, job, queue)| (job, queue))
     }
 
     /// Says whether any is new.
@@ -469,17 +411,15 @@ pub(super) fn banks_that_run(
 fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
     use allback_protocol::message::Profile;
 
-    let (mut queues, mut identities) = (Queues::default(), Identities::default());
+    let parts = &mut JobParts::default();
+    let (mut queues, mut identities) = (Queues::new(parts), Identities::default());
     let (bank, kinds) = (BankId::FIRST, [Kind(0), Kind(1 << 32)]);
     let mut ledger = allback_credit::Ledger::new(bank, 64);
     for kind in kinds {
-        queues.push(Task::first(
-            ledger.open(),
-            kind,
-            Vec::new(),
-            &[],
-            WorkerId { bank, serial: 0 },
-        ));
+        queues.push(
+            parts,
+            Task::first(ledger.open(), kind, Vec::new(), &[], WorkerId { bank, serial: 0 }),
+        );
     }
     for (serial, known, common) in [(0, 2, 2), (1, 1, 1)] {
         let types = kinds[..known].iter().map(|&kind| (kind, "task")).collect();
@@ -488,11 +428,10 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
             Profile { nonce, host, pid, slots: 1, disk, inbox, types, memory: Default::default() };
         identities.add(WorkerId { bank, serial }, profile, Default::default());
         queues.note_change();
-        queues.rematch(&identities, &Directory::default());
-        let ((cancelled, mut deferred), mut budget) = (Default::default(), Budget::new(usize::MAX));
-        while let Some(task) = queues.pop_displaced(&cancelled, &mut budget, &mut deferred) {
-            queues.push(task);
+        queues.rematch(parts, &identities, &Directory::default());
+        while let Some(task) = queues.pop_displaced(parts, &mut Budget::new(usize::MAX)) {
+            queues.push(parts, task);
         }
-        assert_eq!((queues.common().len(), queues.len()), (common, 2));
+        assert_eq!((queues.common().len(parts), queues.len(parts)), (common, 2));
     }
 }

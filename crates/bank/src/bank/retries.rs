@@ -128,7 +128,7 @@ impl Bank {
             }
             Next::End if self.jobs.get(job).is_some_and(Job::parks) => {
                 (history.next, task.since) = (Some(Next::Pardon), self.events.now());
-                self.queues.set_aside.park(task);
+                self.queues.set_aside.park(&mut self.parts, task);
             }
             Next::End => {
                 let failure = Failure { errors: 0, error: std::mem::take(&mut history.error) };
@@ -143,7 +143,7 @@ impl Bank {
         let failures = history.errors.saturating_add(history.hindered.0);
         let until_ms = history.tries.next_at(failures, weighed, self.clock.now_ms());
         history.next = Some(Next::Try);
-        self.queues.set_aside.pause(task, until_ms);
+        self.queues.set_aside.pause(&mut self.parts, task, until_ms);
     }
 
     /// Sends a task to the best place for its next try.

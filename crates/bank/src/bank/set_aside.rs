@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use allback_protocol::JobId;
 use serde::{Deserialize, Serialize};
 
+use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::task::Task;
 
@@ -19,28 +20,24 @@ pub(crate) struct SetAside {
 }
 
 impl SetAside {
-    pub(super) fn iter(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.pausing.values().chain(self.parked.values())
+    pub(super) fn iter(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.pausing.values().chain(self.parked.values()).copied()
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
-        self.pausing.values_mut().chain(self.parked.values_mut())
+    pub(super) fn pausing(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.pausing.values().copied()
     }
 
-    pub(super) fn pausing(&self) -> impl Iterator<Item = &ReadyQueue> {
-        self.pausing.values()
+    pub(super) fn parked(&self) -> impl Iterator<Item = (JobId, ReadyQueue)> {
+        self.parked.iter().map(|(&job, &tasks)| (job, tasks))
     }
 
-    pub(super) fn parked(&self) -> impl Iterator<Item = (JobId, &ReadyQueue)> {
-        self.parked.iter().map(|(&job, tasks)| (job, tasks))
+    pub(super) fn parked_of(&self, job: JobId) -> Option<ReadyQueue> {
+        self.parked.get(&job).copied()
     }
 
-    pub(super) fn parked_of(&self, job: JobId) -> Option<&ReadyQueue> {
-        self.parked.get(&job)
-    }
-
-    pub(super) fn park(&mut self, task: Task) {
-        self.parked.entry(task.job()).or_default().push(&task.label(), task);
+    pub(super) fn park(&mut self, parts: &mut JobParts, task: Task) {
+        self.parked.entry(task.job()).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
     }
 
     pub(super) fn take_parked(&mut self, job: JobId) -> Option<ReadyQueue> {
@@ -48,12 +45,12 @@ impl SetAside {
     }
 
     /// Forgets the jobs whose parked tasks have all been cancelled.
-    pub(super) fn tidy(&mut self) {
-        self.parked.retain(|_, tasks| !tasks.is_empty() || tasks.spills().next().is_some());
+    pub(super) fn tidy(&mut self, parts: &JobParts) {
+        self.parked.retain(|_, tasks| !tasks.is_empty(parts));
     }
 
-    pub(super) fn pause(&mut self, task: Task, until_ms: u64) {
-        self.pausing.entry(until_ms).or_default().push(&task.label(), task);
+    pub(super) fn pause(&mut self, parts: &mut JobParts, task: Task, until_ms: u64) {
+        self.pausing.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
     }
 
     /// When the next pause ends.

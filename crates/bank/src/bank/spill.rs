@@ -2,21 +2,25 @@
 //!
 //! The runs that are written together are a [blob](Blobs), so the replica decides when its bytes leave
 //! memory, and the state is the same either way. `journal/spill.md` has the reasons.
+//!
+//! A cancellation reads nothing. It leaves [dead](super::holdings) tasks, which are passed over when their turn comes.
+//! If they are many, or keep tables from being freed, the live ones are **sifted** out from among them before that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use allback_credit::Bundle;
+use allback_credit::{Bundle, Ledger};
 use allback_protocol::blob::{Blob, BlobId};
-use allback_protocol::{ScopeId, codec};
+use allback_protocol::limits::FRONTIER_LEVEL_BYTES;
+use allback_protocol::{JobId, ScopeId, codec};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
-use super::cancelled::Cancelled;
 use super::deferred::{Budget, Deferred};
+use super::holdings::{TaskHoldings, Waiting};
+use super::levels::Rank;
 use super::task::Task;
-use super::task_sums::TaskSums;
 
 /// Letting go of a blob may take as long as dropping some hundreds of tasks.
 const BLOBS_PER_ITEM: usize = 16;
@@ -34,8 +38,10 @@ const RUNS_PER_BLOB: u64 = OWN_RUN_PART as u64 + 1;
 const SIFTING_UNITS: usize = 1024;
 const STRETCHES_PER_UNIT: usize = 4;
 
-/// A priority and a depth. Of one job's tasks, that with the highest runs first.
-pub(super) type Rank = (i32, u32);
+/// A spill is sifted if one in so many of its tasks is dead. That moves all the others.
+const SIFTED_PART: usize = 4;
+/// About what one sum of credit takes in memory.
+const SUM_BYTES: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Spill {
@@ -44,15 +50,40 @@ pub(super) struct Spill {
     /// How many blobs there have been.
     written: u64,
     pub(super) blobs: Blobs,
+    /// How many tasks the runs have, dead or alive.
     tasks: usize,
     /// The size of those tasks. The rest of the blobs has been read.
     unread_bytes: u64,
-    /// The credit in the runs of each scope that has its own, and in all other runs. That of the tasks
-    /// which were [sifted out](Spill::sift_best_blob) stays here.
-    sums: BTreeMap<Option<ScopeId>, TaskSums>,
+    holdings: TaskHoldings,
+    tables: BTreeMap<Group, Tables>,
+    /// How many siftings have begun.
+    siftings: u64,
+    /// Whether tasks in mixed runs have died since the last began.
+    has_dead_members: bool,
+    /// The cancelled scopes whose own runs are still here.
+    dead_scopes: BTreeSet<ScopeId>,
 }
 
-/// Tasks in the order in which they should run.
+/// Runs whose shares of tables are added up together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Group {
+    /// Those with members of small scopes, and other tasks, that were written after so many siftings had begun.
+    Mixed(u64),
+    /// Those with no member of any scope.
+    Unscoped,
+    /// Those with nothing but members of this one.
+    Scope(ScopeId),
+}
+
+/// Nobody knows which of a group's shares are those of its dead tasks, until all the others have been read.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Tables {
+    shares: Bundle,
+    /// How many tasks the group has, dead or alive.
+    tasks: usize,
+}
+
+/// Tasks in the order in which they should run. The list of their stretches follows them in their blob.
 #[derive(Debug, Serialize, Deserialize)]
 struct TaskRun {
     blob: BlobId,
@@ -62,10 +93,7 @@ struct TaskRun {
     unread_bytes: u64,
     is_begun: bool,
     lowest_priority: i32,
-    /// The scope whose own run it is.
-    scope: Option<ScopeId>,
-    /// Whether any is in a scope.
-    has_members: bool,
+    group: Group,
 }
 
 /// Tasks that follow each other in a run, and are in the same scope.
@@ -80,8 +108,7 @@ struct Stretch {
 pub(super) struct PortableRun {
     /// Where it began in its blob, which is how the state refers to it.
     pub offset: usize,
-    is_mixed: bool,
-    pub tasks: Vec<Task>,
+    pub tasks: Vec<Waiting>,
 }
 
 /// For each old blob and offset, the blob and the part of it that have the same run now.
@@ -104,89 +131,84 @@ impl PortableRun {
             blob.read_ahead(part.clone());
             let tasks: Result<_, _> = codec::decode_each(&blob.read(part)).collect();
             let tasks = tasks.expect("it was encoded here");
-            PortableRun { offset: run.offset, is_mixed: run.is_mixed(), tasks }
+            PortableRun { offset: run.offset, tasks }
         };
         by_blob.into_iter().map(move |(id, runs)| (id, runs.into_values().map(read).collect()))
     }
 
     /// Adds it to the bytes of a new blob, and says where its tasks are.
     pub fn append_to(&self, bytes: &mut Vec<u8>) -> Range<usize> {
-        append_run(bytes, &self.tasks, self.is_mixed)
-    }
-}
-
-impl TaskRun {
-    /// If so, the list of its stretches follows it in its blob.
-    fn is_mixed(&self) -> bool {
-        self.has_members && self.scope.is_none()
+        append_run(bytes, &self.tasks)
     }
 }
 
 impl Spill {
+    /// How many tasks are alive.
     pub fn len(&self) -> usize {
-        self.tasks
+        self.holdings.len()
     }
 
-    /// It may have some though it has no tasks, after it has been sifted.
-    pub fn has_credit(&self) -> bool {
-        !self.sums.is_empty()
+    /// Whether it has neither tasks, dead or alive, nor credit.
+    pub fn is_used_up(&self) -> bool {
+        self.tables.is_empty()
     }
 
-    pub fn runs(&self) -> usize {
-        self.runs.len()
+    pub fn has_members(&self, scope: ScopeId) -> bool {
+        self.holdings.has_members(scope)
     }
 
-    /// The rank of the task that should run next.
+    /// The memory that it takes to keep track of the tasks.
+    pub fn memory_bytes(&self) -> usize {
+        self.runs.len() * FRONTIER_LEVEL_BYTES
+            + self.bundles().map(Bundle::len).sum::<usize>() * SUM_BYTES
+    }
+
+    /// No task that is alive has a higher rank.
     pub fn best(&self) -> Option<Rank> {
-        self.runs.last_key_value().map(|(&(rank, _), _)| rank)
+        self.runs.last_key_value().map(|(&(rank, _), _)| rank).filter(|_| self.len() > 0)
     }
 
-    /// At least so many tasks have a priority over `above`. It stops counting at `enough`.
-    pub fn count(&self, above: Option<i32>, enough: usize) -> usize {
+    /// At least so many tasks have a priority over `above`, unless some are dead. It stops counting at `enough`.
+    pub fn count(&self, above: i32, enough: usize) -> usize {
         let mut tasks = 0;
         for (&((priority, _), _), run) in self.runs.iter().rev() {
-            if tasks >= enough || Some(priority) <= above {
+            if tasks >= enough || priority <= above {
                 break;
             }
-            tasks += if Some(run.lowest_priority) > above { run.tasks } else { 1 };
+            tasks += if run.lowest_priority > above { run.tasks } else { 1 };
         }
-        tasks
+        tasks.min(self.len())
     }
 
     pub fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.sums.values().flat_map(TaskSums::bundles)
+        self.tables.values().map(|tables| &tables.shares).chain(self.holdings.sums())
     }
 
-    /// Adds a blob. The tasks must be in order, the worst first.
+    /// Adds a blob. There must be some tasks, in order, the worst first.
     pub fn write(&mut self, tasks: Vec<Task>) {
         let (mut bytes, mut runs) = (Vec::new(), Vec::new());
         for (scope, tasks) in divide(tasks) {
             let (best, lowest_priority) = (tasks[tasks.len() - 1].rank(), tasks[0].priority);
-            let members = tasks.iter().filter(|task| task.is_scoped).count();
-            let (offset, count) = (bytes.len(), tasks.len());
-            let sums = self.sums.entry(scope).or_default();
-            let is_mixed = members > 0 && scope.is_none();
-            let unread_bytes = append_run(&mut bytes, tasks.iter().rev(), is_mixed).len() as u64;
-            tasks.into_iter().rev().for_each(|task| sums.add(task));
+            let group = match scope {
+                Some(scope) => Group::Scope(scope),
+                None if tasks.iter().any(|task| task.is_scoped) => Group::Mixed(self.siftings),
+                None => Group::Unscoped,
+            };
+            let waiting = Vec::from_iter(tasks.into_iter().map(|task| self.holdings.admit(task)));
+            let (part, tasks) = (append_run(&mut bytes, waiting.iter().rev()), waiting.len());
+            let (offset, unread_bytes) = (part.start, part.len() as u64);
+            let tables = self.tables.entry(group).or_default();
+            waiting.into_iter().flat_map(|task| task.tables).for_each(|it| tables.shares.add(it));
+            tables.tasks += tasks;
             (self.tasks, self.unread_bytes) =
-                (self.tasks + count, self.unread_bytes + unread_bytes);
+                (self.tasks + tasks, self.unread_bytes + unread_bytes);
+            let is_begun = false;
             runs.push(move |blob| {
-                let (tasks, has_members, is_begun) = (count, members > 0, false);
-                let run = TaskRun {
-                    blob,
-                    offset,
-                    tasks,
-                    unread_bytes,
-                    is_begun,
-                    lowest_priority,
-                    scope,
-                    has_members,
-                };
-                (best, run)
+                (
+                    best,
+                    TaskRun { blob, offset, tasks, unread_bytes, is_begun, lowest_priority, group },
+                )
             });
-        }
-        if runs.is_empty() {
-            return;
         }
         bytes.shrink_to_fit();
         let blob = self.blobs.add(bytes);
@@ -218,46 +240,15 @@ impl Spill {
             let rival = self.best();
             self.read(serial, run, &mut take, |task| {
                 let is_due = Some(task.rank()) >= rival && !budget.is_spent();
-                budget.spend(is_due.into(), if is_due { task.memory_size().1 } else { 0 });
+                budget.spend(is_due.into(), if is_due { task.bytes() } else { 0 });
                 is_due
             });
         }
     }
 
-    /// Gives `take` the blob that has the best task, but passes over the members of small scopes that are cancelled.
-    ///
-    /// Their shares of jobs and tables are known only once all other tasks have been taken out of the sums.
-    /// So this is for a spill that is being emptied, and is [ended](Spill::into_deferred) after its last blob.
-    pub fn sift_best_blob(
-        &mut self,
-        cancelled: &Cancelled,
-        budget: &mut Budget,
-        mut take: impl FnMut(Task),
-    ) {
-        let best = self.runs.last_key_value().map(|(&(_, serial), _)| serial);
-        for (serial, run) in self.take_runs_beside(best) {
-            if run.is_mixed() {
-                self.sift(run, cancelled, budget, &mut take);
-            } else {
-                self.read(serial, run, &mut take, |_| true);
-            }
-        }
-    }
-
-    /// How many of the tasks that share their runs with those of other scopes are in cancelled ones.
-    pub fn cancelled_members(&self, cancelled: &Cancelled) -> usize {
-        self.sums.get(&None).map_or(0, |it| it.members_of(cancelled.accounts()))
-    }
-
-    /// Whether any task that shares its run with those of other scopes is in one of `scopes`.
-    pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
-        self.sums.get(&None).is_some_and(|it| it.has_members_of(scopes))
-    }
-
-    /// Gives `take` all of the oldest blob that has such members of any scope.
-    pub fn read_members(&mut self, take: impl FnMut(Task)) {
-        let mixed = self.runs.iter().filter(|(_, run)| run.is_mixed());
-        self.read_whole(mixed.map(|(&(_, serial), _)| serial).min(), take);
+    /// Gives `take` the tasks of the blob that has the best.
+    pub fn sift_best_blob(&mut self, budget: &mut Budget, take: impl FnMut(Task)) {
+        self.sift_blob(self.runs.last_key_value().map(|(&(_, serial), _)| serial), budget, take);
     }
 
     /// If most of the blobs has been read, gives `take` what is left of the one that wastes most.
@@ -271,83 +262,124 @@ impl Spill {
                 *waste.entry(serial / RUNS_PER_BLOB).or_insert_with(size) -= run.unread_bytes;
             }
             let most_worn = waste.into_iter().max_by_key(|&(blob, waste)| (waste, blob));
-            self.read_whole(most_worn.map(|(blob, _)| blob * RUNS_PER_BLOB), take);
+            let serial = most_worn.map(|(blob, _)| blob * RUNS_PER_BLOB);
+            self.sift_blob(serial, &mut Budget::new(usize::MAX), take);
         }
     }
 
-    /// Ends tasks that will not run.
-    pub fn into_deferred(self) -> Vec<Deferred> {
-        end(self.sums.into_values(), &self.blobs.all())
+    /// Gives back the credit that the members of a cancelled scope have of that, and of their job.
+    pub fn cancel(&mut self, job: JobId, scope: ScopeId, ledger: &mut Ledger) {
+        let members = self.holdings.cancel(job, scope, usize::MAX, ledger);
+        let in_own_runs = self.tables.get(&Group::Scope(scope)).map_or(0, |group| group.tasks);
+        self.has_dead_members |= members > in_own_runs;
+        self.dead_scopes.extend((in_own_runs > 0).then_some(scope));
     }
 
-    /// The same for the runs that have nothing but members of `scopes`.
-    pub fn drop_runs_of(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<Deferred> {
-        let is_over = |_: &_, it: &mut TaskSums| it.are_all_members_of(&scopes);
-        let over: BTreeMap<_, _> = self.sums.extract_if(.., is_over).collect();
-        if over.is_empty() {
-            return Vec::new();
+    /// Ends all tasks, and says what is left to do for them.
+    pub fn end(self, ledger: &mut Ledger) -> Vec<Deferred> {
+        let left = end(self.tables.into_values(), &self.blobs.all());
+        self.holdings.abandon(ledger).into_iter().chain(left).collect()
+    }
+
+    /// Whether [`Spill::tidy`] has anything to do.
+    pub fn is_untidy(&self) -> bool {
+        self.len() == 0
+            || !self.dead_scopes.is_empty()
+            || self.sifted().is_some()
+            || self.must_sift()
+    }
+
+    /// Takes one step to be rid of dead tasks. Gives `take` any live ones that it reads, and says what is left to do.
+    pub fn tidy(&mut self, budget: &mut Budget, take: impl FnMut(Task)) -> Vec<Deferred> {
+        if self.len() == 0 {
+            let Spill { tables, blobs, .. } = std::mem::take(self);
+            return end(tables.into_values(), &blobs.all());
         }
+        if !self.dead_scopes.is_empty() {
+            let dead = std::mem::take(&mut self.dead_scopes).into_iter();
+            let dead = dead.filter(|&scope| !self.has_members(scope)).map(Group::Scope).collect();
+            return self.drop_groups(&dead);
+        }
+        if self.sifted().is_none() && self.must_sift() {
+            (self.siftings, self.has_dead_members) = (self.siftings + 1, false);
+        }
+        let Some(group) = self.sifted() else { return Vec::new() };
+        match self.runs.iter().rfind(|(_, run)| run.group == group) {
+            Some((&(_, serial), _)) => self.sift_blob(Some(serial), budget, take),
+            None => return self.drop_groups(&[group].into()),
+        }
+        Vec::new()
+    }
+
+    /// The group that is being sifted. Nothing is added to it any more.
+    fn sifted(&self) -> Option<Group> {
+        self.tables.keys().next().copied().filter(|&group| group < Group::Mixed(self.siftings))
+    }
+
+    fn must_sift(&self) -> bool {
+        let mixed = self.tables.get(&Group::Mixed(self.siftings)).filter(|_| self.has_dead_members);
+        let are_many = self.tasks.saturating_sub(self.len()) * SIFTED_PART >= self.tasks;
+        mixed.is_some_and(|tables| are_many || !tables.shares.is_empty())
+    }
+
+    /// Drops groups that have no live task, unread.
+    fn drop_groups(&mut self, groups: &BTreeSet<Group>) -> Vec<Deferred> {
         let mut blobs = Vec::new();
-        for (_, run) in self.runs.extract_if(.., |_, run| over.contains_key(&run.scope)) {
+        for (_, run) in self.runs.extract_if(.., |_, run| groups.contains(&run.group)) {
             self.tasks -= run.tasks;
             self.unread_bytes -= run.unread_bytes;
             blobs.extend(self.blobs.remove(run.blob));
         }
-        end(over.into_values(), &blobs)
+        end(groups.iter().filter_map(|group| self.tables.remove(group)), &blobs)
     }
 
     /// Reads the run with this number, and the others in its blob.
-    fn read_whole(&mut self, serial: Option<u64>, mut take: impl FnMut(Task)) {
-        for (serial, run) in self.take_runs_beside(serial) {
-            self.read(serial, run, &mut take, |_| true);
+    fn sift_blob(&mut self, serial: Option<u64>, budget: &mut Budget, mut take: impl FnMut(Task)) {
+        budget.spend(SIFTING_UNITS, 0);
+        let Some(blob) = serial.map(|serial| serial / RUNS_PER_BLOB) else { return };
+        let runs = self.runs.extract_if(.., |&(_, serial), _| serial / RUNS_PER_BLOB == blob);
+        for (_, run) in Vec::from_iter(runs) {
+            self.sift(run, budget, &mut take);
         }
     }
 
-    /// Takes out the run with this number, and the others in its blob.
-    fn take_runs_beside(&mut self, serial: Option<u64>) -> Vec<(u64, TaskRun)> {
-        let Some(blob) = serial.map(|serial| serial / RUNS_PER_BLOB) else { return Vec::new() };
-        let runs = self.runs.extract_if(.., |&(_, serial), _| serial / RUNS_PER_BLOB == blob);
-        runs.map(|((_, serial), run)| (serial, run)).collect()
-    }
-
-    /// Reads those stretches of a mixed run that are not in cancelled scopes.
-    fn sift(
-        &mut self,
-        run: TaskRun,
-        cancelled: &Cancelled,
-        budget: &mut Budget,
-        mut take: impl FnMut(Task),
-    ) {
+    /// Reads those stretches of a run that are alive.
+    fn sift(&mut self, run: TaskRun, budget: &mut Budget, mut take: impl FnMut(Task)) {
         let (blob, mut end) =
             (self.blobs.consult(run.blob), run.offset + run.unread_bytes as usize);
         blob.read_ahead(end..end + 2 * STRIDE_BYTES);
         let (stretches, _): (Vec<Stretch>, _) = blob.decode_at(end);
-        budget.spend(SIFTING_UNITS + stretches.len() / STRETCHES_PER_UNIT, 0);
-        let mut wanted = Vec::new();
+        budget.spend(stretches.len() / STRETCHES_PER_UNIT, 0);
+        let mut wanted = Vec::<Range<usize>>::new();
         // From the end, since the beginning may have been read already.
         for Stretch { scope, bytes } in stretches.into_iter().rev() {
             let start = run.offset.max(end.saturating_sub(bytes));
-            if start < end && !scope.is_some_and(|scope| cancelled.contains(&scope)) {
-                wanted.push(start..end);
+            if start < end && scope.is_none_or(|scope| self.holdings.has_members(scope)) {
+                let next = wanted.pop_if(|next| next.start == end);
+                wanted.push(start..next.map_or(end, |next| next.end));
             }
             end = start;
         }
         if let Some((last, first)) = wanted.first().zip(wanted.last()) {
             blob.read_ahead(first.start..last.end);
         }
-        let sums = self.sums.get_mut(&run.scope).expect("every run has been added up");
+        let tables = self.tables.get_mut(&run.group).expect("every run has been added up");
         for part in wanted {
             for task in codec::decode_each(&blob.read(part)) {
-                let task = task.expect("it was encoded here");
-                sums.remove(&task);
-                take(task);
+                let task = self.holdings.release(task.expect("it was encoded here"));
+                task.inspect(|task| tables.remove(task)).map(&mut take);
             }
         }
-        if sums.is_empty() {
-            self.sums.remove(&run.scope);
-        }
+        tables.tasks -= run.tasks;
         self.tasks -= run.tasks;
         self.unread_bytes -= run.unread_bytes;
+        self.end_run(&run);
+    }
+
+    fn end_run(&mut self, run: &TaskRun) {
+        if self.tables.get(&run.group).is_some_and(|it| it.tasks == 0 && it.shares.is_empty()) {
+            self.tables.remove(&run.group);
+        }
         self.blobs.remove(run.blob);
     }
 
@@ -357,21 +389,21 @@ impl Spill {
         serial: u64,
         mut run: TaskRun,
         mut take: impl FnMut(Task),
-        mut is_due: impl FnMut(&Task) -> bool,
+        mut is_due: impl FnMut(&Waiting) -> bool,
     ) {
         let blob = self.blobs.consult(run.blob);
         if !std::mem::replace(&mut run.is_begun, true) {
             blob.read_ahead(run.offset..run.offset + 2 * STRIDE_BYTES);
         }
-        let sums = self.sums.get_mut(&run.scope).expect("every run has been added up");
+        let tables = self.tables.get_mut(&run.group).expect("every run has been added up");
         while run.tasks > 0 {
-            let (task, len): (Task, _) = blob.decode_at(run.offset);
+            let (task, len): (Waiting, _) = blob.decode_at(run.offset);
             if !is_due(&task) {
                 // This one was only a copy.
                 self.runs.insert((task.rank(), serial), run);
                 return;
             }
-            sums.remove(&task);
+            tables.tasks -= 1;
             run.unread_bytes -= len as u64;
             if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
                 let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
@@ -379,35 +411,36 @@ impl Spill {
             }
             (run.offset, run.tasks) = (run.offset + len, run.tasks - 1);
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
-            take(task);
+            self.holdings.release(task).inspect(|task| tables.remove(task)).map(&mut take);
         }
-        if sums.is_empty() {
-            self.sums.remove(&run.scope);
-        }
-        self.blobs.remove(run.blob);
+        self.end_run(&run);
     }
 }
 
-/// Encodes a run, and says where its tasks are. Its stretches follow them if it `is_mixed`.
+impl Tables {
+    /// Takes out the shares of a task that has just been decoded.
+    fn remove(&mut self, task: &Task) {
+        task.tables[task.is_scoped.into()..].iter().for_each(|share| self.shares.remove(share));
+    }
+}
+
+/// Encodes a run and then its stretches, and says where its tasks are.
 fn append_run<'a>(
     bytes: &mut Vec<u8>,
-    tasks: impl IntoIterator<Item = &'a Task>,
-    is_mixed: bool,
+    tasks: impl IntoIterator<Item = &'a Waiting>,
 ) -> Range<usize> {
     let (offset, mut stretches) = (bytes.len(), Vec::<Stretch>::new());
     for task in tasks {
         let start = bytes.len();
         codec::append(bytes, task);
-        let (scope, len) = (task.scope(), bytes.len() - start);
+        let (scope, len) = (task.job.scope, bytes.len() - start);
         match stretches.last_mut().filter(|last| last.scope == scope) {
             Some(last) => last.bytes += len,
             None => stretches.push(Stretch { scope, bytes: len }),
         }
     }
     let part = offset..bytes.len();
-    if is_mixed {
-        codec::append(bytes, &stretches);
-    }
+    codec::append(bytes, &stretches);
     part
 }
 
@@ -424,7 +457,7 @@ fn divide(tasks: Vec<Task>) -> BTreeMap<Option<ScopeId>, Vec<Task>> {
 }
 
 /// What is left to do for tasks that are dropped unread, and for the blobs that had nothing else.
-fn end(sums: impl Iterator<Item = TaskSums>, blobs: &[Blob]) -> Vec<Deferred> {
+fn end(tables: impl Iterator<Item = Tables>, blobs: &[Blob]) -> Vec<Deferred> {
     let unmap = blobs.chunks(BLOBS_PER_ITEM).map(|some| Deferred::Unmap(some.to_vec()));
-    sums.flat_map(TaskSums::abandon).chain(unmap).collect()
+    tables.map(|it| Deferred::Spend(it.shares)).chain(unmap).collect()
 }

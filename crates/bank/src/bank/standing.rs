@@ -166,18 +166,18 @@ impl Bank {
             return;
         }
         for identity in self.identities.live.values_mut().filter(|it| it.standing.is_doubted()) {
-            for (kind, tasks) in self.queues.by_kind_mut() {
+            for (kind, tasks) in self.queues.small() {
                 let mut passed_over = Vec::new();
                 while kind.is_none_or(|kind| identity.profile.types.contains(kind))
                     && identity.load().tasks < limit(identity)
                     && passed_over.len() < MAX_PASSED_OVER
-                    && let Some(task) = tasks.pop_ready(&self.throttle)
+                    && let Some(task) = tasks.pop_ready(&mut self.parts, &self.throttle)
                 {
                     let takes = identity.takes(&task);
                     identity.standing.passed_over_ms = (!takes).then_some(self.clock.now_ms());
                     if takes { identity.tasks.deliver(task, false) } else { passed_over.push(task) }
                 }
-                passed_over.into_iter().rev().for_each(|task| tasks.push(&task.label(), task));
+                passed_over.into_iter().rev().for_each(|task| tasks.push(&mut self.parts, task));
             }
         }
     }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
+use super::holdings::Waiting;
 use super::retries::{Next, Replacement};
 use super::sizes::{CLEANUPS, MemorySize};
 
@@ -31,11 +32,13 @@ const OFTEN_ERRED: u32 = 12;
 /// About the memory that the history of a task takes once it has erred, without the error.
 const HISTORY_BYTES: usize = 384;
 
-/// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
+/// An accepted task. It has credit until the commit that finishes it: a rerun needs that.
+///
+/// While it waits, some of that credit is in [holdings](super::holdings), and `J` only names the job.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Task {
+pub(crate) struct Task<J = Share> {
     /// A task's hold on its job is a reference like those to its tables.
-    pub job: Share,
+    pub job: J,
     /// So is its hold on its scope, which comes first here if it `is_scoped`.
     pub tables: SmallVec<[Share; 2]>,
     pub is_scoped: bool,
@@ -123,6 +126,106 @@ pub(crate) struct History {
 /// A task, and where it would like to run.
 pub(crate) type Placed = (Place, Task);
 
+impl<J> Task<J> {
+    /// Swaps what stands for its job.
+    pub(super) fn with_job<K>(self, job: K) -> (Task<K>, J) {
+        let Task { tables, is_scoped, kind, depth, priority, family, mark, born, .. } = self;
+        let Task { job: old, keyed, is_reader, since, payload, history, .. } = self;
+        let task = Task {
+            job,
+            tables,
+            is_scoped,
+            kind,
+            depth,
+            priority,
+            family,
+            mark,
+            born,
+            keyed,
+            is_reader,
+            since,
+            payload,
+            history,
+        };
+        (task, old)
+    }
+
+    pub fn scope(&self) -> Option<ScopeId> {
+        self.is_scoped.then(|| self.tables[0].account())
+    }
+
+    /// Takes it out of its scope.
+    pub fn leave_scope(&mut self) -> Option<Share> {
+        std::mem::take(&mut self.is_scoped).then(|| self.tables.remove(0))
+    }
+
+    /// Its priority and depth, by which it waits.
+    pub fn rank(&self) -> (i32, u32) {
+        (self.priority, self.depth)
+    }
+
+    pub fn is_cleanup(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_cleanup)
+    }
+
+    /// Whether it must run alone.
+    fn is_suspect(&self) -> bool {
+        self.history
+            .as_ref()
+            .is_some_and(|it| it.crashes > 0 || it.crashes_beside >= SUSPECT_CRASHES_BESIDE)
+    }
+
+    /// What it needs of its worker.
+    pub fn needs(&self) -> Needs {
+        let needs = self.history.as_ref().map_or_else(Needs::default, |it| it.needs);
+        Needs { is_suspect: self.is_suspect(), ..needs }
+    }
+
+    /// Whether it needs more than any one slot.
+    pub fn is_large(&self) -> bool {
+        self.history.is_some() && self.needs().is_large()
+    }
+
+    pub fn class(&self) -> Class {
+        Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
+    }
+
+    /// How many of its runs were stopped through no fault of its own.
+    pub fn hindered(&self) -> u32 {
+        self.history.as_ref().map_or(0, |history| history.hindered.0)
+    }
+
+    /// What people should know of it, if it keeps failing.
+    pub fn trouble(&self) -> Option<Need> {
+        let History { errors, error, hindered: (runs, reason), .. } = self.history.as_deref()?;
+        if *errors >= OFTEN_ERRED {
+            return Some(Need::Success { errors: *errors, reason: first_line(error) });
+        }
+        (*runs >= OFTEN_HINDERED.into())
+            .then(|| Need::Unhindered { runs: *runs, reason: reason.clone() })
+    }
+
+    /// What people should know of it, if it is a task of `job` that many fenced workers have held.
+    pub fn suspect_in(&self, job: JobId) -> Option<Suspect> {
+        let fences = self.history.as_ref()?.fences;
+        (fences >= SUSPECT_FENCES).then_some(Suspect { fences, depth: self.depth, job })
+    }
+
+    /// What it would count for in memory with so many `shares` beside that of its job.
+    pub(super) fn bytes_with(&self, shares: usize) -> usize {
+        let erred = self.history.as_ref().filter(|it| !it.error.is_empty());
+        let history = erred.map_or(0, |it| HISTORY_BYTES + it.error.len());
+        FRONTIER_TASK_BYTES + FRONTIER_SHARE_BYTES * shares + self.payload.len() + history
+    }
+}
+
+impl Waiting {
+    /// What it counts against the limit on a bank's frontier: the same as when it does not wait.
+    pub fn bytes(&self) -> usize {
+        self.bytes_with(self.tables.len() + usize::from(self.job.scope.is_some()))
+    }
+}
+
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
@@ -184,32 +287,19 @@ impl Task {
         self.job.account()
     }
 
-    /// Its priority and depth, by which it waits.
-    pub fn rank(&self) -> (i32, u32) {
-        (self.priority, self.depth)
-    }
-
     /// What it counts against the limit on a bank's frontier.
     pub fn memory_size(&self) -> MemorySize {
-        let shares = FRONTIER_SHARE_BYTES * self.tables.len();
         let job = if self.is_cleanup() { CLEANUPS } else { self.job() };
-        let erred = self.history.as_ref().filter(|it| !it.error.is_empty());
-        let history = erred.map_or(0, |it| HISTORY_BYTES + it.error.len());
-        (job, FRONTIER_TASK_BYTES + shares + self.payload.len() + history)
+        (job, self.bytes_with(self.tables.len()))
     }
 
-    pub fn scope(&self) -> Option<ScopeId> {
-        self.is_scoped.then(|| self.tables[0].account())
+    pub fn suspect(&self) -> Option<Suspect> {
+        self.suspect_in(self.job())
     }
 
     /// Its share of its scope.
     pub fn scope_mut(&mut self) -> Option<&mut Share> {
         self.tables.first_mut().filter(|_| self.is_scoped)
-    }
-
-    /// Takes it out of its scope.
-    pub fn leave_scope(&mut self) -> Option<Share> {
-        std::mem::take(&mut self.is_scoped).then(|| self.tables.remove(0))
     }
 
     /// Puts it in a scope, and gives its share of the one that it was in.
@@ -218,52 +308,6 @@ impl Task {
         self.tables.insert(0, scope);
         self.is_scoped = true;
         left
-    }
-
-    pub fn is_cleanup(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| history.is_cleanup)
-    }
-
-    /// Whether it must run alone.
-    fn is_suspect(&self) -> bool {
-        self.history
-            .as_ref()
-            .is_some_and(|it| it.crashes > 0 || it.crashes_beside >= SUSPECT_CRASHES_BESIDE)
-    }
-
-    /// What it needs of its worker.
-    pub fn needs(&self) -> Needs {
-        let needs = self.history.as_ref().map_or_else(Needs::default, |it| it.needs);
-        Needs { is_suspect: self.is_suspect(), ..needs }
-    }
-
-    /// Whether it needs more than any one slot.
-    pub fn is_large(&self) -> bool {
-        self.history.is_some() && self.needs().is_large()
-    }
-
-    pub fn class(&self) -> Class {
-        Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
-    }
-
-    pub fn suspect(&self) -> Option<Suspect> {
-        let fences = self.history.as_ref()?.fences;
-        (fences >= SUSPECT_FENCES).then(|| Suspect { fences, depth: self.depth, job: self.job() })
-    }
-
-    /// How many of its runs were stopped through no fault of its own.
-    pub fn hindered(&self) -> u32 {
-        self.history.as_ref().map_or(0, |history| history.hindered.0)
-    }
-
-    /// What people should know of it, if it keeps failing.
-    pub fn trouble(&self) -> Option<Need> {
-        let History { errors, error, hindered: (runs, reason), .. } = self.history.as_deref()?;
-        if *errors >= OFTEN_ERRED {
-            return Some(Need::Success { errors: *errors, reason: first_line(error) });
-        }
-        (*runs >= OFTEN_HINDERED.into())
-            .then(|| Need::Unhindered { runs: *runs, reason: reason.clone() })
     }
 
     /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to

@@ -12,14 +12,16 @@ impl Bank {
     /// For each job that has such tasks here, one of the worst.
     pub(crate) fn troubles(&self) -> BTreeMap<JobId, Need> {
         let mut worst = BTreeMap::new();
-        let mut consider = |task: &Task| {
-            let need = task.trouble().max(worst.remove(&task.job()));
-            worst.extend(need.map(|need| (task.job(), need)));
+        let mut consider = |job, need: Option<Need>| {
+            let need = need.max(worst.remove(&job));
+            worst.extend(need.map(|need| (job, need)));
         };
-        self.identities.live.values().flat_map(|it| it.tasks.troubled()).for_each(&mut consider);
+        for task in self.identities.live.values().flat_map(|it| it.tasks.troubled()) {
+            consider(task.job(), task.trouble());
+        }
         // They may be millions, so one stands for all of its job in each queue.
-        for tasks in self.queues.set_aside.pausing().map(|tasks| tasks.in_memory()) {
-            tasks.jobs().for_each(|job| _ = tasks.example_of(job, &mut consider));
+        for (job, tasks) in self.queues.set_aside.pausing().flat_map(|it| it.jobs(&self.parts)) {
+            consider(job, tasks.example(Task::trouble).flatten());
         }
         worst
     }

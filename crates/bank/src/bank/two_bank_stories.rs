@@ -186,7 +186,7 @@ fn a_restored_replica_opens_the_same_accounts_as_one_that_was_not() {
     let mut restored: Bank = codec::decode(&codec::encode(&first)).unwrap();
     let [kept, restored] = [&mut first, &mut restored].map(|replica| {
         replica.apply(&waits);
-        (replica.queues.len(), submit(replica, "next"))
+        (replica.queues.len(&replica.parts), submit(replica, "next"))
     });
     assert_eq!(kept, restored, "(goals in the queue, the id of the next job)");
 }
@@ -392,7 +392,7 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
     }
     second.place(Place::Wait(GoalKey::of(b"goal"), Role::Plain, 1), member);
     let mut hops = 0;
-    while first.queues.len() == 0 {
+    while first.queues.len(&first.parts) == 0 {
         hop(&mut second, &mut first);
         hop(&mut first, &mut second);
         hops += 2;
@@ -449,7 +449,10 @@ fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
 
     apply(&mut second, Command::Fence(worker));
     hop(&mut second, &mut first);
-    assert_eq!((first.queues.len(), second.queues.len(), second.catalog.len()), (0, 0, 0));
+    assert_eq!(
+        (first.queues.len(&first.parts), second.queues.len(&second.parts), second.catalog.len()),
+        (0, 0, 0)
+    );
 }
 
 #[test]
@@ -529,13 +532,15 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     while first.is_behind() {
         first.apply(&[]);
     }
-    assert_eq!((first.queues.len(), first.unmatched(None).count()), (10_000, 0));
+    assert_eq!((first.queues.len(&first.parts), first.unmatched(None).count()), (10_000, 0));
 
     assert!(first.strays(second.id) == [(strays, (0, 0))]);
     assert!(second.is_short_of(strays, (0, 0), STOCK));
     apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: STOCK });
     second.apply(&batch(&mut first, &second));
-    assert!(second.queues.len() < 100 && !second.is_short_of(strays, (0, 0), STOCK / 2));
+    assert!(
+        second.queues.len(&second.parts) < 100 && !second.is_short_of(strays, (0, 0), STOCK / 2)
+    );
 
     // One that is better than all of those does not wait for them.
     let task = Task::first(first.ledger.split(&mut share), KIND, Vec::new(), &[], born);
@@ -601,7 +606,7 @@ fn results_that_come_after_a_cancellation_are_kept_only_if_they_fit() {
         commit(&mut second, Commit { finished: vec![parent], reports, ..Commit::default() });
         talk(&mut first, &mut second);
 
-        let got = first.queues.pop_next_of(job).map(|task| {
+        let got = first.queues.pop_next_of(&mut first.parts, job).map(|task| {
             let told: Continuation = codec::decode(&task.payload).unwrap();
             assert!(told.closing.was_cancelled);
             assert_eq!(told.results.iter().filter(|it| it.payload[0] == 1).count(), own);
@@ -789,7 +794,7 @@ fn results_that_are_too_large_fail_the_job_unless_they_have_overtaken_a_cancella
             commit(&mut second, Commit { finished, reports, ..Commit::default() });
         }
         // The goals end at the first bank, which hears nothing from the second meanwhile.
-        while let Some(mut goal) = first.queues.pop_next_of(job) {
+        while let Some(mut goal) = first.queues.pop_next_of(&mut first.parts, job) {
             let part = TaskReport::empty(goal.leave_scope().unwrap());
             first.send_home(TaskReport { outputs: vec![output.clone()], ..part });
             goal.discard(&mut first.ledger);

@@ -6,14 +6,11 @@ use std::collections::BTreeMap;
 
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
-use allback_protocol::queue::Queue;
 use allback_protocol::summary::{JobSummary, MAX_JOBS, QueueSummary};
 use allback_protocol::{JobId, WorkerId};
 use allback_sched::mixing::{self, Offer};
 use allback_sched::tuning::JOBS_PER_LOOK;
 use fastrand::Rng;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::ServerState;
 use super::leader::Leader;
@@ -85,7 +82,11 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     for stock in bank
         .queues
         .runnable()
-        .flat_map(|queue| stocks_of_ready_queue(queue.in_memory(), random))
+        .flat_map(|queue| {
+            let jobs =
+                queue.jobs(&bank.parts).filter_map(|(job, it)| Some((job, it.len(), it.best()?.0)));
+            stocks_of_ready_queue(jobs.collect(), random)
+        })
         .filter(|stock| !bank.throttle.holds(stock.job))
     {
         offers.entry(stock.job).or_default().push(Offer { from: None, stock });
@@ -101,47 +102,30 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
 }
 
 /// A worker soon runs its own few good tasks. The ready queue does not, so it is judged by its best.
-fn stocks_of_ready_queue(
-    ready_queue: &Queue<impl Serialize + DeserializeOwned>,
-    random: &mut Rng,
-) -> Vec<JobSummary> {
+/// It has so many tasks of each of these `jobs`, and the best has this priority.
+fn stocks_of_ready_queue(mut jobs: Vec<(JobId, usize, i32)>, random: &mut Rng) -> Vec<JobSummary> {
     // If it always listed the same jobs, the others would never be offered.
-    let jobs = ready_queue.jobs().len();
-    let first = if jobs > MAX_JOBS { random.usize(..jobs) } else { 0 };
-    let tasks = |job| ready_queue.count(job, None, 1 << 12).min(1 << 30) as u32;
-    ready_queue
-        .summary_from(first, 1)
-        .stocks
-        .into_iter()
-        .map(move |stock| JobSummary { tasks: tasks(stock.job), ..stock })
-        .collect()
+    let first = if jobs.len() > MAX_JOBS { random.usize(..jobs.len()) } else { 0 };
+    jobs.rotate_left(first);
+    let stock = |(job, tasks, floor): (_, usize, _)| JobSummary {
+        job,
+        tasks: tasks.min(1 << 30) as u32,
+        floor,
+    };
+    jobs.into_iter().take(MAX_JOBS).map(stock).collect()
 }
 
 #[test]
 fn one_good_task_among_poor_ones_in_the_ready_queue_is_wished_for() {
     use allback_protocol::BankId;
-    use allback_protocol::task::{Kind, Label};
+    use allback_protocol::summary::QueueSummary;
 
-    let queue = |priorities: &[i32]| {
-        let (mut queue, job) = (Queue::default(), JobId::new(BankId::FIRST, 0));
-        for &priority in priorities {
-            queue.push(
-                &Label {
-                    job,
-                    scope: None,
-                    kind: Kind(0),
-                    depth: 0,
-                    priority,
-                    family: Default::default(),
-                    extra_slots: 0,
-                },
-                (),
-            );
-        }
-        queue
+    let (job, owner) = (JobId::new(BankId::FIRST, 0), WorkerId { bank: BankId::FIRST, serial: 0 });
+    let busy = QueueSummary {
+        depth: 3,
+        stocks: [JobSummary { job, tasks: 99, floor: -1 }].into_iter().collect(),
     };
-    let (busy, owner) = (queue(&[-1; 99]).summary(3), WorkerId { bank: BankId::FIRST, serial: 0 });
-    let stock = stocks_of_ready_queue(&queue(&[-1, -1, 0, -1, -1]), &mut Rng::with_seed(0))[0];
+    let stock = stocks_of_ready_queue(vec![(job, 5, 0)], &mut Rng::with_seed(0))[0];
     let grants = mixing::grant(vec![Offer { from: None, stock }], &mut [(owner, busy)]);
     assert!(grants.iter().map(|(_, pass)| pass.above).eq([Some(-1)]));
 }

@@ -119,7 +119,7 @@ impl Leader {
 fn holdings(ServerState { bank, .. }: &ServerState) -> Estate {
     Estate {
         memory_bytes: bank.frontier().bytes() as u64,
-        disk_bytes: bank.queues.disk_sizes().map(|(_, bytes)| bytes as u64).sum(),
+        disk_bytes: bank.frontier().disk_sizes().map(|(_, bytes)| bytes as u64).sum(),
         reaches_all: false,
     }
 }

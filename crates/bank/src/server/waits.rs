@@ -18,7 +18,7 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     }
     let wishes = leader.readers.wishes.iter();
     waits.extend(wishes.map(|&wish| Wait::of_bank(state.bank.id, Need::Bank(wish))));
-    if !state.bank.queues.common().is_empty() && !state.bank.queues.has_workers() {
+    if !state.bank.queues.common().is_empty(&state.bank.parts) && !state.bank.queues.has_workers() {
         waits.push(Wait::of_bank(state.bank.id, Need::AnyWorker));
     }
     waits.extend(state.bank.unmatched(only));

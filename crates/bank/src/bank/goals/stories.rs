@@ -37,7 +37,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
     };
     bank.submit(CLIENT, name.into(), first, 0).unwrap();
     let job = bank.jobs.named(name).unwrap();
-    bank.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
+    bank.queues.pop_next_of(&mut bank.parts, job).unwrap()
 }
 
 /// With two owners, the first has the even keys.
@@ -69,9 +69,11 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, (1..40).step_by(2).chain([0]), &[0; 1 << 20]);
     catch_up(&mut bank);
-    assert!(bank.throttle.holds(parent.job()) && bank.queues.ready(&bank.throttle) == 0);
+    assert!(
+        bank.throttle.holds(parent.job()) && bank.queues.ready(&bank.parts, &bank.throttle) == 0
+    );
     take_all(&mut bank, OTHER);
-    assert_eq!((bank.goals.seen_keys(), bank.queues.ready(&bank.throttle)), (1, 1));
+    assert_eq!((bank.goals.seen_keys(), bank.queues.ready(&bank.parts, &bank.throttle)), (1, 1));
 
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
     spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
@@ -92,10 +94,10 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job(
     spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
     other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
-    assert!(other.throttle.holds(job) && other.queues.ready(&other.throttle) == 0);
+    assert!(other.throttle.holds(job) && other.queues.ready(&other.parts, &other.throttle) == 0);
 
     take_all(&mut other, BankId::FIRST);
-    assert!(!other.throttle.holds(job) && other.queues.ready(&other.throttle) == 1);
+    assert!(!other.throttle.holds(job) && other.queues.ready(&other.parts, &other.throttle) == 1);
 }
 
 #[test]

@@ -82,7 +82,7 @@ pub fn read<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
 pub fn write_state(sink: &mut impl Write, bank: &Bank) -> io::Result<()> {
     write(sink, &FROZEN)?;
     write(sink, bank)?;
-    let tasks = PortableRun::of(bank.queues.spills().map(|(_, spill)| spill));
+    let tasks = PortableRun::of(bank.parts.spills().map(|(_, spill)| spill));
     let tasks = tasks.map(|(blob, runs)| Part::Tasks { blob, runs });
     let keys = bank.goals.blobs().all().into_iter().map(|blob| Part::Keys(blob.read_all()));
     let lemmas = bank.lemmas.blobs().all().into_iter().map(|blob| Part::Lemmas(blob.read_all()));
@@ -107,7 +107,7 @@ pub fn read_state(
     let mut bank = migration::read_bank(source, format)?;
     let (mut moved, mut unchanged) = (MovedRuns::new(), Vec::new());
     loop {
-        match read(source)? {
+        match migration::read_part(source, format)? {
             Part::Tasks { blob: old, runs } => {
                 let mut bytes = Vec::new();
                 let parts = Vec::from_iter(runs.iter().map(|run| run.append_to(&mut bytes)));
@@ -125,8 +125,10 @@ pub fn read_state(
             Part::End => break,
         }
     }
-    for spill in bank.queues.all_mut().flat_map(|queue| queue.spills_mut()) {
-        spill.follow(&moved).map_err(|id| invalid(format!("it lacks the tasks of blob {id}")))?;
+    let mut missing = None;
+    bank.parts.visit_spills(|spill| missing = missing.or(spill.follow(&moved).err()));
+    if let Some(id) = missing {
+        return Err(invalid(format!("it lacks the tasks of blob {id}")));
     }
     bank.goals.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
     bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;

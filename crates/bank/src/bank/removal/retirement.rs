@@ -225,10 +225,8 @@ impl Bank {
     /// The shares that are held back go too.
     fn send_tasks_away(&mut self, budget: &mut Budget) {
         let mut successor = self.channels.with(BankId::FIRST);
-        let queues = self.queues.iter_mut();
-        let mut waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
         while !budget.is_spent() {
-            if let Some(task) = waiting.next() {
+            if let Some(task) = self.queues.staying().find_map(|it| it.pop_next(&mut self.parts)) {
                 budget.spend(1, task.memory_size().1);
                 successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
             } else if let Some(share) = self.epochs.take_share() {

@@ -8,8 +8,10 @@ mod tree;
 
 use std::io::{self, Read};
 
+use serde::de::DeserializeOwned;
+
 use self::tree::Tree;
-use super::{invalid, read};
+use super::{Part, invalid, read};
 use crate::Bank;
 
 type Step = fn(&mut Tree) -> io::Result<()>;
@@ -20,15 +22,25 @@ pub(super) const STEPS: &[&[Step]] = &[&[
     job_parts::gather,
 ]];
 
+/// The same for each value that follows the bank.
+const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs]];
+
 /// Reads a bank that was written in `format`.
 pub(super) fn read_bank(source: &mut impl Read, format: u32) -> io::Result<Bank> {
-    let due = &STEPS[format as usize - 1..];
+    read_after(&STEPS[format as usize - 1..], source)
+}
+
+pub(super) fn read_part(source: &mut impl Read, format: u32) -> io::Result<Part> {
+    read_after(&STEPS_OF_PARTS[format as usize - 1..], source)
+}
+
+fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut impl Read) -> io::Result<T> {
     if due.is_empty() {
         return read(source);
     }
-    let mut bank = Tree::read(source)?;
-    due.iter().copied().flatten().try_for_each(|step| step(&mut bank))?;
-    bank.parse()
+    let mut tree = Tree::read(source)?;
+    due.iter().copied().flatten().try_for_each(|step| step(&mut tree))?;
+    tree.parse()
 }
 
 /// Shows `edit` the name and the contents of each `Item` that is on its way to another bank, and drops those for

@@ -42,6 +42,19 @@ impl Tree {
         read(&mut &bytes[..])
     }
 
+    /// Whether it is `None`.
+    pub fn is_nil(&self) -> bool {
+        matches!(self, Tree::Closed(bytes) if rmp::decode::read_nil(&mut &bytes[..]).is_ok())
+    }
+
+    /// Puts it together again, which frees the memory that its parts take.
+    pub fn close(&mut self) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        self.append_to(&mut bytes)?;
+        *self = Tree::Closed(bytes.into_boxed_slice().into());
+        Ok(())
+    }
+
     /// The items of a list or tuple.
     pub fn items(&mut self) -> io::Result<&mut Vec<Tree>> {
         if let Tree::Closed(bytes) = self {
