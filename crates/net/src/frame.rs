@@ -12,6 +12,8 @@ pub struct FrameReader<R> {
     buffer: BytesMut,
     /// How much room to make for the next read: little on a quiet link, more on a busy one.
     room: usize,
+    /// The size of the last large frame. The next is likely to be as large.
+    last_large: usize,
     /// The largest frame that it takes.
     pub(crate) most: usize,
 }
@@ -19,7 +21,8 @@ pub struct FrameReader<R> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads from `stream`.
     pub fn new(stream: R) -> Self {
-        FrameReader { stream, buffer: BytesMut::new(), room: MIN_ROOM, most: MAX_FRAME_BYTES }
+        let buffer = BytesMut::new();
+        FrameReader { stream, buffer, room: MIN_ROOM, last_large: 0, most: MAX_FRAME_BYTES }
     }
 
     /// Waits for the next frame. Cancel-safe.
@@ -47,6 +50,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 if wanted > MAX_ROOM {
                     // Let the large allocation go when the frame does.
                     self.buffer = BytesMut::from(&self.buffer[..]);
+                    self.last_large = wanted;
                 }
                 return Ok(frame);
             }
@@ -71,7 +75,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         if missing > self.room {
             // A large frame grows fourfold at a time, so that little of it is copied.
             if spare < MIN_ROOM {
-                self.buffer.reserve(missing.min(self.room.max(3 * have)));
+                self.buffer.reserve(missing.min(self.room.max(3 * have).max(self.last_large)));
             }
         } else if spare < missing.max(self.room / 4) && (have < MAX_ROOM || spare < missing) {
             self.buffer.reserve(self.room);

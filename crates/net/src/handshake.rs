@@ -108,8 +108,13 @@ impl Hello {
 /// How long a peer may take over the handshake.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// rustls reads 4 KiB at a time, which would be a system call each.
-const TLS_READ_BYTES: usize = 32 << 10;
+/// How many bytes one system call may read, and write. By itself rustls reads 4 KiB and writes 64.
+fn call_bytes(service: Service) -> (usize, usize) {
+    match service {
+        Service::Tables => (128 << 10, 300 << 10),
+        _ => (32 << 10, 64 << 10),
+    }
+}
 
 pub(crate) async fn dial(
     stream: TcpStream,
@@ -142,8 +147,10 @@ async fn greet(
     let Some(tls) = &security.tls else { return Ok(Connection::plain(stream, peer)) };
 
     let name = ServerName::try_from(NODE_NAME).expect("the name is valid");
-    let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+    let (read_bytes, write_bytes) = call_bytes(service);
+    let stream = BufReader::with_capacity(read_bytes, stream);
     let mut stream = tls.connector.connect(name, stream).await.map_err(|e| explain(e, peer))?;
+    stream.get_mut().1.set_buffer_limit(Some(write_bytes));
     let credential = shown_by(stream.get_ref().1, peer, |role| role == service.server())?;
     on_answer();
     stream.write_all(&ours.encode()).await?;
@@ -172,8 +179,10 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     let stream = route(service, stream)?;
     let Some(tls) = &security.tls else { return Ok((service, Connection::plain(stream, peer))) };
 
-    let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+    let (read_bytes, write_bytes) = call_bytes(service);
+    let stream = BufReader::with_capacity(read_bytes, stream);
     let mut stream = tls.acceptor.accept(stream).await.map_err(|e| explain(e, peer))?;
+    stream.get_mut().1.set_buffer_limit(Some(write_bytes));
     if Hello::read(&mut stream, peer).await? != theirs {
         return Err(NetError::NotAllback(peer.into()));
     }

@@ -20,6 +20,7 @@ use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::precedence::Putter;
+use crate::runs::{CHUNKS_PER_RUN, Runs};
 use crate::vetting;
 use crate::wire::{
     CLIENT_SILENCE, Failure, Refusal, Reply, Request, Save, Step, Wish, busy, recv, recv_chunk,
@@ -67,7 +68,7 @@ struct ChunkPass {
 /// How long partners wait for what is still on its way between them. It is all that a dead one costs.
 const LINGER: Duration = Duration::from_millis(250);
 /// In chunks.
-const RELAY_QUEUE: usize = 16;
+const RELAY_QUEUE: usize = 4 * CHUNKS_PER_RUN;
 
 /// Serves one stream, and returns its last reply.
 pub(crate) async fn receive(
@@ -127,14 +128,16 @@ impl Arrival {
             watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
         let write = async move {
             let mut writer = CopyWriter::new(&node, table, &manifest, putter).await?;
-            let mut left = manifest.chunks();
-            while left > 0 {
+            let mut runs = Runs::new(manifest.chunks());
+            while !runs.is_done() {
                 let mut chunks = Vec::new();
                 if queue.recv_many(&mut chunks, CHUNKS_PER_WRITE).await == 0 {
                     return Err(Refusal::NoCopy);
                 }
-                left -= chunks.len();
-                writer.write(chunks).await?;
+                let due = Vec::from_iter(chunks.into_iter().flat_map(|chunk| runs.add(chunk)));
+                if !due.is_empty() {
+                    writer.write(due).await?;
+                }
             }
             writer.save().await
         };

@@ -1,6 +1,6 @@
 //! Saving one copy of a table, on this node's disk or on another's.
 //!
-//! Two other disks that save a large table together are partners. Each chunk is sent to whichever is
+//! Two other disks that save a large table together are partners. Each run of chunks is sent to whichever is
 //! ready for it first, and that one passes it to the other. So the sender's link and processor carry the
 //! table once instead of twice, and each pair of machines carries half of it.
 //!
@@ -26,6 +26,7 @@ use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::precedence::Putter;
+use crate::runs::CHUNKS_PER_RUN;
 use crate::uplink::{Rank, Sending};
 use crate::vetting;
 use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
@@ -50,7 +51,7 @@ pub(crate) struct Progress {
 /// The other disk of a pair.
 pub(crate) struct Partner {
     disk: Disk,
-    /// How many chunks have been taken, for either of the two.
+    /// How many [runs](crate::runs) have been taken, for either of the two.
     taken: Arc<AtomicUsize>,
 }
 
@@ -176,11 +177,16 @@ impl Round<'_> {
     /// Sends `frames`, and then chunks until none is left. The last is returned unsent, so that all of a
     /// small table's save is one write.
     async fn send(&self, to: &mut Outgoing, mut frames: Vec<Bytes>) -> Result<Vec<Bytes>, Failure> {
-        while let Some(&index) = self.chunks.get(self.taken.fetch_add(1, Relaxed)) {
+        let take = || self.chunks.chunks(CHUNKS_PER_RUN).nth(self.taken.fetch_add(1, Relaxed));
+        let mut run = take().unwrap_or_default();
+        while let Some(&index) = run.split_off_first() {
             frames
                 .extend([encode(&Step::Chunk(index)), self.transfer.original.chunk(index).await?]);
             self.transfer.progress.chunks.fetch_add(1, Relaxed);
-            if self.taken.load(Relaxed) < self.chunks.len() {
+            if run.is_empty() {
+                run = take().unwrap_or_default();
+            }
+            if !run.is_empty() {
                 to.send(&frames).await?;
                 frames.clear();
                 self.sending

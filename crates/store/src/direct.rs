@@ -5,10 +5,12 @@
 //! than the disk does (journal/slice.md), and would push out the memory that tasks have warmed.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
+
+use crate::buffers::Buffer;
 
 /// A second way into a file, where its system has one. What that refuses goes the usual way.
 pub(crate) struct Direct(Option<File>);
@@ -32,9 +34,9 @@ impl Direct {
 
     /// Writes `parts` to `file`, one after another, from the start of a block.
     pub fn write(&self, file: &File, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        let (mut buffer, start) = aligned(parts.iter().map(|part| part.len()).sum());
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
-        let bytes = &buffer[start..];
+        let mut bytes = Buffer::new(parts.iter().map(|part| part.len()).sum())?;
+        let mut rest = &mut bytes[..];
+        parts.iter().try_for_each(|part| rest.write_all(part))?;
         let blocks = &bytes[..bytes.len() - bytes.len() % BLOCK_BYTES];
         let written = self.transfer(|direct| direct.write_at(blocks, offset))?;
         file.write_all_at(&bytes[written..], offset + written as u64)
@@ -42,13 +44,11 @@ impl Direct {
 
     /// Reads `len` bytes of `file`, from the start of a block.
     pub fn read(&self, file: &File, offset: u64, len: usize) -> io::Result<Bytes> {
-        let (mut buffer, start) = aligned(len);
-        buffer.resize(start + len, 0);
-        let bytes = &mut buffer[start..];
+        let mut bytes = Buffer::new(len)?;
         let blocks = &mut bytes[..len - len % BLOCK_BYTES];
         let read = self.transfer(|direct| direct.read_at(blocks, offset))?;
         file.read_exact_at(&mut bytes[read..], offset + read as u64)?;
-        Ok(Bytes::from(buffer).slice(start..))
+        Ok(Bytes::from_owner(bytes))
     }
 
     /// How many bytes `call` has moved.
@@ -58,14 +58,6 @@ impl Direct {
             _ => Err(error),
         })
     }
-}
-
-/// A buffer with room for `len` more bytes, and its length, which ends at a block's address.
-fn aligned(len: usize) -> (Vec<u8>, usize) {
-    let mut buffer = Vec::<u8>::with_capacity(len + BLOCK_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-    buffer.resize(start, 0);
-    (buffer, start)
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! and for more as those arrive, so a busy or slow source gives less.
 
 use std::collections::VecDeque;
+use std::future::pending;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,10 +15,13 @@ use allback_net::{Connection, Incoming};
 use allback_protocol::TableId;
 use allback_protocol::codec::encode;
 use allback_protocol::tables::{Disk, DiskId, ToCatalog};
+use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use crate::cache::{Cached, Filler, Setback, Span};
+use crate::folder::CHUNKS_PER_READ;
 use crate::manifest::Manifest;
 use crate::node::StoreState;
 use crate::outline::Outline;
@@ -56,6 +60,7 @@ pub(crate) async fn fill(node: Arc<StoreState>, filler: Filler) {
     let transfer = async move {
         let outcome = tokio::select! {
             outcome = fetch(&fetcher, &filler) => outcome,
+            never = filler.get_pages().then(|()| pending()) => never,
             () = unwanted(&fetcher, filler.copy()) => Err(Setback::Retry("nobody wanted it".into())),
         };
         (outcome, filler)
@@ -186,18 +191,22 @@ async fn read_own_copy(node: &StoreState, to: &Filler) -> Result<bool, Setback> 
         return Ok(false);
     };
     to.set_manifest(&source.manifest);
-    while !to.is_all_taken() {
-        let mut span = to.take(usize::MAX);
-        while !span.chunks().is_empty() {
-            let Ok(chunks) = source.first_of(span.chunks()).await else {
-                return Ok(false);
-            };
-            for chunk in chunks {
-                span.append(chunk).await.map_err(|error| blame_cache(node, &error))?;
+    // An error without a setback is the saved copy's.
+    let read = async |_| {
+        while !to.is_all_taken() {
+            let mut span = to.take(CHUNKS_PER_READ);
+            while !span.chunks().is_empty() {
+                for chunk in source.first_of(span.chunks()).await.map_err(|_| None)? {
+                    span.append(chunk).await.map_err(|error| Some(blame_cache(node, &error)))?;
+                }
             }
         }
+        Ok::<_, Option<Setback>>(())
+    };
+    match try_join_all((0..ASKS_IN_FLIGHT).map(read)).await {
+        Ok(_) => Ok(true),
+        Err(setback) => setback.map_or(Ok(false), Err),
     }
-    Ok(true)
 }
 
 /// Receives a source's reply, and gives the manifest that its bytes must match.

@@ -19,6 +19,7 @@
 
 mod arrival;
 mod blocking;
+mod buffers;
 mod cache;
 mod claim;
 mod copy;
@@ -48,6 +49,7 @@ mod precedence;
 mod proof;
 mod put;
 mod rent;
+mod runs;
 mod save_pace;
 mod serve;
 mod source;

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
+use crate::buffers;
 use crate::copy::Original;
 use crate::drive::hung;
 use crate::ebb::{Ebb, release_memory};
@@ -145,6 +146,7 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
         node.peers.tidy();
         node.outlines.tidy();
         node.homes.obstacles.tidy();
+        buffers::release_idle();
         if ebb.is_due(tables) {
             start_blocking(release_memory);
         }

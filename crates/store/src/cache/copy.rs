@@ -14,6 +14,7 @@ use std::time::Duration;
 use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
 use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -96,6 +97,8 @@ struct Whole {
 
 /// A disk that takes longer than this over one chunk is taken to hang.
 pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(5);
+const PAGES_AT_ONCE_BYTES: usize = 4 << 20;
+const PAGE_GETTERS: usize = 2;
 
 impl Cached {
     /// A copy that another process has filled.
@@ -206,6 +209,17 @@ impl Cached {
         self.file().map(files::own_path)
     }
 
+    /// Gets the pages of a `range` of a copy in memory. One call costs far less than a fault for each.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    fn populate(&self, range: Range<usize>) {
+        #[cfg(target_os = "linux")]
+        let _ = (self.backing.memory()).advise_range(
+            memmap2::Advice::PopulateWrite,
+            range.start,
+            range.len(),
+        );
+    }
+
     fn on_disk(&self) -> Option<&OnDisk> {
         if let Backing::Disk(disk) = &self.backing { Some(disk) } else { None }
     }
@@ -302,6 +316,19 @@ impl Filler {
         self.progress.send_modify(|_| ());
     }
 
+    /// Has other threads get the pages of a large copy in memory ahead of its bytes, since that is half of a
+    /// fetch's work. It ends when it is dropped.
+    pub async fn get_pages(&self) {
+        let len = self.copy.len() as usize;
+        let starts = (PAGES_AT_ONCE_BYTES..len).step_by(PAGES_AT_ONCE_BYTES);
+        let starts = starts.filter(|_| !self.copy.is_on_disk());
+        let get = |start| {
+            let copy = self.copy.clone();
+            blocking(move || copy.populate(start..len.min(start + PAGES_AT_ONCE_BYTES)))
+        };
+        stream::iter(starts).for_each_concurrent(PAGE_GETTERS, get).await
+    }
+
     /// Lets readers have it.
     pub async fn finish(&mut self) -> io::Result<()> {
         if let Some(writer) = self.writer.take() {
@@ -380,9 +407,7 @@ impl Span<'_> {
         let memory = copy.backing.memory();
         assert!(!copy.is_on_disk() && !self.chunks.is_empty());
         assert_eq!(chunk.len(), CHUNK_BYTES.min(memory.len() - start));
-        // One call costs far less than a fault for each page.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise_range(memmap2::Advice::PopulateWrite, start, chunk.len());
+        copy.populate(start..start + chunk.len());
         // SAFETY: the range is inside the mapping and past the prefix that others may read, and
         // each chunk is in one span at a time.
         unsafe { memory.as_mut_ptr().add(start).copy_from(chunk.as_ptr(), chunk.len()) };
