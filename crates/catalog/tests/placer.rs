@@ -646,3 +646,17 @@ fn a_lost_domains_copies_are_made_anew_in_the_others_and_then_in_one_that_comes(
     bank.disk_list((0..9).filter(|&n| n != 2), |n| n % 3);
     assert_eq!(bank.orders(4500).pop_first().unwrap().2 % 3, 2);
 }
+
+#[test]
+fn one_copy_goes_where_the_readers_will_unless_it_would_not_count_or_has_failed_there() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..40, |n| n % 10);
+    let mut place = |readers, avoid: &[_]| {
+        bank.placer.expect_readers(table(1 << 20), worker(readers));
+        let disks = bank.place(0, &[], avoid);
+        assert_eq!((disks.len(), disks[0].id), (3, DiskId(0)));
+        disks.iter().any(|disk| disk.id == DiskId(readers))
+    };
+    assert!((1..40).all(|readers| place(readers, &[]) == (readers % 10 != 0)));
+    assert!(!place(1, &[(DiskId(1), Trouble::Full)]));
+}

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::feed::{Changes, Fact, Subject, Version};
+use allback_protocol::fleet::{Member, bucket_for};
 use allback_protocol::limits::PAGE_BYTES;
 
 #[derive(Default)]
@@ -50,6 +51,17 @@ impl Feed {
     /// In the order of their subjects.
     pub fn facts(&self) -> impl Iterator<Item = &Fact> + Clone {
         self.versions.values().map(|version| &self.facts[version])
+    }
+
+    /// Who is in the bucket of this `key`.
+    pub fn member_for(&self, key: u64) -> Option<&Member> {
+        let member = |subject| match self.get(subject)? {
+            Fact::Bucket(bucket, member) => Some(*bucket as usize).zip(member.as_ref()),
+            _ => None,
+        };
+        let buckets = self.versions.range(..=Subject::Bucket(u32::MAX));
+        let (last, _) = buckets.rev().find_map(|(&subject, _)| member(subject))?;
+        member(Subject::Bucket(bucket_for(key, last + 1) as u32)).map(|(_, it)| it)
     }
 
     pub fn is_complete(&self) -> bool {

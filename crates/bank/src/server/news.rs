@@ -121,6 +121,11 @@ impl Feeds {
         }))
     }
 
+    /// The worker of `bank` that has this `key`, unless it takes no tasks.
+    pub fn worker_for(&self, bank: BankId, key: u64) -> Option<WorkerId> {
+        self.by_bank.get(&bank)?.member_for(key).filter(|it| it.takes_tasks).map(|it| it.id)
+    }
+
     /// How many workers `bank` has, once it has said.
     pub fn workers(&self, bank: BankId) -> Option<usize> {
         let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;

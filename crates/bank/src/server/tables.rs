@@ -4,10 +4,13 @@ use allback_catalog::Action;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
 use allback_protocol::tables::{Answer, FromCatalog, ToCatalog};
-use allback_protocol::{BankId, WorkerId};
+use allback_protocol::task::LARGE_TABLE_BYTES;
+use allback_protocol::{BankId, TableId, WorkerId, fleet};
+use allback_sched::Spread;
 
 use super::ServerState;
 use super::leader::Leader;
+use super::news::Feeds;
 use crate::Bank;
 use crate::command::Command;
 
@@ -80,6 +83,12 @@ impl Leader {
         if let Some((table, answer)) = state.bank.contents.answer(&message, &state.bank.catalog) {
             self.pass_to_worker(state, from, FromCatalog::Answer(table, answer), now);
         } else if home == state.bank.id {
+            if let ToCatalog::Place { table, digest, .. } = message
+                && digest.len >= LARGE_TABLE_BYTES
+                && let Some(worker) = meeting_place(table, &state.bank, &self.feeds)
+            {
+                self.placer.expect_readers(table, worker);
+            }
             self.placer.handle_message(from, message, &state.bank.catalog, now);
             self.serve_placer(state, now);
         } else if let Some(peer) = self.peers.get_mut(&home) {
@@ -116,4 +125,10 @@ impl Leader {
             }
         }
     }
+}
+
+/// The worker at which the readers of `table` meet, if they have no key of their own.
+fn meeting_place(table: TableId, own: &Bank, feeds: &Feeds) -> Option<WorkerId> {
+    let key = Spread::key_of(table);
+    feeds.worker_for(fleet::bank_for(key, own.directory.openness(), false).unwrap_or(own.id), key)
 }

@@ -46,6 +46,8 @@ pub struct Placer {
     savers: BTreeMap<TableId, WorkerId>,
     /// What the putter of each table that is not recorded yet has last said that it is saving.
     announced: BTreeMap<TableId, Digest>,
+    /// The table that is about to be placed, and the worker that its readers will go to.
+    meeting: Option<(TableId, WorkerId)>,
     /// Frees that leave together at the next timeout.
     frees: BTreeMap<WorkerId, Vec<TableId>>,
     /// So does word of the copies that have just been recorded, or that the sweep has just passed. Their
@@ -117,10 +119,16 @@ impl Placer {
             returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
+            meeting: None,
             informed_at: now + WARM_UP,
             growth: Growth::default(),
             actions: VecDeque::new(),
         }
+    }
+
+    /// Has the next placement of `table` give a copy to the `worker` that its readers will go to, if that suits.
+    pub fn expect_readers(&mut self, table: TableId, worker: WorkerId) {
+        self.meeting = Some((table, worker));
     }
 
     /// Handles a message from a worker or client of any bank.
@@ -350,9 +358,11 @@ impl Placer {
             && need.count(disks.iter().copied()) < need.copies
         {
             let gains = |(_, disk): &&DiskOwner| need.gains(disks.iter().copied(), disk);
-            // The sender's own disk costs no network, and is where the first readers will be.
-            let own = list.by_worker(from).filter(gains);
-            let owner = (own.filter(|(_, disk)| list.stays(disk.id) && !list.is_shunned(disk.id)))
+            // The sender's own disk costs no network, and the readers' saves them a fetch.
+            let readers = self.meeting.filter(|it| it.0 == table).map(|(_, worker)| worker);
+            let near = [from].into_iter().chain(readers).filter_map(|it| list.by_worker(it));
+            let owner = (near.filter(gains))
+                .find(|(_, disk)| list.stays(disk.id) && !list.is_shunned(disk.id))
                 .or_else(|| {
                     let suits = |disk: &Disk| list.stays(disk.id) && is_usable(disk);
                     placement.next(list, &disks, &mut self.rng, suits)

@@ -40,7 +40,7 @@ pub enum Reader {
     /// Changes the file of a table like a vandal, and keeps a copy of its bytes for the next run.
     KeepCopy(Gate, TableRef),
     /// Passes the table down a line of so many steps, of which only the last maps it. Counts whether
-    /// that has `moved` from the process of the step before, which is given.
+    /// that has `moved` from the process of the step before, which is given, and whether the table is `saved_here`.
     Rare(TableRef, u32, u32),
     /// Counts the table's `first` byte, while the disk in this image has a wrong one.
     WrongDisk(TableRef, PathBuf),
@@ -87,6 +87,8 @@ impl Task for Reader {
                 let bytes = cx.map(&table)?;
                 cx.add("wrong", (*bytes != pattern(bytes.len())).into());
                 cx.add("moved", (before != std::process::id()).into());
+                let folder = PathBuf::from(std::env::var_os("ALLBACK_DIR").unwrap_or_default());
+                cx.add("saved_here", folder.join(format!("tables/{}", table.id())).exists().into());
             }
             Reader::Rare(table, steps, _) => {
                 std::thread::sleep(Duration::from_millis(1));
@@ -202,6 +204,24 @@ fn a_rare_reader_goes_to_a_large_table_and_fetches_a_small_one() {
     };
     assert!(moves(64 * MB) > 0);
     assert_eq!(moves(1000), 0);
+}
+
+#[test]
+fn a_reader_that_goes_to_a_table_finds_a_saved_copy_there_at_any_bank() {
+    let (turn, this) = (Turn::take(), std::env::current_exe().unwrap());
+    let worker =
+        "ALLBACK_CACHE_NAME=$ALLBACK_DOMAIN exec $0 --exact tasks::worker_program --ignored";
+    let program = ["sh", "-c", worker, this.to_str().unwrap()];
+    let up = Up::with_program(&turn, "--banks 2 --workers 12 --slots 1", &program);
+    let client = up.client();
+    let moves = (0..100).filter_map(|n| {
+        let line = Reader::Rare(client.put(pattern(32 * MB)).unwrap(), 20, 0);
+        let counters = done(&client.submit(&n.to_string(), &line).unwrap()).counters;
+        (counters["moved"] == 1).then_some(counters["saved_here"])
+    });
+    // By chance three would. A few may not, as when the banks have yet to meet.
+    let found: u64 = moves.take(12).sum();
+    assert!(found >= 9, "{found} of 12");
 }
 
 #[test]
