@@ -72,6 +72,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
 - [Fewer domains than copies](fewer-domains.md): one way to count copies for puts, repairs and leaving.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.
+- [Large tables, against plain threads](table-floors.md): one copy where the readers go, runs of chunks, and memory that is reused.
 - [Small copies share files](packs.md): holes or compaction, whichever is less work, and why no library.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
 - [Rent, buy and evict](renting.md): blocks with proofs, copies that would stay, and transfers that end.
