@@ -11,6 +11,7 @@ use allback::{Client, Job, Mapped};
 
 use crate::harness::{Process, Turn, Up, done, eventually, failure, total};
 use crate::reading::{MB, Reader, hold_three_each_on, put};
+use crate::tasks::pattern;
 use crate::time_limits::lone_worker;
 
 const MARK: &[u8] = b"a mark on the first page";
@@ -175,4 +176,32 @@ fn a_large_table_gets_room_though_readers_never_leave_a_small_one_idle() {
     assert_eq!(done(&client.submit("large", &Reader::Hold(large)).unwrap()).counters["wrong"], 0);
     let before = reads();
     eventually("its readers go on", || reads() > before + 12);
+}
+
+/// Linux before 5.1 has no `F_SEAL_FUTURE_WRITE`.
+#[test]
+fn a_worker_whose_kernel_cannot_seal_a_file_still_maps_tables() {
+    use seccompiler::SeccompAction::{Allow, Errno};
+    use seccompiler::{
+        BpfProgram, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+    };
+
+    let seals = libc::F_ADD_SEALS as u64;
+    let seals = SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, seals).unwrap();
+    let rules = [(libc::SYS_fcntl, vec![SeccompRule::new(vec![seals]).unwrap()])].into();
+    let processor = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules, Allow, Errno(libc::EINVAL as u32), processor);
+    let filter = BpfProgram::try_from(filter.unwrap()).unwrap();
+
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let mut worker = lone_worker(&up);
+    // SAFETY: these are plain system calls.
+    unsafe {
+        worker.pre_exec(move || seccompiler::apply_filter(&filter).map_err(std::io::Error::other))
+    };
+    let (_worker, client) = (Process::start(&mut worker), up.client());
+    let read = Reader::Hold(vec![client.put(pattern(10 * MB)).unwrap()]);
+    let counters = done(&client.submit("job", &read).unwrap()).counters;
+    assert_eq!((counters["sets"], counters["wrong"]), (1, 0));
 }
