@@ -304,7 +304,10 @@ fn describe(report: &Report) -> String {
     figures.retain(|name, _| name != "shapes" && name != "hardware");
     figures.insert("banks".into(), report.banks.len().into());
     figures.insert("seed".into(), report.seed.to_string().into());
-    let rows = figures.iter().map(|(name, value)| [format!("  {name}"), readable(name, value)]);
+    let rows = figures.iter().flat_map(|(name, value)| {
+        let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+        values.iter().map(move |value| [format!("  {name}"), readable(name, value)])
+    });
     text + &output::table(rows)
 }
 

@@ -148,6 +148,17 @@ fn search_is_right_while_workers_and_leaders_are_killed() {
 }
 
 #[test]
+fn search_says_where_the_time_of_each_chain_went() {
+    let report = bench("search --tasks 2000 --depth 40 --task-ms 5 --tables 200 --table-bytes 3MB");
+    let chains = report["chains"].as_array().unwrap();
+    let sum = |part| chains.iter().map(|chain| number(chain, part)).sum::<f64>();
+    assert_eq!(chains.len(), 4);
+    assert!(sum("working") >= 4.0 * 40.0 * 0.0017 && sum("making") > 0.0 && sum("saving") > 0.0);
+    let parts = ["working", "making", "saving", "reading", "queueing"].map(sum);
+    assert!((parts.iter().sum::<f64>() - sum("total")).abs() < 0.03, "{report}");
+}
+
+#[test]
 fn tables_pass_five_times_the_budget_through_the_cluster() {
     // That is five times the budget of all four workers together.
     let report = bench("tables --memory-budget 50MB --table-bytes 10MB..20MB --total-bytes 1GB");

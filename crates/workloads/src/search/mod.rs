@@ -1,5 +1,6 @@
 //! `search`: the main job. [`tree`] decides what each task does, and this module does it.
 
+mod chains;
 mod tree;
 
 use std::hint::black_box;
@@ -9,8 +10,9 @@ use allback::{Context, Place, TableRef, Task, TaskError};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use self::chains::Spent;
 use self::tree::{Node, Tree};
-use crate::answer::{Answer, CHECKSUM, TASKS, mix};
+use crate::answer::{Answer, CHECKSUM, TABLES_CREATED, TASKS, mix};
 use crate::content::ByteRange;
 use crate::{Bench, BenchError, meter};
 
@@ -79,6 +81,7 @@ impl Search {
         let job = bench.run_job(&Start { plan, tasks: self.tasks, tables }, expected)?;
         let proofs = job.results::<Proof>().collect::<Result<Vec<_>, _>>()?;
         bench.figure("proofs", proofs.len());
+        bench.figure("chains", chains::report(&job.status()?));
         if proofs.iter().any(|proof| *proof != plan.proof()) {
             bench.problem(format!("the proof is wrong: {proofs:?}"));
         }
@@ -117,24 +120,24 @@ impl Task for Goal {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         meter::count_run();
         if self.plan.work_us == 0 {
-            return self.expand(cx);
+            return self.expand(cx, Duration::ZERO);
         }
         let work = self.plan.tree.work(&self.node, Duration::from_micros(self.plan.work_us));
         let began = Instant::now();
         match self.plan.manner {
             Manner::Pause => cx.after_delay(work, move |cx| {
                 meter::count_busy(began.elapsed());
-                self.expand(cx)
+                self.expand(cx, work)
             }),
             Manner::Block => {
                 std::thread::sleep(work);
                 meter::count_busy(began.elapsed());
-                self.expand(cx)
+                self.expand(cx, work)
             }
             Manner::Spin => {
                 spin(work);
                 meter::count_busy(work);
-                self.expand(cx)
+                self.expand(cx, work)
             }
         }
     }
@@ -151,25 +154,43 @@ fn spin(work: Duration) {
     }
 }
 
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let (began, outcome) = (Instant::now(), work());
+    *total += began.elapsed();
+    outcome
+}
+
 impl Goal {
-    /// All that a task does once its time is up.
-    fn expand(mut self, cx: &mut Context) -> Result<(), TaskError> {
+    /// All that a task does once its time for `working` is up.
+    fn expand(mut self, cx: &mut Context, working: Duration) -> Result<(), TaskError> {
         let (plan, tree, depth) = (self.plan, self.plan.tree, cx.depth());
         let step = tree.step(&self.node, depth);
         cx.add(TASKS, 1);
         cx.add_wrapping(CHECKSUM, step.checksum);
 
         let content = |n: usize| plan.table_bytes.content(mix(tree.seed, step.carried[n].into()));
+        let mut spent = Spent { working, ..Spent::default() };
         for n in 0..2 {
             if step.creates[n] {
-                self.tables[n] = Some(content(n).put(cx)?);
+                let bytes = timed(&mut spent.making, || content(n).bytes());
+                self.tables[n] = Some(timed(&mut spent.saving, || cx.put(bytes))?);
+                cx.add(TABLES_CREATED, 1);
             }
         }
         if self.tables[1].is_none() {
             self.tables[1] = self.tables[0].clone();
         }
         if let Some(n) = step.reads {
-            content(n).read(cx, self.tables[n].as_ref().ok_or("a reference is missing")?)?;
+            let table = self.tables[n].as_ref().ok_or("a reference is missing")?;
+            timed(&mut spent.reading, || content(n).read(cx, table))?;
+        }
+        if let Some(chain) = self.node.chain() {
+            spent.count(cx, chain);
+            if depth == tree.depth {
+                chains::note_end(cx, chain);
+            }
+        } else if depth == 0 {
+            chains::note_beginning(cx);
         }
         if plan.needle && step.at_needle {
             cx.emit(&Proof { depth, ..plan.proof() })?;

@@ -215,6 +215,11 @@ struct Rest {
 }
 
 impl Node {
+    /// A number for the chain that it is a step of, if any. Each step comes last in its parent's subtree, so all end alike.
+    pub fn chain(&self) -> Option<u64> {
+        matches!(self.kind, Kind::Chain { .. }).then_some(self.number + self.tasks)
+    }
+
     /// A table is as popular as its creator's subtree is large, and the sizes of subtrees follow
     /// Zipf's law. Most tables are created where a subtree is down to its last one.
     fn creates(&self, room: u32, rng: &mut Rng) -> [bool; 2] {
