@@ -85,7 +85,7 @@ pub enum Step {
     },
     /// Adds the last table to the list so many times more.
     Clone(usize),
-    /// Crashes its worker's process the first so many times that it comes here. Three
+    /// Crashes its worker's process the first so many times that it comes here. Four
     /// or more may fail the job.
     Crash {
         /// How often.

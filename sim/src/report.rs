@@ -73,6 +73,8 @@ report! {
         memory_kills,
         /// Processes that tasks crashed.
         crashes,
+        /// Those of them that the verdicts of failed jobs count.
+        charged_crashes,
         /// Runs that went on until they were abandoned.
         overruns,
         /// Runs of tasks that took the place of one that was over its limit.

@@ -45,8 +45,11 @@ pub fn weather(seed: u64, trace: bool) -> Report {
     let mut machines = Vec::from_iter((0..workers).map(|n| world.worker(n)));
     rng.shuffle(&mut machines);
     let (unwell, well) = machines.split_at(rng.usize(1..=workers / 3));
+    // Of its own, so that every seed draws the rest as it did before machines crashed.
+    let mut crashes = Rng::with_seed(!seed);
     for &machine in unwell {
         let health = pick(&mut rng, &[Health::Sick, Health::LacksSolver, Health::Slow]);
+        let health = if one_in(&mut crashes, 4) { Health::Crashing } else { health };
         world.inject(Fault::Health(machine, health));
     }
     let root = tree(&mut world, &mut rng, 7);

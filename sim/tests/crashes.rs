@@ -1,18 +1,25 @@
 //! Tasks that crash their worker's process, and those that only stand beside them.
 
 use allback_protocol::task::Place;
-use allback_sim::{Fault, Mission, Shape, Step, World, ms};
+use allback_sim::{Fault, Mission, Report, Shape, Step, World, ms};
 
 const ALWAYS: u32 = u32::MAX;
 
+/// It takes four crashes on workers that succeed with such tasks, and six on any.
+#[track_caller]
+fn expect_every_crash_to_count(report: &Report, seed: u64) {
+    assert_eq!((report.convicted, report.charged_crashes), (1, report.crashes), "seed {seed}");
+    assert!((4..=6).contains(&report.crashes), "seed {seed}: {} crashes", report.crashes);
+}
+
 #[test]
-fn a_child_that_crashes_before_it_is_logged_fails_its_job_at_the_third_crash() {
+fn a_child_that_crashes_before_it_is_logged_fails_its_job_at_the_fifth_crash() {
     let mut world = World::new(Shape::default());
     let child = world.task([Step::Crash { times: ALWAYS, misleads: false }]);
     let parent = world.task([Step::spawn(child)]);
     world.submit(Mission::new(parent));
     let report = world.settle();
-    assert_eq!((report.convicted, report.crashes), (1, 3));
+    assert_eq!((report.convicted, report.crashes, report.charged_crashes), (1, 5, 5));
 }
 
 #[test]
@@ -42,7 +49,7 @@ fn a_task_that_always_crashes_on_anothers_thread_is_soon_found_out() {
     let guilty = world.task([Step::Work(ms(5)), Step::Crash { times: ALWAYS, misleads: true }]);
     world.submit(Mission { at: ms(500), ..Mission::new(guilty) });
     let report = world.settle();
-    assert_eq!((report.done, report.convicted, report.crashes), (1, 1, 5));
+    assert_eq!((report.done, report.convicted, report.crashes), (1, 1, 6));
 }
 
 #[test]
@@ -73,7 +80,7 @@ fn a_crasher_is_convicted_though_its_table_is_not_saved_yet() {
         world.submit(Mission::new(root));
         world.run_until(|world| world.report().crashes >= 3);
         world.run(std::time::Duration::from_secs(3));
-        assert_eq!((world.report().crashes, world.report().convicted), (3, 1), "seed {seed}");
+        expect_every_crash_to_count(&world.report(), seed);
         world.settle();
     }
 }
@@ -97,7 +104,7 @@ fn a_task_that_is_only_lent_to_the_worker_that_it_crashes_is_blamed_for_that_too
         world.submit(Mission::new(root));
         let report = world.settle();
         assert!(report.loans > 0, "seed {seed}");
-        assert_eq!((report.convicted, report.crashes), (1, 3), "seed {seed}");
+        expect_every_crash_to_count(&report, seed);
     }
 }
 
@@ -116,7 +123,7 @@ fn a_lent_crasher_is_convicted_in_the_end_though_its_return_is_lost() {
         world.run(ms(8000));
         let report = world.settle();
         assert_eq!(report.convicted, 1, "seed {seed}");
-        unreported += report.crashes - 3;
+        unreported += report.crashes - report.charged_crashes;
     }
     assert!(unreported > 0, "no return was lost");
 }

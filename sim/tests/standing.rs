@@ -60,6 +60,8 @@ fn a_first_task_finds_the_one_healthy_machine_even_at_another_bank() {
         (2, 4, Health::Sick),
         (1, 2, Health::Crashing),
         (2, 2, Health::Crashing),
+        (1, 6, Health::Crashing),
+        (3, 6, Health::Crashing),
     ] {
         for healthy in 0..workers {
             let mut world = fleet(banks, workers);
@@ -71,6 +73,54 @@ fn a_first_task_finds_the_one_healthy_machine_even_at_another_bank() {
             world.settle();
         }
     }
+}
+
+/// They were sound until then, so their records speak for them.
+#[test]
+fn half_of_a_fleet_begins_to_crash_at_every_task_and_the_search_goes_on_without_them() {
+    for (banks, tasks) in [(1, 600), (2, 600), (3, 600), (1, 8), (3, 8)] {
+        let mut world = fleet(banks, 12);
+        let before = flat(&mut world, 600, &[Step::Work(ms(50))]);
+        finish(&mut world, before);
+        (0..6).for_each(|n| world.inject(Fault::Health(world.worker(2 * n), Health::Crashing)));
+        for _ in 0..3 {
+            let root = flat(&mut world, tasks, &[Step::Work(ms(100))]);
+            finish(&mut world, root);
+        }
+        assert!(world.named().len() <= 6);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_task_that_crashes_everywhere_costs_few_processes_however_old_its_job_and_large_its_fleet() {
+    for (banks, workers) in [(1, 1), (1, 3), (1, 24), (3, 24)] {
+        for (age, most_crashes, most_ms) in [(0, 6, 2500), (900_000, 10, 10_500)] {
+            let mut world = fleet(banks, workers);
+            let bad = world.task([Step::Crash { times: ALWAYS, misleads: false }]);
+            let root = world.task([Step::Work(ms(age)), Step::spawn(bad)]);
+            world.submit(Mission::new(root));
+            world.run(ms(age + most_ms));
+            let (report, case) = (world.report(), (banks, workers, age));
+            assert!(report.convicted == 1 && report.crashes <= most_crashes, "{case:?} {report:?}");
+            assert_eq!(world.named(), []);
+            world.settle();
+        }
+    }
+}
+
+#[test]
+fn an_old_job_outlasts_seconds_in_which_every_task_crashes() {
+    let mut world = fleet(2, 4);
+    let wide = flat(&mut world, 200, &[Step::Work(ms(50))]);
+    let root = world.task([Step::Work(ms(40_000)), Step::spawn(wide)]);
+    world.submit(Mission::new(root));
+    world.run(ms(41_000));
+    (0..4).for_each(|n| world.inject(Fault::Health(world.worker(n), Health::Crashing)));
+    world.run(ms(6000));
+    (0..4).for_each(|n| world.inject(Fault::Health(world.worker(n), Health::Well)));
+    world.run_until(|world| world.is_done(root));
+    assert!(world.settle().crashes > 12);
 }
 
 #[test]

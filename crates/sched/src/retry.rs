@@ -1,7 +1,8 @@
 //! When and where a task that has failed is tried again, and when it is given up.
 //!
 //! A task is given up only once its errors cannot be laid to a place or to a moment. So its tries go as far
-//! from each other as they can, and span a time that grows with what its job stands to lose.
+//! from each other as they can, and span a time that grows with what its job stands to lose. A crash is an
+//! error like any other, but that it costs more, and so gets fewer tries.
 
 use allback_protocol::BankId;
 use allback_protocol::kind::Kind;
@@ -9,7 +10,7 @@ use allback_protocol::message::Profile;
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Repute;
-use crate::tuning::{ERROR_WEIGHTS, PAUSES_MS, SITES_KEPT, SPANS_MS, TRIES_PER_BANK};
+use crate::tuning::{CRASH_PAUSES_MS, CRASH_SPAN_MS, ERROR_WEIGHTS, PAUSES_MS, SITES_KEPT, SPANS_MS, TRIES_PER_BANK};
 
 /// Where a worker is. Unlike its identity, this stays the same when its process restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +58,9 @@ pub struct Tries {
     stamp: Option<(BankId, u64)>,
     /// How long they are to span, once the job's home has said.
     span_ms: Option<u64>,
+    /// Whether the last ended its worker's process.
+    #[serde(default)]
+    was_crash: bool,
 }
 
 impl Site {
@@ -134,6 +138,11 @@ impl Tries {
         self.gap_ms += last.map_or(0, |(_, then)| now_ms.saturating_sub(then));
     }
 
+    /// Says whether the run that is about to be noted has ended its worker's process.
+    pub fn note_cost(&mut self, is_crash: bool) {
+        self.was_crash = is_crash;
+    }
+
     /// A run has ended at `site` without an error of the task's own. The next keeps away all the same.
     pub fn note_site(&mut self, site: Site) {
         self.sites.retain(|&it| it != site);
@@ -154,7 +163,7 @@ impl Tries {
         }
         // A wait in a queue can at most double what is spanned. Otherwise a task that met a sick worker an
         // hour ago would have nothing left for an outage that begins now.
-        self.spanned_ms += gap_ms.min(ran_ms + self.spanned_ms + 4 * PAUSES_MS.0);
+        self.spanned_ms += gap_ms.min(ran_ms + self.spanned_ms + 4 * self.first_pause_ms());
         let is_telling = repute <= Repute::Sound || matches!(risk.shares, Shares::Seat(_));
         let weight = if is_telling { ERROR_WEIGHTS.0 } else { ERROR_WEIGHTS.1 };
         self.weight = if self.left_ms() == 0 { self.weight.saturating_add(weight) } else { 0 };
@@ -164,6 +173,17 @@ impl Tries {
     /// Whether the span is over, and the task has since had as good as so many telling `errors`.
     pub fn are_enough(&self, errors: u32) -> bool {
         self.left_ms() == 0 && self.weight >= ERROR_WEIGHTS.0 * errors
+    }
+
+    /// Whether it is time to ask the job's home. Its answer may lengthen the span, and then the errors so far weigh
+    /// nothing. Crashes are too costly to waste like that, so the first one that weighs asks.
+    pub fn need_judgement(&self, errors: u32) -> bool {
+        self.are_enough(errors) || self.was_crash && self.span_ms.is_none()
+    }
+
+    /// The task runs once more, to be replaced. Without this, one error on a sick worker would then fail its job.
+    pub fn forgive(&mut self) {
+        self.weight = 0;
     }
 
     /// Has the tries span as long as the job had run before them, given its age now.
@@ -177,9 +197,10 @@ impl Tries {
     ///
     /// It is a round time, so that however many tasks pause, they wait in a few dozen queues.
     pub fn next_at(&self, failures: u32, weighed: bool, now_ms: u64) -> u64 {
-        let pause = (PAUSES_MS.0 << failures.saturating_sub(1).min(16)).min(PAUSES_MS.1);
+        let pause = (self.first_pause_ms() << failures.saturating_sub(1).min(16)).min(PAUSES_MS.1);
         // Whole pauses at the end of the span would have a typo take ten seconds to fail.
         let pause = match self.left_ms() {
+            0 if weighed && self.was_crash => CRASH_PAUSES_MS.0,
             0 if weighed => PAUSES_MS.0,
             left @ 1.. if self.spanned_ms > 0 => left.clamp(pause / 4, pause).max(PAUSES_MS.0),
             _ => pause,
@@ -187,8 +208,13 @@ impl Tries {
         (now_ms + pause).next_multiple_of(1 << (pause / 8).ilog2())
     }
 
+    fn first_pause_ms(&self) -> u64 {
+        if self.was_crash { CRASH_PAUSES_MS.1 } else { PAUSES_MS.0 }
+    }
+
     fn left_ms(&self) -> u64 {
-        self.span_ms.unwrap_or(SPANS_MS.0).saturating_sub(self.spanned_ms)
+        let longest = if self.was_crash { CRASH_SPAN_MS } else { SPANS_MS.1 };
+        self.span_ms.unwrap_or(SPANS_MS.0).min(longest).saturating_sub(self.spanned_ms)
     }
 }
 

@@ -113,6 +113,11 @@ pub const FIRST_RESERVATION: Duration = Duration::from_secs(1);
 pub const PAUSES_MS: (u64, u64) = (25, 2000);
 /// The bounds on the time that the tries of a task span before it is given up.
 pub const SPANS_MS: (u64, u64) = (1000, 600_000);
+/// A try that crashes costs a whole process, so such tries are few and far between. These are the pause after a crash
+/// that has weighed against its task, in which the worker can restart, and the first pause after any other.
+pub const CRASH_PAUSES_MS: (u64, u64) = (250, SPANS_MS.0);
+/// The longest span for a task that crashes. Ten minutes would cost 300 processes.
+pub const CRASH_SPAN_MS: u64 = 8000;
 /// What an error weighs on a worker that mostly succeeds with such tasks, or when no other is left to try, and what
 /// it weighs elsewhere.
 pub const ERROR_WEIGHTS: (u32, u32) = (5, 3);

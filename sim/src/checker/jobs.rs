@@ -283,13 +283,16 @@ impl Checker {
                 self.report.outgrown += 1;
             }
             Verdict::Failed { reason } if reason.contains("crashed its worker") => {
-                // Its first two crashes may have been those of a task beside it, but never the last.
+                // Its first crash may have been that of a task beside it, but never the last.
                 assert!(
                     !job.crashes.is_empty(),
                     "P6: job {id} was blamed for another's crash: {reason}"
                 );
                 self.report.failed += 1;
                 self.report.convicted += 1;
+                let after = reason.split("crashed its worker ").nth(1);
+                let times = after.and_then(|it| it.split(' ').next()?.parse().ok());
+                self.report.charged_crashes += times.unwrap_or(0);
             }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));

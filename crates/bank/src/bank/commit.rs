@@ -16,7 +16,7 @@ use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
 use super::identities::{Identity, ShareSource, Staged};
-use super::retries::Replacement;
+use super::retries::{Cost, Replacement};
 use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::{Ending, TaskReport};
@@ -178,7 +178,10 @@ impl Bank {
         self.note_successes(worker, commit.successes, retried);
 
         // Whatever leaves this worker goes on its way.
-        erred.into_iter().for_each(|(task, run)| self.retry(worker, task, run));
+        for (task, run) in erred {
+            let site = self.site_of(worker);
+            self.retry(site, task, run, Cost::Run);
+        }
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
         for (place, mut task) in passed {
             if let Place::Away(_) = place {

@@ -1,12 +1,14 @@
 //! How an identity begins and ends, and what becomes of the tasks that it did not finish.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::WorkerId;
 use allback_protocol::message::Profile;
+use allback_protocol::standing::FailedRun;
 use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
+use super::retries::Cost;
 use super::task::Task;
 use super::task_report::TaskReport;
 use super::{Bank, Halt};
@@ -53,6 +55,11 @@ impl Bank {
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
+        self.fence_after(Vec::new(), worker, reason);
+    }
+
+    /// The same for one whose process is known to have ended during these `fatal` runs.
+    pub(super) fn fence_after(&mut self, fatal: Vec<FailedRun>, worker: WorkerId, reason: String) {
         self.recall_last_words(worker);
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         for (_, task) in identity.tasks.iter_mut() {
@@ -67,7 +74,7 @@ impl Bank {
             self.totals.fenced += 1;
             self.events.note_fence(Fence { unix_ms, worker, host, reason: reason.clone(), tasks });
         }
-        self.retire(worker);
+        self.retire(worker, fatal);
         self.events.push(EventKind::Fenced { worker, reason });
         self.events.push(EventKind::Reclaimed { worker, tasks, handles, suspect });
     }
@@ -75,20 +82,24 @@ impl Bank {
     pub(super) fn leave(&mut self, worker: WorkerId) {
         let site = self.identities.live.get(&worker).and_then(|identity| identity.standing.site);
         site.inspect(|&site| self.standings.end_spells(site));
-        self.retire(worker);
+        self.retire(worker, Vec::new());
         self.events.push(EventKind::Left { worker });
     }
 
-    fn retire(&mut self, worker: WorkerId) {
+    fn retire(&mut self, worker: WorkerId, fatal: Vec<FailedRun>) {
         let Some(mut identity) = self.identities.remove(worker) else { return };
         self.queues.note_change();
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
+        let mut fatal = BTreeMap::from_iter(fatal.into_iter().map(|run| (run.task, run)));
         for id in identity.tasks.ids() {
             let mut task = identity.take_back(id, &mut self.deferred).expect("it was just listed");
             let tables = task.tables_mut().filter(|it| has_lent && held_back.insert(it.account()));
             self.epochs.hold_back(tables.map(|share| self.ledger.split(share)));
-            self.requeue(task);
+            match identity.standing.site.zip(fatal.remove(&id)) {
+                Some((site, run)) => self.retry(site, task, run, Cost::Process),
+                None => self.requeue(task),
+            }
         }
         let kept = identity.handles.into_values().map(|(share, _)| share);
         if has_lent {

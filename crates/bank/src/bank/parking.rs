@@ -64,7 +64,7 @@ impl History {
     /// Gives a task all of its tries anew. It still knows what it has flushed, and a suspect still runs alone.
     pub(super) fn pardon(&mut self) {
         (self.errors, self.hindered, self.tries, self.error) = Default::default();
-        (self.crashes, self.is_reprieved) = (self.crashes.min(1), false);
+        self.crashes = self.crashes.min(1);
         self.replacement = None;
     }
 }

@@ -9,7 +9,8 @@ use allback_protocol::limits::shorten;
 use allback_protocol::message::Lane;
 use allback_protocol::standing::{Blame, FailedRun};
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, WorkerId};
+use allback_protocol::BankId;
+use allback_sched::retry::Site;
 use allback_sched::tuning::RETRY_LOOKS;
 use serde::{Deserialize, Serialize};
 
@@ -48,15 +49,22 @@ pub(crate) enum Replacement {
     Due,
 }
 
+/// What was lost with a run that failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cost {
+    Run,
+    Process,
+}
+
 impl Bank {
-    /// Takes a task whose `run` has failed on `worker`.
-    pub(super) fn retry(&mut self, worker: WorkerId, mut task: Task, run: FailedRun) {
+    /// Takes a task whose `run` has failed at `site`.
+    pub(super) fn retry(&mut self, site: Site, mut task: Task, run: FailedRun, cost: Cost) {
         let FailedRun { blame, mut error, ran_ms, .. } = run;
         shorten(&mut error);
         if self.cancelled.covers(&task.label()) {
             return self.drop_task(task);
         }
-        let (site, sort, now_ms) = (self.site_of(worker), task.sort(), self.clock.now_ms());
+        let (sort, now_ms) = (task.sort(), self.clock.now_ms());
         let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
         let history = task.history.get_or_insert_default();
         match blame {
@@ -67,18 +75,24 @@ impl Bank {
             }
             _ => self.standings.note_repeated_failure(site, sort),
         }
+        history.tries.note_cost(cost == Cost::Process);
         let mut weighed = false;
         match blame {
             Blame::Final => return self.fail_for_good(task, error),
             Blame::Worker | Blame::Nobody | Blame::Slowness => {
                 history.tries.note_site(site);
                 history.hindered = (history.hindered.0.saturating_add(1), line);
+                // The span begins with the first crash, though that proves nothing, or it would cost one more.
+                if cost == Cost::Process {
+                    history.tries.note_time(self.id, now_ms);
+                    self.count_requeued(&mut task);
+                }
             }
             Blame::Task => {
                 history.errors = history.errors.saturating_add(1);
                 history.tries.note_time(self.id, now_ms);
                 weighed = history.tries.note_error(site, repute, ran_ms.into());
-                if weighed && history.tries.are_enough(self.rules.max_attempts) {
+                if weighed && history.tries.need_judgement(self.rules.max_attempts) {
                     history.error = error;
                     return self.go_on(Next::Judgement, task);
                 }
@@ -109,6 +123,7 @@ impl Bank {
             }
             Next::End if history.replacement == Some(Replacement::Named) => {
                 history.replacement = Some(Replacement::Due);
+                history.tries.forgive();
                 self.aim(task, true);
             }
             _ if job.home() == BankId::FIRST && self.id != BankId::FIRST => {
@@ -119,12 +134,12 @@ impl Bank {
                 let age_ms = self.jobs.get(job).map(|job| job.age_ms(self.clock.now_ms()));
                 history.tries.set_span(age_ms.unwrap_or(0));
                 if history.tries.are_enough(self.rules.max_attempts) {
-                    history.error += &format!(" ({} attempts)", history.errors);
+                    history.error += &format!(" ({} attempts)", history.errors.max(history.crashes));
                     return self.go_on(Next::End, task);
                 }
                 history.error = first_line(&history.error);
                 self.count_requeued(&mut task);
-                self.pause(task, false);
+                self.pause(task, true);
             }
             Next::End if self.jobs.get(job).is_some_and(Job::parks) => {
                 (history.next, task.since) = (Some(Next::Pardon), self.events.now());
@@ -152,7 +167,7 @@ impl Bank {
         let (sort, draw) = (task.sort(), mix(self.draws) as u32 as usize);
         let class = task.class();
         let history = task.history.get_or_insert_default();
-        if history.errors > 0 {
+        if history.errors > 0 || history.crashes > 0 {
             history.tries.note_time(self.id, self.clock.now_ms());
         }
         let tries = &task.history.as_ref().expect("it was just seen").tries;

@@ -27,6 +27,8 @@ const SUSPECT_FENCES: u32 = 3;
 /// A task that ran beside so many crashes may be causing them, on other tasks' threads. After one, it
 /// would cost too much: a worker's hundreds of tasks would each run alone for any ordinary crash.
 const SUSPECT_CRASHES_BESIDE: u32 = 2;
+/// After this many crashes, a suspect waits for the best place for its next try.
+const HASTY_CRASHES: u32 = 3;
 /// People are told of a task that has erred so often. One that is given up after a second has fewer errors.
 const OFTEN_ERRED: u32 = 12;
 /// About the memory that the history of a task takes once it has erred, without the error.
@@ -108,9 +110,6 @@ pub(crate) struct History {
     pub next: Option<Next>,
     #[serde(default)]
     pub replacement: Option<Replacement>,
-    /// Whether it would have been given up for its crashes, had they not been where they were.
-    #[serde(default)]
-    pub is_reprieved: bool,
     /// The start of its last error, or all of it once the task may be given up. It is part of the task's size, so
     /// it must not change while a queue or a worker has that.
     #[serde(default)]
@@ -311,9 +310,9 @@ impl Task {
     }
 
     /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to
-    /// empty, so it waits only once it has had all its crashes in too few places.
+    /// empty, so at first it takes any that is idle. But such tries may not count, and each costs a process.
     pub fn keeps_away(&self) -> bool {
-        self.history.as_ref().is_some_and(|it| it.crashes == 0 || it.is_reprieved)
+        self.history.as_ref().is_some_and(|it| !(1..HASTY_CRASHES).contains(&it.crashes))
     }
 
     pub fn sort(&self) -> Sort {

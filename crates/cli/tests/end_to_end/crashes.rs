@@ -113,11 +113,17 @@ fn crashes(client: &Client) -> usize {
     client.events(false).filter(|event| is_crash(&event.as_ref().unwrap().kind)).count()
 }
 
+/// It takes four crashes on workers that succeed with such tasks, and six on any.
+fn crashes_in(reason: &str) -> usize {
+    (4..=6).find(|n| reason.contains(&format!("crashed its worker {n} times"))).expect(reason)
+}
+
 #[test]
-fn each_way_of_crashing_fails_its_job_by_name_after_three_crashes() {
+fn each_way_of_crashing_fails_its_job_by_name_after_four_to_six_crashes() {
     let turn = Turn::take();
     let (_up, client) = cluster(&turn, "--banks 2 --workers 6 --slots 4");
-    for (n, (poison, words)) in (1..).zip([
+    let mut charged = 0;
+    for (poison, words) in [
         (Poison::Abort, "SIGABRT"),
         (Poison::Segfault, "SIGSEGV"),
         (Poison::Overflow, "stack overflow"),
@@ -126,14 +132,15 @@ fn each_way_of_crashing_fails_its_job_by_name_after_three_crashes() {
         (Poison::OnItsOwnThread, "SIGABRT"),
         (Poison::AfterAPause, "SIGABRT"),
         (Poison::Buried { depth: 1000, random: 0 }, "depth 1000"),
-    ]) {
+    ] {
         let bystander = client.submit(&format!("beside {poison:?}"), &Do::tree(7, 5)).unwrap();
         let reason = failure(&client.submit(&format!("{poison:?}"), &poison).unwrap());
-        for words in ["task `poison`", "3 times", "ran alone", words] {
+        for words in ["task `poison`", "ran alone", words] {
             assert!(reason.contains(words), "{poison:?}: {reason}");
         }
         assert_eq!(done(&bystander).counters["tasks"], 255);
-        assert_eq!(crashes(&client), 3 * n, "{poison:?}");
+        charged += crashes_in(&reason);
+        assert_eq!(crashes(&client), charged, "{poison:?}");
     }
 }
 
@@ -144,7 +151,7 @@ fn a_task_that_crashes_workers_which_it_was_lent_to_fails_its_job_too() {
     done(&client.submit("warm-up", &Do::tree(7, 5)).unwrap());
     let reason = failure(&client.submit("afar", &Poison::Afar(20)).unwrap());
     assert!(reason.contains("task `poison` at depth 20"), "{reason}");
-    assert_eq!(crashes(&client), 3);
+    assert_eq!(crashes(&client), crashes_in(&reason));
 }
 
 #[test]

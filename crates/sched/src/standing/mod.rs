@@ -38,7 +38,7 @@ pub enum Repute {
     Sound,
     /// It has had none.
     Unknown,
-    /// Many have failed, which may be the tasks' fault.
+    /// Many have failed, or the last has, which may be the tasks' fault.
     Failing,
     /// It is out, or on trial.
     Doubted,
@@ -316,6 +316,8 @@ impl Record {
     fn repute(&self) -> Repute {
         match self.share() {
             _ if self.doubt.is_some() => Repute::Doubted,
+            // A machine that has begun to crash fails only one run in each life, and its past would vouch for it long after.
+            _ if self.has_just_failed => Repute::Failing,
             share if share >= ONE / FAILING_PART => Repute::Failing,
             share if share >= ONE / FAILING_PART / STANDS_OUT => Repute::Sound,
             _ => Repute::Spotless,
