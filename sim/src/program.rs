@@ -24,6 +24,8 @@ pub enum Step {
     Slots(u16),
     /// Takes so many more MiB of memory, until its run ends.
     Take(u32),
+    /// Fills a cache of so many MiB in its worker's process, which nothing frees.
+    Cache(u32),
     /// Makes a table, and adds it to the list.
     Put,
     /// The same for a table of so many bytes, as an unsaved table if it can.

@@ -47,6 +47,25 @@ fn a_task_that_fits_nowhere_fails_its_own_job_and_no_other() {
     }
 }
 
+/// The small tasks fill the cache again as soon as a new process lets them.
+#[test]
+fn what_other_tasks_leave_in_a_process_neither_fails_a_task_nor_shields_one() {
+    for (seed, workers) in (0..12).zip([1, 2, 3].into_iter().cycle()) {
+        let mut world = World::new(Shape { seed, ..shape(workers) });
+        let small = |_| Step::spawn(world.task([Step::Cache(400), Step::Work(ms(100))]));
+        let children = Vec::from_iter((0..800 * workers).map(small));
+        let busy = world.task(children);
+        world.submit(Mission::new(busy));
+        world.run(ms(2000));
+        let fitting = submit(&mut world, &[980, 700]);
+        submit(&mut world, &[1100]);
+        world.run_until(|world| world.is_done(fitting) && world.report().outgrown == 1);
+        assert!(!world.is_done(busy), "seed {seed}");
+        let report = world.settle();
+        assert!((report.done, report.fences) == (2, 0) && report.memory_stops < 20, "{report:?}");
+    }
+}
+
 #[test]
 fn a_task_that_outgrows_its_worker_goes_to_a_larger_one_at_another_bank() {
     let (banks, workers) = (vec![1, 1], [0, 0, 1].map(Some).into());

@@ -144,15 +144,18 @@ pub struct Killed {
     pub outgrowth: Outgrowth,
 }
 
-/// A run was stopped for its memory. That is no error of its task.
+/// A run was stopped for its memory. As a rule that is no error of its task.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outgrowth {
     /// The task.
     pub task: TaskId,
     /// How much to keep free for its next run.
     pub reserved_mib: u32,
-    /// The worker's limit, if the task does not fit in that even alone.
+    /// The worker's limit, if the task does not fit in that even alone in a new process.
     pub outgrown_mib: Option<u32>,
+    /// Whether it is an error after all: the run was alone, and yet it is not known whether it or its machine is to blame.
+    #[serde(default)]
+    pub is_error: bool,
     /// Whether the run had named a task to take its place, should it be given up.
     pub is_replaceable: bool,
     /// One line that names the task, and says how much it had.

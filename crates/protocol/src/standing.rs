@@ -137,6 +137,9 @@ pub enum Blame {
     Final,
     /// The worker stopped the run because it was [late](Late).
     Slowness,
+    /// The run lacked memory, which earlier runs may have left behind. The worker restarts, and the task should be
+    /// the first that a new process gets.
+    Leftovers,
 }
 
 /// A sort of task that a worker is kept from, but for a trial now and then.

@@ -218,6 +218,15 @@ impl Tries {
     }
 }
 
+/// Until when a task that has had so many `stops` for its memory waits for its worker to restart.
+///
+/// That worker may never return. But the wait must grow, or a task on workers that are slow to start would never
+/// meet a new process, and be tried for ever.
+pub fn awaits_process_until(stops: u8, now_ms: u64) -> u64 {
+    let wait = (SPANS_MS.0 << stops.clamp(1, 16)).min(SPANS_MS.1);
+    (now_ms + wait).next_multiple_of(1 << (wait / 8).ilog2())
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;

@@ -41,7 +41,7 @@ impl Identity {
     }
 
     pub(super) async fn watch_memory(self, limit_mib: u32) {
-        let used = |state: &State| state.bursts.iter().map(|it| it.heap.mib).sum::<u32>();
+        let used = |state: &State| state.cached_mib + state.bursts.iter().map(|it| it.heap.mib).sum::<u32>();
         let mut seen = 0;
         loop {
             let is_held = |state: &State| state.bursts.iter().any(|it| it.heap.is_growing);
@@ -57,7 +57,7 @@ impl Identity {
             let why = format_args!("memory: tasks have {seen} of {limit_mib} MiB");
             self.shared.checker().demand(is_within, why);
 
-            let State { worker, bursts, wants_driver, .. } = state;
+            let State { worker, bursts, wants_driver, is_stuck, .. } = state;
             bursts.iter_mut().for_each(|burst| _ = burst.harvest(worker, now));
             let usage = |Burst { run, heap: Heap { mib, is_growing }, .. }: &Burst| {
                 let (run, bytes) = (worker.run_id(run.as_ref()?)?, u64::from(*mib) << 20);
@@ -76,6 +76,10 @@ impl Identity {
             for Burst { run, heap, .. } in bursts {
                 let run = run.as_ref().and_then(|run| worker.run_id(run));
                 heap.is_growing = run.is_some_and(|run| orders.hold.contains(&run));
+            }
+            if orders.restart {
+                *is_stuck = true;
+                worker.leave();
             }
             *wants_driver = true;
         }

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,13 @@ thread_local! {
     static PANICKED_AT: Cell<Option<String>> = const { Cell::new(None) };
 }
 
+static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+
+/// Whether any thread of this process has.
+pub(super) fn has_panicked() -> bool {
+    HAS_PANICKED.load(Relaxed)
+}
+
 /// Has panics leave word of where they happened. They are still printed as before.
 pub(super) fn locate_panics() {
     static HOOK: Once = Once::new();
@@ -35,6 +43,7 @@ pub(super) fn locate_panics() {
         let print = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             _ = PANICKED_AT.try_with(|at| at.set(panic.location().map(ToString::to_string)));
+            HAS_PANICKED.store(true, Relaxed);
             print(panic);
         }));
     });

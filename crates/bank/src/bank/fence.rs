@@ -38,6 +38,11 @@ impl Bank {
         self.identities.add(worker, profile, self.epochs.current());
         if runs_tasks {
             self.site_of(worker);
+            let newcomer = self.identities.committing(worker);
+            if let Some(mut task) = self.queues.set_aside.take_awaiting(&mut self.parts, |it| newcomer.takes(it)) {
+                (task.since, task.history.get_or_insert_default().next) = (self.events.now(), None);
+                newcomer.tasks.deliver(task, true);
+            }
         }
         self.identities.committing(worker).revoked_before = self.revoked_nodes();
         self.queues.note_change();
@@ -59,8 +64,8 @@ impl Bank {
     }
 
     /// The same for one whose process is known to have ended during these `fatal` runs.
-    pub(super) fn fence_after(&mut self, fatal: Vec<FailedRun>, worker: WorkerId, reason: String) {
-        self.recall_last_words(worker);
+    pub(super) fn fence_after(&mut self, mut fatal: Vec<FailedRun>, worker: WorkerId, reason: String) {
+        fatal.extend(self.recall_last_words(worker));
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         for (_, task) in identity.tasks.iter_mut() {
             let fences = &mut task.history.get_or_insert_default().fences;

@@ -6,6 +6,7 @@ use allback_protocol::WorkerId;
 use allback_protocol::commit::Hindrance;
 use allback_protocol::message::Profile;
 use allback_protocol::size::{Class, Needs, Outgrowth, Size};
+use allback_protocol::standing::{Blame, FailedRun};
 
 use super::Bank;
 use super::held_tasks::HeldTasks;
@@ -16,7 +17,7 @@ const FAILED_AT_ONCE: usize = 16;
 
 impl HeldTasks {
     pub(super) fn note_outgrowth(&mut self, outgrowth: Outgrowth) {
-        let Outgrowth { task, reserved_mib, outgrown_mib, is_replaceable, reason } = outgrowth;
+        let Outgrowth { task, reserved_mib, outgrown_mib, is_replaceable, reason, .. } = outgrowth;
         let Some(held) = self.get_mut(&task) else { return };
         let (history, hindrance) =
             (held.history.get_or_insert_default(), Hindrance::new(task, reason));
@@ -39,7 +40,9 @@ impl Bank {
         };
         match self.identities.with_nonce(killed.nonce) {
             Some(worker) => {
-                self.identities.committing(worker).tasks.note_outgrowth(killed.outgrowth)
+                let fatal = Vec::from_iter(fatal_run(&killed.outgrowth));
+                self.identities.committing(worker).tasks.note_outgrowth(killed.outgrowth);
+                self.fence_after(fatal, worker, "it was restarted".into());
             }
             None => newcomer.memory.killed = Some(killed),
         }
@@ -47,13 +50,13 @@ impl Bank {
 
     /// Such word may come after the fence, when the task could be anywhere. If it is to blame, it will be on a worker
     /// that is fenced again. So that is when to look for word of the time before.
-    pub(super) fn recall_last_words(&mut self, fenced: WorkerId) {
+    pub(super) fn recall_last_words(&mut self, fenced: WorkerId) -> Vec<FailedRun> {
         let killed =
             self.identities.live.values().filter_map(|it| it.profile.memory.killed.as_ref());
         let mut words = BTreeMap::from_iter(
             killed.map(|it| ((it.nonce, it.outgrowth.task), it.outgrowth.clone())),
         );
-        let Some(identity) = self.identities.live.get_mut(&fenced) else { return };
+        let Some(identity) = self.identities.live.get_mut(&fenced) else { return Vec::new() };
         let mut found = Vec::new();
         for (&task, held) in identity.tasks.iter_mut() {
             let last = held
@@ -63,7 +66,9 @@ impl Bank {
                 .replace((identity.profile.nonce, task));
             found.extend(last.and_then(|it| words.remove(&it)).map(|it| Outgrowth { task, ..it }));
         }
+        let fatal = found.iter().filter_map(fatal_run).collect();
         found.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
+        fatal
     }
 
     /// The tasks that wait though workers have their type and their slots, because they have outgrown all of those.
@@ -96,4 +101,10 @@ impl Bank {
             self.fail_for_good(task, error);
         }
     }
+}
+
+/// A lone run for which the kernel has killed its worker counts as one that has crashed it.
+fn fatal_run(words: &Outgrowth) -> Option<FailedRun> {
+    let (task, error) = (words.task, words.reason.clone());
+    words.is_error.then_some(FailedRun { task, blame: Blame::Task, error, ran_ms: 0 })
 }

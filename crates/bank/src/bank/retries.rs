@@ -10,7 +10,7 @@ use allback_protocol::message::Lane;
 use allback_protocol::standing::{Blame, FailedRun};
 use allback_protocol::task::Place;
 use allback_protocol::BankId;
-use allback_sched::retry::Site;
+use allback_sched::retry::{Site, awaits_process_until};
 use allback_sched::tuning::RETRY_LOOKS;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ impl Bank {
         let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
         let history = task.history.get_or_insert_default();
         match blame {
-            Blame::Nobody | Blame::Final => {}
+            Blame::Nobody | Blame::Final | Blame::Leftovers => {}
             Blame::Slowness => self.standings.note_late(site, sort, now_ms),
             _ if history.tries.reflects_on(site) => {
                 self.standings.note_failure(site, sort, &line, now_ms)
@@ -79,6 +79,11 @@ impl Bank {
         let mut weighed = false;
         match blame {
             Blame::Final => return self.fail_for_good(task, error),
+            Blame::Leftovers => {
+                let until_ms = awaits_process_until(history.needs.stops, now_ms);
+                history.next = Some(Next::Try);
+                return self.queues.set_aside.await_process(&mut self.parts, task, until_ms);
+            }
             Blame::Worker | Blame::Nobody | Blame::Slowness => {
                 history.tries.note_site(site);
                 history.hindered = (history.hindered.0.saturating_add(1), line);

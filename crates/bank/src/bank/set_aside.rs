@@ -15,17 +15,20 @@ use super::task::Task;
 pub(crate) struct SetAside {
     /// Those between two tries, by when their pause ends.
     pausing: BTreeMap<u64, ReadyQueue>,
+    /// Those that the next worker to join is to run first, by when they stop waiting for one.
+    #[serde(default)]
+    awaiting: BTreeMap<u64, ReadyQueue>,
     #[serde(default)]
     parked: BTreeMap<JobId, ReadyQueue>,
 }
 
 impl SetAside {
     pub(super) fn iter(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.pausing.values().chain(self.parked.values()).copied()
+        self.pausing().chain(self.parked.values().copied())
     }
 
     pub(super) fn pausing(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.pausing.values().copied()
+        self.pausing.values().chain(self.awaiting.values()).copied()
     }
 
     pub(super) fn parked(&self) -> impl Iterator<Item = (JobId, ReadyQueue)> {
@@ -53,12 +56,29 @@ impl SetAside {
         self.pausing.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
     }
 
+    pub(super) fn await_process(&mut self, parts: &mut JobParts, task: Task, until_ms: u64) {
+        self.awaiting.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
+    }
+
+    /// One of the tasks that wait for a new process, if a newcomer `can_run` any that is first in its queue.
+    pub(super) fn take_awaiting(&mut self, parts: &mut JobParts, can_run: impl Fn(&Task) -> bool) -> Option<Task> {
+        self.awaiting.values_mut().find_map(|tasks| {
+            let task = tasks.pop_next(parts)?;
+            if can_run(&task) {
+                return Some(task);
+            }
+            tasks.put_back(parts, task);
+            None
+        })
+    }
+
     /// When the next pause ends.
     pub(super) fn due_at(&self) -> Option<u64> {
-        self.pausing.keys().next().copied()
+        self.pausing.keys().take(1).chain(self.awaiting.keys().take(1)).min().copied()
     }
 
     pub(super) fn take_due(&mut self, now_ms: u64) -> impl Iterator<Item = ReadyQueue> {
-        self.pausing.extract_if(..=now_ms, |_, _| true).map(|(_, tasks)| tasks)
+        let both = [&mut self.pausing, &mut self.awaiting].into_iter();
+        both.flat_map(move |it| it.extract_if(..=now_ms, |_, _| true)).map(|(_, tasks)| tasks)
     }
 }

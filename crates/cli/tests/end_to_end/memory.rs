@@ -21,6 +21,8 @@ pub enum Eat {
     OnAnotherThread(usize),
     InAProcess(usize),
     InAProcessOrPanic(usize),
+    /// If its child is killed, it leaves as much behind as a large program's backtrace does, whatever the build.
+    InAProcessOrLeak(usize),
     OrElseCount(usize),
     OrOnFailureCount(usize),
     AndWait(usize, Gate),
@@ -36,11 +38,13 @@ impl Task for Eat {
             Eat::OnAnotherThread(mib) => drop(thread::spawn(move || eat(mib)).join()),
             Eat::InAProcess(mib) => {
                 let code = format!("{EAT}\neat({mib})");
-                // A panic would take memory of its own, by `RUST_BACKTRACE` and the size of this program's symbols.
                 let status = Command::new("python3").args(["-c", &code]).status()?;
                 status.success().then_some(()).ok_or("its process has failed")?;
             }
             Eat::InAProcessOrPanic(mib) => Eat::InAProcess(mib).run(cx).unwrap(),
+            Eat::InAProcessOrLeak(mib) => Eat::InAProcess(mib)
+                .run(cx)
+                .inspect_err(|_| std::mem::forget(black_box(vec![1_u8; 150 << 20])))?,
             Eat::OrElseCount(mib) => {
                 cx.limit(Duration::MAX, &Do::Count)?;
                 eat(mib);
@@ -104,9 +108,13 @@ fn rust_tasks_take_turns_and_only_one_that_fits_nowhere_fails() {
 }
 
 #[test]
-#[ignore = "a known issue: known/programs/panic_while_memory_is_short.sh runs it"]
 fn so_do_tasks_that_panic_when_their_child_is_killed() {
     take_turns(&[Eat::Itself, Eat::OnAnotherThread, Eat::InAProcessOrPanic]);
+}
+
+#[test]
+fn so_do_tasks_that_leave_half_of_the_memory_behind_when_their_child_is_killed() {
+    take_turns(&[Eat::InAProcessOrLeak]);
 }
 
 fn take_turns(ways: &[fn(usize) -> Eat]) {
@@ -129,6 +137,21 @@ fn provers_take_turns_with_their_children_and_only_one_that_fits_nowhere_fails()
     let fitting = client.submit_json("fitting", "each", "[200, 40, 200, 200, 40, 200]").unwrap();
     let hog = client.submit_json("hog", "eat", "1000").unwrap();
     expect_only_the_second_to_fail(&client, &fitting, 7, &hog);
+}
+
+#[test]
+fn a_small_prover_is_not_charged_for_the_buffers_of_its_large_puts() {
+    const SHELL: &str = r#"echo allback 2 make
+        while read -r _ id _; do
+            echo "$id put 200000000" && head -c 200000000 /dev/zero && read -r _
+            sleep 0.3; echo "$id done"
+        done"#;
+    let (turn, flags) = (Turn::take(), "--workers 1 --banks 1 ALLBACK_TASK_MEMORY=64MiB");
+    let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", SHELL]);
+    let client = up.client();
+    for name in ["first", "second"] {
+        done(&client.submit_json(name, "make", "0").unwrap());
+    }
 }
 
 /// Such a shell takes a child that is paused for one that has ended.

@@ -1,8 +1,10 @@
 //! Keeps a worker's runs within its memory.
 //!
 //! Nobody says how much a task will take. The [`Ledger`] lets one start if there is room for what its type has
-//! lately taken, by its `lessons`. That is a bet, and `pressure` says what to do when it is lost.
+//! lately taken, by its `lessons`. That is a bet, and `pressure` says what to do when it is lost. Those two guess, and
+//! a wrong guess costs only time. Whether a task is to blame is for `finding` alone to say.
 
+mod finding;
 mod lessons;
 mod pressure;
 #[cfg(test)]
@@ -15,8 +17,9 @@ use allback_protocol::JobId;
 use allback_protocol::link::Time;
 use allback_protocol::size::Needs;
 
+pub use self::finding::{Cause, Finding};
 pub use self::lessons::{Lessons, Work};
-pub use self::pressure::{Finding, Machine, Orders, Reading, Restart, Taker, Usage};
+pub use self::pressure::{Machine, Orders, Reading, Taker, Usage};
 
 /// An idle worker waits this long for others on its machine to leave room, and then tries anyway: they may
 /// never. Each try that fails doubles the wait.
@@ -37,6 +40,7 @@ pub struct Ledger {
     /// Without one it keeps no books.
     limit: Option<u64>,
     runs: BTreeMap<usize, Entry>,
+    /// How many runs have begun in this process. Those of its earlier identities count as one.
     started: u64,
     lessons: Lessons,
     /// What is neither taken nor promised: of the worker's own limit, and on its machine if that was read.
@@ -47,6 +51,7 @@ pub struct Ledger {
     /// What the last reading said, and how much more runs take between two if they are not held.
     used: u64,
     spurt: u64,
+    has_panicked: bool,
     last_busy: Time,
     patience: Duration,
 }
@@ -68,8 +73,13 @@ impl Ledger {
     /// For a worker whose tasks may use so much together.
     pub fn new(limit_mib: Option<u32>) -> Ledger {
         let limit = limit_mib.map(|mib| u64::from(mib) << 20);
-        let room = limit.map_or(i64::MAX, pressure::budget);
+        let room = limit.map_or(i64::MAX, budget);
         Ledger { limit, room, patience: FIRST_PATIENCE, ..Ledger::default() }
+    }
+
+    /// An earlier identity has had this process, and may have left memory in it.
+    pub fn note_used_process(&mut self) {
+        self.started += 1;
     }
 
     /// What it has learnt so far.
@@ -110,7 +120,9 @@ impl Ledger {
         // What comes free belongs to the runs that are held. Otherwise large ones would pile up, until none can move.
         let is_spare =
             || self.held().next().is_none() && self.machine_room.is_none_or(|it| bytes <= it);
-        fits && (bytes == 0 || is_spare())
+        // If a task that has come for a new process waited, others would start first and spoil that.
+        let is_on_trial = || self.started == 0 && Some(bytes as u64) == self.limit;
+        fits && (bytes == 0 || is_spare() || is_on_trial())
     }
 
     /// How many MiB a run has, or is promised.
@@ -142,7 +154,7 @@ impl Ledger {
         let (Some(run), Some(limit)) = (self.runs.remove(&at), self.limit) else { return };
         self.add_room(run.claim() as i64);
         if has_finished {
-            self.lessons.record(run.work, run.peak, pressure::notable(limit));
+            self.lessons.record(run.work, run.peak, notable(limit));
             self.patience = FIRST_PATIENCE.max(self.patience / 2);
         }
         if self.refuses_any() {
@@ -179,6 +191,16 @@ impl Entry {
     fn claim(&self) -> u64 {
         self.promised.max(self.taken)
     }
+}
+
+/// How much of the limit is given out. The rest is for what runs take between two readings.
+fn budget(limit: u64) -> i64 {
+    (limit - limit / 16) as i64
+}
+
+/// A run that takes less is not worth learning from, or stopping.
+fn notable(limit: u64) -> u64 {
+    (limit / 256).min(64 << 20)
 }
 
 fn reserved(needs: Needs) -> u64 {

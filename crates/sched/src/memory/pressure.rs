@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 
-use super::{LONGEST_PATIENCE, Ledger, RunId, mib, reserved};
+use super::{Cause, LONGEST_PATIENCE, Ledger, RunId, budget, notable, reserved};
 
 /// The largest run is held for so long before it is stopped, since it may be growing without end.
 const LARGEST_PATIENCE: Duration = Duration::from_secs(2);
@@ -29,6 +29,8 @@ pub struct Reading {
     pub machine: Option<Machine>,
     /// The runs that have anything.
     pub runs: Vec<Usage>,
+    /// Whether any thread of the process has ever panicked. The symbols for a backtrace can take hundreds of MB.
+    pub has_panicked: bool,
 }
 
 /// Memory that a worker shares with other processes.
@@ -77,40 +79,10 @@ pub struct Orders {
     pub is_short: bool,
     /// Kill the largest process that is idle.
     pub kill_idle: bool,
-    /// Begin a new process.
-    pub restart: Option<Restart>,
+    /// Hand all tasks back, and begin a new process.
+    pub restart: bool,
     /// How much more may be taken before anything else must be done.
     pub leeway: u64,
-}
-
-/// How soon a worker must restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Restart {
-    /// Once it has handed its tasks back.
-    AfterGoodbye,
-    /// There is no time even for that.
-    AtOnce,
-}
-
-/// What the end of a run shows of its task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Finding {
-    /// How much it had taken.
-    pub taken_mib: u32,
-    /// How much to keep free for its next run.
-    pub reserved_mib: u32,
-    /// The worker's limit, if the task does not fit in that even alone.
-    pub outgrown_mib: Option<u32>,
-}
-
-/// How much of the limit is given out. The rest is for what runs take between two readings.
-pub(super) fn budget(limit: u64) -> i64 {
-    (limit - limit / 16) as i64
-}
-
-/// A run that takes less is not worth learning from, or stopping.
-pub(super) fn notable(limit: u64) -> u64 {
-    (limit / 256).min(64 << 20)
 }
 
 impl Ledger {
@@ -166,7 +138,9 @@ impl Ledger {
 
         let is_held = |it: &&Usage| orders.hold.contains(&it.run);
         let is_jammed = live.iter().filter(is_held).count() == counting;
-        let leaving = dead.iter().map(|it| it.bytes as i64).sum::<i64>();
+        // Runs that have ended since the reading are among these.
+        let of_all = |runs: &[Usage]| runs.iter().map(|it| it.bytes as i64).sum::<i64>();
+        let leaving = of_all(&reading.runs) - of_all(&live);
         let least_free = match largest.map(|it| it.taker) {
             _ if is_jammed || counting == 1 => step / 4,
             Some(Taker::Unknown) | None => 2 * step,
@@ -177,8 +151,11 @@ impl Ledger {
         let is_wanted = orders.is_short || !orders.hold.is_empty() || self.refuses_any();
         orders.kill_idle = is_wanted && reading.largest_idle as i64 >= 4 * step
             || is_due && reading.largest_idle > 0;
-        let victim = largest.filter(|it| is_due && !orders.kill_idle && it.bytes > 0);
-        orders.stop = victim.map(|it| it.run).or(overdue);
+        // A lone run may seem to have nothing, as when one of its threads has started the process that grows.
+        let lone = self.runs().map(|(run, _)| run).find(|it| counting == 1 && !is_abandoned(it.at));
+        let victim = largest.filter(|it| it.bytes > 0).map(|it| it.run).or(lone);
+        orders.stop = victim.filter(|_| is_due && !orders.kill_idle).or(overdue);
+        let cause = orders.stop.and_then(|it| self.finding(it.at)).map(|it| it.cause);
 
         let of_runs = reading.runs.iter().map(|it| it.bytes);
         let leftover = reading.used.saturating_sub(of_runs.clone().sum());
@@ -191,13 +168,8 @@ impl Ledger {
         let dying = runs.iter().filter(|it| it.taker == Taker::Processes);
         let dying = dying.filter(|it| is_abandoned(it.run.at) || orders.stop == Some(it.run));
         let can_kill = orders.kill_idle || dying.count() > 0;
-        // Every later try would lack the same, and its task would be blamed. A restart costs no other run.
-        let is_crowded_out = orders.stop.is_some() && counting == 1 && leftover > limit / 8;
-        orders.restart = match can_kill {
-            false if free < -4 * step => Some(Restart::AtOnce),
-            false if is_bloated || dead.iter().any(is_stuck) => Some(Restart::AfterGoodbye),
-            _ => is_crowded_out.then_some(Restart::AfterGoodbye),
-        };
+        let is_beyond_help = free < -4 * step || is_bloated || dead.iter().any(is_stuck);
+        orders.restart = is_beyond_help && !can_kill || cause == Some(Cause::Leftovers);
         orders.leeway = (free - 2 * step).max(0) as u64;
 
         if let Some(run) = orders.stop.map(|it| &self.runs[&it.at]) {
@@ -206,52 +178,17 @@ impl Ledger {
             let is_early = self.lessons.of(run.work).runs < FEW_RUNS;
             let more = if is_costly && is_early { run.peak / 2 } else { 0 };
             self.lessons.record(run.work, run.peak + more, notable(limit));
+        }
+        if cause == Some(Cause::Neighbours) {
             self.patience = LONGEST_PATIENCE.min(2 * self.patience);
         }
         self.reconsider();
         orders
     }
 
-    /// What it shows that this run is stopped now.
-    pub fn finding(&self, at: usize) -> Option<Finding> {
-        let (run, limit) = (self.runs.get(&at)?, self.limit?);
-        let was_too_little = if run.peak > reserved(run.needs) { 2 } else { 1 };
-        let guess = (run.peak + run.peak / 4).max(self.lessons.of(run.work).most);
-        let is_its_own = if self.used as i64 >= budget(limit) {
-            // The rest was left by earlier runs. But some of that may be there in every try.
-            run.taken >= (limit - limit / 8) >> (run.needs.stops / 3).min(3)
-        } else {
-            // Other workers' tasks will end. Only what is always taken on the machine counts against this one.
-            run.needs.stops >= 6 && self.lessons.roomiest.is_some_and(|most| run.taken >= most)
-        };
-        Some(Finding {
-            taken_mib: mib(run.taken),
-            reserved_mib: mib(guess.max(was_too_little * reserved(run.needs))).max(1),
-            outgrown_mib: (self.runs.len() == 1 && is_its_own && run.needs.stops > 0)
-                .then(|| mib(limit)),
-        })
-    }
-
-    /// What it would show if the kernel killed this run now for lack of memory. The limit is then too high.
-    pub fn finding_of_a_kill(&self, at: usize) -> Option<Finding> {
-        let (run, limit, finding) = (self.runs.get(&at)?, self.limit?, self.finding(at)?);
-        let leftover = budget(limit) - self.room - run.claim() as i64;
-        let was_alone = run.needs.reserved_mib == u32::MAX && run.taken as i64 >= leftover;
-        Some(Finding {
-            reserved_mib: if run.needs.stops > 0 { u32::MAX } else { finding.reserved_mib },
-            outgrown_mib: (was_alone && run.needs.stops >= 3).then(|| mib(limit)),
-            ..finding
-        })
-    }
-
-    /// The run that has taken most, if that is much.
-    pub fn largest(&self) -> Option<usize> {
-        let (&at, run) = self.runs.iter().max_by_key(|(_, run)| run.taken)?;
-        (run.taken >= notable(self.limit?)).then_some(at)
-    }
-
     fn enter(&mut self, reading: &Reading, runs: &[Usage], limit: u64, now: Time) {
         let growth = reading.used.saturating_sub(std::mem::replace(&mut self.used, reading.used));
+        self.has_panicked = reading.has_panicked;
         let has_held = self.runs.values().any(|run| run.held_until.is_some());
         self.spurt = growth.max(if has_held { self.spurt } else { 0 });
         self.runs.values_mut().for_each(|run| run.taken = 0);

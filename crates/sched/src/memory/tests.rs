@@ -94,9 +94,9 @@ fn work_off(tasks: Vec<Task>, on_threads: bool) -> Outcome {
             let (run, finding) = (runs.get_mut(&at).unwrap(), ledger.finding(at).unwrap());
             (run.is_abandoned, outcome.stops) = (true, outcome.stops + 1);
             let (reserved_mib, stops) = (finding.reserved_mib, run.task.needs.stops + 1);
-            match finding.outgrown_mib {
-                Some(_) => outcome.failed.push(run.task.mib),
-                None => queue.push_front(Task {
+            match finding.cause {
+                Cause::Outgrown(_) => outcome.failed.push(run.task.mib),
+                _ => queue.push_front(Task {
                     needs: Needs { reserved_mib, stops, ..Needs::default() },
                     ..run.task
                 }),
@@ -107,7 +107,7 @@ fn work_off(tasks: Vec<Task>, on_threads: bool) -> Outcome {
             let is_over = run.ms >= run.task.ms && !run.is_held || run.is_abandoned && !on_threads;
             is_over.then(|| ledger.stop(at, !run.is_abandoned)).is_none()
         });
-        if orders.restart.is_some() {
+        if orders.restart {
             let lost = std::mem::take(&mut runs).into_values().filter(|it| !it.is_abandoned);
             queue.extend(lost.map(|it| it.task));
             ledger = Ledger { lessons: ledger.lessons, ..Ledger::new(Some(LIMIT_MIB)) };
@@ -145,48 +145,77 @@ fn only_a_task_that_does_not_fit_alone_is_given_up() {
     }
 }
 
-/// The orders of a worker whose one run has `mib`, of which it has `taken` so much itself, on a machine of 1024 MiB.
-fn alone(mib: u64, taken: u64, left: u64) -> (Orders, Finding) {
-    let mut ledger = Ledger::new(Some(640));
-    let needs = Needs { stops: 1, ..Needs::default() };
-    ledger.start(0, (JobId::new(BankId::FIRST, 0), Kind(0)), needs, Time::ZERO);
-    let (run, bytes, taken) = (ledger.id(0).unwrap(), mib << 20, taken << 20);
-    let runs = vec![Usage { run, bytes, taken, is_growing: true, taker: Taker::Processes }];
-    let machine = Some(Machine { all: 1 << 30, left: left << 20 });
-    let reading = Reading { used: bytes, largest_idle: 0, machine, runs };
-    (ledger.read(&reading, |_| false, Time::ZERO), ledger.finding(0).unwrap())
+/// A worker with 640 MiB, on a machine with 1024, that has one run.
+#[derive(Clone, Copy)]
+struct Lone {
+    earlier_runs: usize,
+    /// What the run has, and what the worker has with that.
+    own_mib: u64,
+    used_mib: u64,
+    /// What the machine had left before any run, and what it has now.
+    left_mib: [u64; 2],
+    taker: Taker,
+    has_panicked: bool,
+}
+
+const FULL: Lone = Lone {
+    earlier_runs: 0,
+    own_mib: 638,
+    used_mib: 638,
+    left_mib: [1000, 300],
+    taker: Taker::Processes,
+    has_panicked: false,
+};
+
+impl Lone {
+    /// Why the run is stopped, if it is, and whether the worker restarts.
+    fn fate(self) -> Option<(Cause, bool)> {
+        let (mut ledger, work) = (Ledger::new(Some(640)), (JobId::new(BankId::FIRST, 0), Kind(0)));
+        let [at_first, machine] = self.left_mib.map(|it| Some(Machine { all: 1 << 30, left: it << 20 }));
+        ledger.read(&Reading { machine: at_first, ..Reading::default() }, |_| false, Time::ZERO);
+        for _ in 0..self.earlier_runs {
+            ledger.start(0, work, Needs::default(), Time::ZERO);
+            ledger.stop(0, true);
+        }
+        // However often a task has been stopped, the rule stays the same.
+        ledger.start(0, work, Needs { stops: u8::MAX, ..Needs::default() }, Time::ZERO);
+        let Lone { taker, has_panicked, .. } = self;
+        let (run, bytes) = (ledger.id(0).unwrap(), self.own_mib << 20);
+        let usage = Usage { run, bytes, taken: bytes, is_growing: true, taker };
+        let (used, runs) = (self.used_mib << 20, Vec::from_iter((bytes > 0).then_some(usage)));
+        let reading = Reading { used, largest_idle: 0, machine, runs, has_panicked };
+        let orders = ledger.read(&reading, |_| false, Time::ZERO);
+        orders.stop.map(|_| (ledger.finding(0).unwrap().cause, orders.restart))
+    }
 }
 
 #[test]
 fn of_the_workers_on_a_machine_the_one_with_the_largest_run_stops_it_and_that_proves_nothing() {
-    let [(large, finding), (small, _)] = [400, 100].map(|mib| alone(mib, mib, 64));
-    assert!(large.stop.is_some() && small.stop.is_none() && finding.outgrown_mib.is_none());
+    let fate = |mib| Lone { own_mib: mib, used_mib: mib, left_mib: [1000, 64], ..FULL }.fate();
+    assert_eq!([400, 100].map(fate), [Some((Cause::Neighbours, false)), None]);
 }
 
 #[test]
-fn a_task_is_not_given_up_for_what_earlier_ones_have_left_in_its_prover() {
-    let (orders, finding) = alone(638, 100, 300);
-    assert!(orders.stop.is_some() && finding.outgrown_mib.is_none());
-    assert_eq!(alone(638, 620, 300).1.outgrown_mib, Some(640));
+fn a_run_that_is_crowded_out_of_a_used_process_gets_a_new_one_whatever_it_seems_to_have_taken() {
+    for taker in [Taker::Processes, Taker::Thread, Taker::Unknown] {
+        for own_mib in [0, 8, 100, 620, 638] {
+            let fate = Lone { earlier_runs: 1, own_mib, taker, ..FULL }.fate();
+            assert_eq!(fate, Some((Cause::Leftovers, true)), "{own_mib}");
+        }
+    }
 }
 
 #[test]
-fn stops_on_a_full_machine_prove_something_only_if_it_has_never_had_more_room() {
-    for (left_at_first, outgrown_mib) in [(1000, None), (450, Some(640))] {
-        let mut ledger = Ledger::new(Some(640));
-        let machine = |left: u64| Some(Machine { all: 1 << 30, left: left << 20 });
-        ledger.read(
-            &Reading { machine: machine(left_at_first), ..Reading::default() },
-            |_| false,
-            Time::ZERO,
-        );
-        let needs = Needs { stops: 20, ..Needs::default() };
-        ledger.start(0, (JobId::new(BankId::FIRST, 0), Kind(0)), needs, Time::ZERO);
-        let (run, bytes) = (ledger.id(0).unwrap(), 400 << 20);
-        let runs =
-            vec![Usage { run, bytes, taken: bytes, is_growing: true, taker: Taker::Processes }];
-        let reading = Reading { used: bytes, largest_idle: 0, machine: machine(50), runs };
-        assert!(ledger.read(&reading, |_| false, Time::ZERO).stop.is_some());
-        assert_eq!(ledger.finding(0).unwrap().outgrown_mib, outgrown_mib);
+fn the_first_run_of_a_process_is_blamed_once_it_passes_the_limit_unless_it_has_panicked() {
+    assert_eq!(Lone { own_mib: 630, used_mib: 630, ..FULL }.fate(), None);
+    assert_eq!(FULL.fate(), Some((Cause::Outgrown(640), false)));
+    assert_eq!(Lone { has_panicked: true, ..FULL }.fate(), Some((Cause::Error, false)));
+}
+
+#[test]
+fn a_stop_on_a_full_machine_is_an_error_only_if_that_has_never_had_more_room() {
+    for (at_first, cause) in [(1000, Cause::Neighbours), (450, Cause::Error)] {
+        let lone = Lone { own_mib: 400, used_mib: 400, left_mib: [at_first, 50], ..FULL };
+        assert_eq!(lone.fate(), Some((cause, false)));
     }
 }

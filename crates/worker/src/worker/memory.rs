@@ -3,8 +3,9 @@
 use allback_protocol::commit::Hindrance;
 use allback_protocol::link::Time;
 use allback_protocol::size::Outgrowth;
+use allback_protocol::standing::Blame;
 use allback_protocol::task::Place;
-use allback_sched::memory::{Finding, Lessons, Orders, Reading, RunId};
+use allback_sched::memory::{Cause, Finding, Ledger, Orders, Reading, RunId};
 
 use super::{Stage, Worker};
 use crate::tasks::{State, Step};
@@ -29,14 +30,9 @@ impl Worker {
         self.tasks.memory.id(run.at) == Some(run) && self.tasks[run.at].state == State::Abandoned
     }
 
-    /// Whether it needs readings though nothing runs.
-    pub fn awaits_readings(&self) -> bool {
-        self.tasks.memory.awaits_readings()
-    }
-
-    /// What it has learnt of its tasks' memory.
-    pub fn lessons(&mut self) -> &mut Lessons {
-        self.tasks.memory.lessons()
+    /// Its books of its tasks' memory.
+    pub fn memory(&mut self) -> &mut Ledger {
+        &mut self.tasks.memory
     }
 
     /// Takes a reading, and stops the run that must be stopped. The other orders are the caller's to follow.
@@ -65,7 +61,7 @@ impl Worker {
     /// What the next process should report if this one is killed now: for lack of memory, or by anyone else.
     pub fn last_words(&self, name: Namer) -> Option<[Outgrowth; 2]> {
         let (memory, at) = (&self.tasks.memory, self.tasks.memory.largest()?);
-        let by_anyone = Finding { outgrown_mib: None, ..memory.finding(at)? };
+        let by_anyone = Finding { cause: Cause::Neighbours, ..memory.finding(at)? };
         Some([
             self.outgrowth(
                 at,
@@ -83,34 +79,48 @@ impl Worker {
     }
 
     fn outgrow(&mut self, at: usize, finding: Finding, what: &str, name: Namer, now: Time) {
-        let is_running = matches!(self.tasks[at].state, State::Running { .. });
-        if !is_running || self.lifecycle.stage() >= Stage::Leaving || !self.tasks.can_part(at) {
+        let State::Running { since } = self.tasks[at].state else { return };
+        if self.lifecycle.stage() >= Stage::Leaving || !self.tasks.can_part(at) {
             return;
         }
         let call = &self.tasks[at].call;
         let (task, job, mib) = (name(call), call.label.job, finding.taken_mib);
         tracing::info!(task, %job, mib, "memory is short, and a run {what}");
-        if finding.outgrown_mib.is_some() && self.tasks.stopwatch.instead(at).is_some() {
+        if matches!(finding.cause, Cause::Outgrown(_) | Cause::Error) && self.tasks.stopwatch.instead(at).is_some() {
             self.tasks.time_out(at, now);
         } else {
             self.last_outgrowth = self.outgrowth(at, finding, what, name);
             self.outgrowths.extend(self.last_outgrowth.clone());
             self.away_key = self.away_key.wrapping_add(1);
+            let reason = describe(&self.tasks[at].call, finding, what, name);
+            let step = match finding.cause {
+                Cause::Neighbours | Cause::Outgrown(_) => Step::PassTo(Place::Away(self.away_key)),
+                Cause::Leftovers => Step::Fail(Blame::Leftovers, reason),
+                Cause::Error => Step::Fail(Blame::Task, reason),
+            };
+            self.tasks.note_failure(at, now.saturating_sub(since));
             let task = self.tasks.part_from_run(at);
-            self.tasks.take_step(task, Step::PassTo(Place::Away(self.away_key)), now);
+            self.tasks.take_step(task, step, now);
         }
         self.settle_loans(now);
     }
 
     /// Nothing can be said of a task that no bank knows yet. Its next run comes through one.
     fn outgrowth(&self, at: usize, finding: Finding, what: &str, name: Namer) -> Option<Outgrowth> {
-        let Finding { taken_mib, reserved_mib, outgrown_mib } = finding;
-        let (task, call) = (self.tasks[at].id?, &self.tasks[at].call);
-        let (name, depth) = (name(call), call.label.depth);
-        let reason =
-            format!("task `{name}` at depth {depth} {what}, with {taken_mib} MiB of memory");
-        let Hindrance { reason, .. } = Hindrance::new(task, reason);
-        let is_replaceable = self.tasks[at].failure.is_replaceable;
-        Some(Outgrowth { task, reserved_mib, outgrown_mib, is_replaceable, reason })
+        let (Finding { reserved_mib, cause, .. }, task) = (finding, self.tasks[at].id?);
+        Some(Outgrowth {
+            task,
+            reserved_mib,
+            outgrown_mib: if let Cause::Outgrown(mib) = cause { Some(mib) } else { None },
+            is_error: cause == Cause::Error,
+            is_replaceable: self.tasks[at].failure.is_replaceable,
+            reason: Hindrance::new(task, describe(&self.tasks[at].call, finding, what, name)).reason,
+        })
     }
+}
+
+fn describe(call: &Call, finding: Finding, what: &str, name: Namer) -> String {
+    let (name, depth, mib) = (name(call), call.label.depth, finding.taken_mib);
+    let alone = if finding.cause == Cause::Error { ". It does not fit even alone there" } else { "" };
+    format!("task `{name}` at depth {depth} {what}, with {mib} MiB of memory{alone}")
 }

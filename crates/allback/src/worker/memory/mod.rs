@@ -25,7 +25,7 @@ use std::{env, io};
 
 use allback_protocol::ClusterId;
 use allback_protocol::size::{Killed, Memory};
-use allback_sched::memory::{Lessons, Restart, RunId};
+use allback_sched::memory::{Lessons, RunId};
 use allback_worker::Worker;
 use parking_lot::Mutex;
 use procfs::process::Process;
@@ -55,6 +55,7 @@ pub(super) struct Warden {
     limit: Option<(u32, u64)>,
     cores: u32,
     legacy: Legacy,
+    has_had_identity: bool,
 }
 
 /// What one identity hands to the next.
@@ -63,7 +64,7 @@ struct Legacy {
     /// Children inherit the variable, but not this.
     pid: u32,
     lessons: Lessons,
-    /// The last run that it stopped, of which it may have had no time to tell its bank.
+    /// The last run that it stopped, in case its bank has not heard the goodbye.
     stopped: Option<Killed>,
 }
 
@@ -76,7 +77,7 @@ pub(super) struct Gauges {
     pub new_provers: Mutex<BTreeSet<u32>>,
     watch: OnceLock<Thread>,
     is_asleep: AtomicBool,
-    restart: tokio::sync::watch::Sender<Option<Restart>>,
+    restart: tokio::sync::watch::Sender<bool>,
     kernel_kills: AtomicU64,
     will: Mutex<Option<Will>>,
 }
@@ -108,7 +109,7 @@ impl Warden {
         let legacy = env::var(LEGACY).ok().and_then(|it| serde_json::from_str::<Legacy>(&it).ok());
         let legacy = legacy.filter(|it| it.pid == std::process::id()).unwrap_or_default();
         let machine = thread::available_parallelism().map_or(1, |it| it.get() as u32);
-        Warden { limit, cores: slots.max(cores).min(machine), legacy }
+        Warden { limit, cores: slots.max(cores).min(machine), legacy, has_had_identity: false }
     }
 
     /// What the next identity tells its bank.
@@ -128,7 +129,13 @@ impl Warden {
         gauges: &Arc<Gauges>,
     ) -> io::Result<()> {
         let Some((mib, baseline)) = self.limit else { return Ok(()) };
-        identity.with(|state, _| std::mem::swap(state.worker.lessons(), &mut self.legacy.lessons));
+        identity.with(|state, _| {
+            let ledger = state.worker.memory();
+            std::mem::swap(ledger.lessons(), &mut self.legacy.lessons);
+            if std::mem::replace(&mut self.has_had_identity, true) {
+                ledger.note_used_process();
+            }
+        });
         gauges.kernel_kills.store(will::kernel_kills(), Relaxed);
         *gauges.will.lock() = Some(Will::new(cluster, identity.nonce()));
         let grain = u64::from((mib / 512).clamp(1, 32)) << 20;
@@ -138,6 +145,7 @@ impl Warden {
             gauges: gauges.clone(),
             driver: tokio::runtime::Handle::current(),
             cores: self.cores,
+            holds_tasks: true,
             grain,
             threads: Threads::new(Process::myself().map_err(io::Error::other)?, baseline, grain),
             children: Default::default(),
@@ -151,11 +159,11 @@ impl Warden {
     pub fn succeed(&mut self, identity: &Arc<Identity>, gauges: &Gauges) {
         gauges.watch.get().inspect(|thread| thread.unpark());
         gauges.will.lock().take();
-        let was_hasty = *gauges.restart.borrow() == Some(Restart::AtOnce);
+        let is_restarting = *gauges.restart.borrow();
         self.legacy = identity.with(|state, _| {
-            let outgrowth = state.worker.last_outgrowth().filter(|_| was_hasty).cloned();
+            let outgrowth = state.worker.last_outgrowth().filter(|_| is_restarting).cloned();
             let stopped = outgrowth.map(|outgrowth| Killed { nonce: identity.nonce(), outgrowth });
-            Legacy { pid: std::process::id(), lessons: state.worker.lessons().clone(), stopped }
+            Legacy { pid: std::process::id(), lessons: state.worker.memory().lessons().clone(), stopped }
         });
     }
 
@@ -183,16 +191,17 @@ impl Gauges {
 
     /// Returns once only a new process can free the memory.
     pub async fn must_restart(&self) {
-        _ = self.restart.subscribe().wait_for(Option::is_some).await;
+        _ = self.restart.subscribe().wait_for(|&must| must).await;
         tracing::warn!("restarting: memory is short, and nothing else frees what tasks have taken");
     }
 
-    /// Has the identity leave. Returns if its bank has not heard that in time, or memory does not last.
+    /// Has the identity leave. Returns if its bank has not heard that in time.
+    ///
+    /// Runs that can be held stay held meanwhile. Should the kernel kill the process for the others, the will speaks.
     pub async fn leave(&self, identity: &Arc<Identity>) {
         identity.with(|state, _| state.worker.leave());
-        let mut restart = self.restart.subscribe();
-        _ = tokio::time::timeout(GOODBYE, restart.wait_for(|it| *it == Some(Restart::AtOnce)))
-            .await;
+        identity.stir();
+        tokio::time::sleep(GOODBYE).await;
     }
 
     fn seats(&self, identity: &Identity, worker: &Worker) -> BTreeMap<RunId, Seat> {

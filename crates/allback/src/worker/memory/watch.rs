@@ -14,6 +14,7 @@ use super::children::Children;
 use super::threads::Threads;
 use super::{Gauges, OWN_BYTES, Seat};
 use crate::node::Identity;
+use crate::worker::failure;
 use crate::worker::handlers::Handlers;
 
 /// One core can take about so many bytes of new memory in a second.
@@ -34,6 +35,9 @@ pub(super) struct Watch {
     pub driver: runtime::Handle,
     /// How many cores its tasks can keep busy.
     pub cores: u32,
+    /// Whether any of the last runs that it saw was on a thread of the worker, and not in a prover.
+    /// If not, all that the process itself has is the worker's own, and does not count.
+    pub holds_tasks: bool,
     /// Less than this is not worth a closer look.
     pub grain: u64,
     pub threads: Threads,
@@ -53,7 +57,7 @@ impl Watch {
             let spent = thread_time();
             let mut reading = self.measure(&seats);
             let is_waiting =
-                seats.is_empty() && self.identity.with(|it, _| it.worker.awaits_readings());
+                seats.is_empty() && self.identity.with(|it, _| it.worker.memory().awaits_readings());
             // Others may take from it too, with all the cores that it has.
             let lasts =
                 machine.map_or(MACHINE_INTERVAL, |it| time_to_take(it.left / 2, machine_cores));
@@ -97,7 +101,11 @@ impl Watch {
     }
 
     fn measure(&mut self, seats: &BTreeMap<RunId, Seat>) -> Reading {
+        if !seats.is_empty() {
+            self.holds_tasks = seats.values().any(|it| it.process.is_none());
+        }
         let own = self.threads.measure(seats);
+        let own = if self.holds_tasks { own } else { 0 };
         let provers = std::mem::take(&mut *self.gauges.new_provers.lock());
         let of_children = self.children.measure(seats, provers, self.grain);
         let usage = |(&run, seat): (&RunId, &Seat)| {
@@ -118,6 +126,7 @@ impl Watch {
             used: of_children + own - own.saturating_sub(of_threads).min(OWN_BYTES),
             largest_idle: self.children.largest_idle().map_or(0, |(bytes, _)| bytes),
             machine: None,
+            has_panicked: failure::has_panicked(),
             runs: seats.iter().map(usage).filter(|it| it.bytes > 0).collect(),
         }
     }
@@ -138,7 +147,7 @@ impl Watch {
             {
                 self.children.kill_prover(pid);
             }
-            let is_idle = seats.is_empty() && !worker.awaits_readings();
+            let is_idle = seats.is_empty() && !worker.memory().awaits_readings();
             (orders, seats, worker.last_words(&name), is_idle)
         });
         self.children.hold(&orders.hold);
@@ -149,8 +158,8 @@ impl Watch {
                 (false, _) => brake.release(),
             }
         }
-        if orders.restart > *self.gauges.restart.borrow() {
-            self.gauges.restart.send_replace(orders.restart);
+        if orders.restart {
+            self.gauges.restart.send_replace(true);
         }
         if let Some(will) = &mut *self.gauges.will.lock() {
             will.update(words);

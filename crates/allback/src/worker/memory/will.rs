@@ -44,7 +44,7 @@ impl Will {
 
     /// Replaces what it says, if that has changed much.
     pub fn update(&mut self, words: Option<[Outgrowth; 2]>) {
-        let gist = |[it, _]: &[Outgrowth; 2]| (it.task, it.outgrown_mib, it.reserved_mib.ilog2());
+        let gist = |[it, _]: &[Outgrowth; 2]| (it.task, it.is_error, it.reserved_mib.ilog2());
         if words.as_ref().map(gist) != self.written.as_ref().map(|it| gist(&it.1)) {
             let written = words.and_then(|words| Some((self.write(words.clone()).ok()?, words)));
             if written.is_none() {
