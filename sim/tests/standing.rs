@@ -196,6 +196,30 @@ fn a_slow_worker_is_named_and_holds_up_neither_the_end_of_a_job_nor_the_lines_of
     }
 }
 
+/// Such a task is late wherever it runs, and would be moved for ever if that were reason enough.
+#[test]
+fn long_tasks_among_slow_workers_are_moved_at_most_once_and_lose_little() {
+    for (banks, slow) in [(1, 1), (1, 3), (2, 2)] {
+        let mut world = fleet(banks, 10);
+        (0..slow).for_each(|n| world.inject(Fault::Health(world.worker(n), Health::Slow)));
+        let warm_up = flat(&mut world, 1500, &[Step::Work(ms(100))]);
+        finish(&mut world, warm_up);
+        // By then their spells are over, so they are given some of the long tasks.
+        world.run(ms(17_000));
+        let (moved, began) = (world.report().late_runs, world.now());
+        let long = |key| Step::spawn_at(Place::Key(key), world.task([Step::Work(ms(20_000))]));
+        let mut steps = Vec::from_iter((0..12).map(long));
+        steps.push(Step::spawn(flat(&mut world, 20, &[Step::Work(ms(100))])));
+        let root = world.task(steps);
+        let runs = world.report().runs;
+        finish(&mut world, root);
+        let (time, report) = (world.now() - began, world.settle());
+        eprintln!("MOVE {banks} {slow} {time:?} {} {}", report.late_runs - moved, report.runs - runs);
+        assert!(time < ms(22_000), "{time:?}");
+        assert!((1..=34).contains(&(report.late_runs - moved)));
+    }
+}
+
 #[test]
 fn long_tasks_among_short_ones_run_once_though_slots_are_idle() {
     let mut world = fleet(1, 6);

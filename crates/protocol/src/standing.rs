@@ -86,6 +86,11 @@ impl Successes {
         i64::from(self.tasks) + (WHOLE_RUN - 1) * i64::from(self.timed.min(self.tasks))
     }
 
+    /// The same without the runs that were too short to be timed.
+    pub fn timed_weight(&self) -> i64 {
+        WHOLE_RUN * i64::from(self.timed.min(self.tasks))
+    }
+
     /// The weighted mean of the logarithms of their times, and that of the squares. Both are small, whatever was sent.
     pub fn mean_log_and_square(&self) -> (i64, i64) {
         let mean = |sum: u64, most: u64| {

@@ -86,6 +86,7 @@ impl Bank {
             }
             Blame::Worker | Blame::Nobody | Blame::Slowness => {
                 history.tries.note_site(site);
+                history.was_late |= blame == Blame::Slowness;
                 history.hindered = (history.hindered.0.saturating_add(1), line);
                 // The span begins with the first crash, though that proves nothing, or it would cost one more.
                 if cost == Cost::Process {

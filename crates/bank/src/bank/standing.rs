@@ -63,8 +63,11 @@ impl Identity {
         // A worker that is kept full of other sorts has no free slot, and must be able to clear itself too.
         let has_turn =
             || self.load().has_free_slot() || self.tasks.delivered().is_multiple_of(TRIAL_EVERY);
+        // A slow worker is idle, and would get back what was moved away until that may be moved no more.
+        // But a large task may fit on no other.
+        let was_moved = || task.history.as_ref().is_some_and(|it| it.was_late) && !task.is_large();
         let allows = |&(sort, ration): &(Sort, Ration)| {
-            sort != task.sort() || ration == Ration::Trial && has_turn()
+            sort != task.sort() || ration == Ration::Trial && has_turn() && !was_moved()
         };
         self.can_run(task) && self.standing.rations.iter().all(allows)
     }

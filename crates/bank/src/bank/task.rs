@@ -110,6 +110,9 @@ pub(crate) struct History {
     pub next: Option<Next>,
     #[serde(default)]
     pub replacement: Option<Replacement>,
+    /// Whether a run was stopped for being late on a slow worker.
+    #[serde(default)]
+    pub was_late: bool,
     /// The start of its last error, or all of it once the task may be given up. It is part of the task's size, so
     /// it must not change while a queue or a worker has that.
     #[serde(default)]

@@ -34,11 +34,9 @@ impl Task for Cube {
         thread::sleep(Duration::from_millis(5));
         let slow = self.folder.join(format!("slow {}", std::process::id()));
         match fs::read_to_string(slow).as_deref() {
-            Ok("slower") => {
-                let mut looks = (0..300).inspect(|_| thread::sleep(Duration::from_millis(10)));
-                if looks.any(|_| cx.is_cancelled()) {
-                    fs::write(self.folder.join("cancelled"), "")?;
-                }
+            Ok("hangs") => {
+                eventually("the run is cancelled", || cx.is_cancelled());
+                fs::write(self.folder.join("cancelled"), "")?;
             }
             Ok(_) => thread::sleep(Duration::from_millis(300)),
             Err(_) => {}
@@ -119,7 +117,8 @@ fn a_slow_worker_is_named_and_its_late_runs_start_again_elsewhere_and_count_once
     let file = turn.path(&format!("slow {slow}"));
     fs::write(&file, "").unwrap();
     eventually("it is named", &mut search);
-    fs::write(&file, "slower").unwrap();
+    // From now on a job is done only if every leaf that comes there is taken away again.
+    fs::write(&file, "hangs").unwrap();
     eventually("a late run has been cancelled", || search() && turn.path("cancelled").exists());
 }
 

@@ -109,7 +109,7 @@ impl Standings {
             (records.entry(site).or_default(), usual.entry(successes.job).or_default());
         record.count(successes.tasks.into(), 0);
         record.heard_ms = now_ms;
-        let were_slow = record.slowness.weigh(successes, usual, slots);
+        let were_slow = record.slowness.weigh(successes, usual, slots, record.is_slow());
         // At the end of a job only the slow worker has runs left, and they would soon look usual.
         if !record.is_slow() {
             usual.add(successes, now_ms);

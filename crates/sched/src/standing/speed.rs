@@ -64,8 +64,8 @@ impl Usual {
 }
 
 impl Slowness {
-    /// Weighs the runs of a worker with so many `slots`, and says whether they were slow.
-    pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32) -> bool {
+    /// Weighs the runs of a worker with so many `slots`, which so far `is_slow` or not, and says whether they were slow.
+    pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32, is_slow: bool) -> bool {
         let Some(mean) = usual.mean() else { return false };
         // Tasks that have all taken the same time so far may not go on doing so.
         let variance = (usual.squares / usual.runs - mean * mean).max((3 * DOUBLING / 2).pow(2));
@@ -74,7 +74,10 @@ impl Slowness {
         let each = each.clamp(-NAT * RUN_EVIDENCE, NAT * RUN_EVIDENCE);
         // Every slot has one slow run when its process is paused, its prover starts or its cache is cold.
         let most = NAT * SLOW_EVIDENCE * if self.runs < slots { 1 } else { 3 } / 2;
-        self.evidence = (self.evidence + each * successes.weight() / WHOLE_RUN).clamp(0, most);
+        // The inner nodes of a tree are tiny on any machine. They would clear one that never finishes a leaf.
+        let needs_timed = each < 0 && is_slow && mean >= DOUBLING / 2;
+        let weight = if needs_timed { successes.timed_weight() } else { successes.weight() };
+        self.evidence = (self.evidence + each * weight / WHOLE_RUN).clamp(0, most);
         self.keeps_up = self.evidence == 0;
         if self.keeps_up {
             (self.runs, self.excess) = (0, 0);
