@@ -23,6 +23,8 @@ These were weighed on paper. Only the last was built.
   the first newcomer would get the only copy of everything.
 - **The last workers wait out their time and fail,** since their successors may be seconds away. After `allback stop` they go at once.
 - **`allback drain --wait` asks the homes,** since a worker is gone too if it was killed. A drained worker that its supervisor restarted would take new copies, so ours are told by an exit code not to.
+- **A drained worker has no deadline for its copies.** It used to exit with 1 when its time was up, and came back to take tasks. To exit with the drained code instead would have told its supervisor that the folder is not needed.
+  No signal says that the machine is about to go, so it now gives up only its tasks, and stays.
 
 ## How fast
 

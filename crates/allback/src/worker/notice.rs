@@ -34,6 +34,8 @@ pub(super) struct Notice {
 #[derive(Clone, Copy, Default)]
 struct Stage {
     is_given: bool,
+    /// Whether the time for running tasks is up, and whether that for its copies is too.
+    is_late: bool,
     is_over: bool,
     /// How the process is to exit if all goes well, in place of returning.
     exit_code: Option<u8>,
@@ -45,12 +47,18 @@ impl Notice {
         let WorkerOptions { drain_timeout, drained_exit_code, .. } = *options;
         let dismissal = node.dismissal.clone();
         tokio::spawn(async move {
-            let (is_signalled, exit_code) = tokio::select! {
-                () = signals.next() => (true, None),
-                () = dismissal.notified() => (false, drained_exit_code),
+            let exit_code = tokio::select! {
+                () = signals.next() => None,
+                () = dismissal.notified() => drained_exit_code,
             };
-            sender.send_replace(Stage { is_given: true, is_over: false, exit_code });
-            _ = timeout(drain_timeout, signals.second(is_signalled)).await;
+            sender.send_replace(Stage { is_given: true, exit_code, ..Stage::default() });
+            _ = timeout(drain_timeout, signals.second()).await;
+            // Without a signal, nothing is about to end the machine. To give up would only put its tables out of
+            // reach, and have a service manager start a worker that takes tasks again.
+            if signals.first_at.is_none() {
+                sender.send_modify(|stage| stage.is_late = true);
+                signals.next().await;
+            }
             sender.send_modify(|stage| stage.is_over = true);
         });
         Notice { stage, store: node.store.clone() }
@@ -95,8 +103,11 @@ impl Notice {
                 out_of_touch(identity).await;
             }
         };
+        // Tasks that outlast their time end with their identity. The next has none, and stays for the copies.
+        let may_have_tasks = !self.stage.borrow().is_late;
         tokio::select! {
             () = self.until(|stage| stage.is_over) => {}
+            () = self.until(|stage| stage.is_late), if may_have_tasks => {}
             () = has_nothing_to_stay_for => return,
             () = remind(identity) => {}
         }
@@ -170,29 +181,30 @@ async fn remind(identity: &Arc<Identity>) {
     }
 }
 
-pub(super) struct Signals([Signal; 2]);
+pub(super) struct Signals {
+    streams: [Signal; 2],
+    first_at: Option<Instant>,
+}
 
 impl Signals {
     pub fn catch() -> io::Result<Signals> {
-        Ok(Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+        let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        Ok(Signals { streams, first_at: None })
     }
 
     async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
+        let [terminate, interrupt] = &mut self.streams;
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
+        self.first_at.get_or_insert_with(Instant::now);
     }
 
     /// To stop the service of a worker that an operator is draining must not cut that short.
-    async fn second(&mut self, has_had_first: bool) {
-        if !has_had_first {
-            self.next().await;
-        }
-        let first_at = Instant::now();
+    async fn second(&mut self) {
         self.next().await;
-        while first_at.elapsed() < SIGNAL_ECHO {
+        while self.first_at.is_some_and(|at| at.elapsed() < SIGNAL_ECHO) {
             self.next().await;
         }
     }

@@ -1,5 +1,6 @@
 //! Machines leave for good, and take their disks with them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
@@ -162,6 +163,28 @@ fn drain_fails_if_a_dead_worker_of_its_host_may_have_the_only_copies() {
     fleet.started = 0;
     fleet.add(1, "--count 1");
     fleet.up.run("drain m0 --wait").assert_error("5 tables still need the data folders on m0");
+}
+
+#[test]
+fn a_drained_worker_stays_without_tasks_for_as_long_as_it_has_the_only_copies() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    fleet.add(3, "--count 1 --drain-timeout 100ms");
+    let tables = fleet.put(5);
+    let workers = |client: &Client| {
+        let all = client.status().unwrap().banks.into_iter().flat_map(|bank| bank.workers);
+        BTreeMap::from_iter(all.map(|worker| (worker.pid, worker.id)))
+    };
+    let before = workers(&fleet.client);
+    fleet.up.run("drain m0 m1 m2 --json").json();
+    eventually("their time is up, and the same processes have joined again", || {
+        let now = workers(&fleet.client);
+        before.iter().all(|(pid, id)| now.get(pid).is_some_and(|new| new != id))
+    });
+    fleet.expect(&tables);
+    fleet.add(3, "");
+    see_off(fleet.machines.drain(..3).collect());
+    fleet.expect(&tables);
 }
 
 #[test]
