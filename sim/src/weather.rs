@@ -47,9 +47,11 @@ pub fn weather(seed: u64, trace: bool) -> Report {
     let (unwell, well) = machines.split_at(rng.usize(1..=workers / 3));
     // Of its own, so that every seed draws the rest as it did before machines crashed.
     let mut crashes = Rng::with_seed(!seed);
+    let mut has_slow = false;
     for &machine in unwell {
         let health = pick(&mut rng, &[Health::Sick, Health::LacksSolver, Health::Slow]);
         let health = if one_in(&mut crashes, 4) { Health::Crashing } else { health };
+        has_slow |= health == Health::Slow;
         world.inject(Fault::Health(machine, health));
     }
     let root = tree(&mut world, &mut rng, 7);
@@ -68,6 +70,9 @@ pub fn weather(seed: u64, trace: bool) -> Report {
         }
     }
     world.run_until(|world| world.is_done(root));
+    // That search is nearly always over before a slow machine is known as one.
+    let leaves = if has_slow { 100 * workers * world.shape.slots as usize } else { 0 };
+    world.finish_leaves(leaves as u64);
 
     unwell.iter().for_each(|&machine| world.inject(Fault::Health(machine, Health::Well)));
     world.check_that_all_work();
@@ -121,17 +126,22 @@ impl World {
         banks.flat_map(|bank| bank.workers().filter(|&it| !bank.bars(it).is_empty())).collect()
     }
 
+    /// Runs a job of so many tasks of 40 ms.
+    fn finish_leaves(&mut self, count: u64) {
+        let leaves = (0..count).map(|_| self.task([Step::Work(ms(40))]));
+        let spawns = Vec::from_iter(leaves.map(Step::spawn));
+        let root = self.task(spawns);
+        self.submit(Mission::new(root));
+        self.run_until(|world| world.is_done(root));
+    }
+
     /// Once the longest spell is over, a job that is wide enough must use every machine, and clear its name.
     fn check_that_all_work(&mut self) {
         const EACH: u64 = 300;
         self.run(ms(allback_sched::tuning::SPELLS_MS.1));
         let machines = self.worker(0)..self.client(0);
         let before = Vec::from_iter(machines.clone().map(|machine| self.runs_on(machine)));
-        let leaves = (0..EACH * machines.len() as u64).map(|_| self.task([Step::Work(ms(40))]));
-        let spawns = Vec::from_iter(leaves.map(Step::spawn));
-        let root = self.task(spawns);
-        self.submit(Mission::new(root));
-        self.run_until(|world| world.is_done(root));
+        self.finish_leaves(EACH * machines.len() as u64);
         for (machine, before) in machines.zip(before) {
             let runs = self.runs_on(machine) - before;
             assert!(runs >= EACH / 2, "standing: m{machine} is well, and had only {runs} runs");

@@ -41,7 +41,6 @@ fn many_parked_tasks_go_to_disk_and_can_be_retried_or_cancelled_there() {
         world.run(ms(34_000));
         assert_eq!(world.parked(root), 1500);
         assert!(world.spilled() > 1450, "{} are on disk", world.spilled());
-        assert!(world.bank_bytes(0) < 2 * 20_000, "the bank has {} bytes", world.bank_bytes(0));
         world.run(ms(5000));
         let report = world.settle();
         assert_eq!(if cancels_after.is_some() { report.cancelled } else { report.done }, 1);

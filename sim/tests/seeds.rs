@@ -22,7 +22,7 @@ fn every_promise_holds_with_a_scheduler_that_chooses_at_random() {
 #[test]
 fn no_machine_that_is_unwell_costs_a_search_and_none_that_is_well_stays_out() {
     let report = run(50, weather);
-    assert_eq!(report.done, 2 * report.seeds);
+    assert_eq!(report.done, 3 * report.seeds);
     assert!(report.late_runs > 0, "{report:#?}");
 }
 

@@ -214,7 +214,11 @@ fn long_tasks_among_slow_workers_are_moved_at_most_once_and_lose_little() {
         let runs = world.report().runs;
         finish(&mut world, root);
         let (time, report) = (world.now() - began, world.settle());
-        eprintln!("MOVE {banks} {slow} {time:?} {} {}", report.late_runs - moved, report.runs - runs);
+        eprintln!(
+            "MOVE {banks} {slow} {time:?} {} {}",
+            report.late_runs - moved,
+            report.runs - runs
+        );
         assert!(time < ms(22_000), "{time:?}");
         assert!((1..=34).contains(&(report.late_runs - moved)));
     }

@@ -10,7 +10,9 @@ use allback_protocol::message::Profile;
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Repute;
-use crate::tuning::{CRASH_PAUSES_MS, CRASH_SPAN_MS, ERROR_WEIGHTS, PAUSES_MS, SITES_KEPT, SPANS_MS, TRIES_PER_BANK};
+use crate::tuning::{
+    CRASH_PAUSES_MS, CRASH_SPAN_MS, ERROR_WEIGHTS, PAUSES_MS, SITES_KEPT, SPANS_MS, TRIES_PER_BANK,
+};
 
 /// Where a worker is. Unlike its identity, this stays the same when its process restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -41,7 +41,9 @@ impl Identity {
     }
 
     pub(super) async fn watch_memory(self, limit_mib: u32) {
-        let used = |state: &State| state.cached_mib + state.bursts.iter().map(|it| it.heap.mib).sum::<u32>();
+        let used = |state: &State| {
+            state.cached_mib + state.bursts.iter().map(|it| it.heap.mib).sum::<u32>()
+        };
         let mut seen = 0;
         loop {
             let is_held = |state: &State| state.bursts.iter().any(|it| it.heap.is_growing);

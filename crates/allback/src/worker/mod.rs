@@ -285,7 +285,9 @@ impl Worker {
                 continue;
             }
             if identity.with(|state, _| state.worker.must_leave()) {
-                tracing::info!("joining anew: a credential was revoked, or copies are left to hand over");
+                tracing::info!(
+                    "joining anew: a credential was revoked, or copies are left to hand over"
+                );
                 continue;
             }
             // It has no id if a duplicate's hello overtook the answer to its own.

@@ -64,7 +64,12 @@ impl Bank {
     }
 
     /// The same for one whose process is known to have ended during these `fatal` runs.
-    pub(super) fn fence_after(&mut self, mut fatal: Vec<FailedRun>, worker: WorkerId, reason: String) {
+    pub(super) fn fence_after(
+        &mut self,
+        mut fatal: Vec<FailedRun>,
+        worker: WorkerId,
+        reason: String,
+    ) {
         fatal.extend(self.recall_last_words(worker));
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         for (_, task) in identity.tasks.iter_mut() {

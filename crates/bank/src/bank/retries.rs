@@ -3,13 +3,13 @@
 //! It pauses at its bank, and is then sent where it has not failed yet. Only its job's home knows the job's age,
 //! and so for how long to go on. A task that seems to have had enough goes there to be judged.
 
+use allback_protocol::BankId;
 use allback_protocol::commit::first_line;
 use allback_protocol::fleet::mix;
 use allback_protocol::limits::shorten;
 use allback_protocol::message::Lane;
 use allback_protocol::standing::{Blame, FailedRun};
 use allback_protocol::task::Place;
-use allback_protocol::BankId;
 use allback_sched::retry::{Site, awaits_process_until};
 use allback_sched::tuning::RETRY_LOOKS;
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,7 @@ impl Bank {
             }
             Blame::Worker | Blame::Nobody | Blame::Slowness => {
                 history.tries.note_site(site);
-                history.was_late |= blame == Blame::Slowness;
+                history.shuns_doubted |= blame == Blame::Slowness;
                 history.hindered = (history.hindered.0.saturating_add(1), line);
                 // The span begins with the first crash, though that proves nothing, or it would cost one more.
                 if cost == Cost::Process {
@@ -140,7 +140,8 @@ impl Bank {
                 let age_ms = self.jobs.get(job).map(|job| job.age_ms(self.clock.now_ms()));
                 history.tries.set_span(age_ms.unwrap_or(0));
                 if history.tries.are_enough(self.rules.max_attempts) {
-                    history.error += &format!(" ({} attempts)", history.errors.max(history.crashes));
+                    history.error +=
+                        &format!(" ({} attempts)", history.errors.max(history.crashes));
                     return self.go_on(Next::End, task);
                 }
                 history.error = first_line(&history.error);

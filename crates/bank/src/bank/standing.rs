@@ -65,7 +65,8 @@ impl Identity {
             || self.load().has_free_slot() || self.tasks.delivered().is_multiple_of(TRIAL_EVERY);
         // A slow worker is idle, and would get back what was moved away until that may be moved no more.
         // But a large task may fit on no other.
-        let was_moved = || task.history.as_ref().is_some_and(|it| it.was_late) && !task.is_large();
+        let was_moved =
+            || task.history.as_ref().is_some_and(|it| it.shuns_doubted) && !task.is_large();
         let allows = |&(sort, ration): &(Sort, Ration)| {
             sort != task.sort() || ration == Ration::Trial && has_turn() && !was_moved()
         };
@@ -89,8 +90,12 @@ impl Bank {
 
     /// Which runs of the jobs that a worker has are late, if it is slow.
     pub(crate) fn late_runs(&self, identity: &Identity) -> impl Iterator<Item = Late> {
-        let all = identity.standing.site.into_iter().flat_map(|it| self.standings.late_runs(it));
-        all.filter(|late| identity.tasks.sizes().of(late.job) > 0)
+        let jobs = identity
+            .tasks
+            .sizes()
+            .iter()
+            .filter_map(|(job, _)| identity.standing.site.zip(Some(job)));
+        jobs.flat_map(|(site, job)| self.standings.late_runs(site, job))
     }
 
     /// A worker's load, without the slots that are idle because it may not have the tasks that there are.

@@ -110,9 +110,9 @@ pub(crate) struct History {
     pub next: Option<Next>,
     #[serde(default)]
     pub replacement: Option<Replacement>,
-    /// Whether a run was stopped for being late on a slow worker.
-    #[serde(default)]
-    pub was_late: bool,
+    /// Whether it is kept from workers that are on trial, since it has been moved away from a slow one.
+    #[serde(default, alias = "is_reprieved")]
+    pub shuns_doubted: bool,
     /// The start of its last error, or all of it once the task may be given up. It is part of the task's size, so
     /// it must not change while a queue or a worker has that.
     #[serde(default)]

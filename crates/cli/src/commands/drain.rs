@@ -62,6 +62,13 @@ pub fn run(Args { hosts, wait, timeout, client }: Args, out: Output) -> Result<E
                             it.short
                         )
                     }
+                    // One whose time has run out joins again, only to keep its tables in reach.
+                    Some(it) if hosts.chunks(1).any(|host| workers_on(client, host).is_ok()) => {
+                        bail!(
+                            "{} tables still need the data folders on {names}: the workers there stay, without tasks, until others have room",
+                            it.short
+                        )
+                    }
                     _ => rest("not all copies are known to be replaced")?,
                 }
             }

@@ -170,6 +170,7 @@ fn a_drained_worker_stays_without_tasks_for_as_long_as_it_has_the_only_copies() 
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
     fleet.add(3, "--count 1 --drain-timeout 100ms");
+    fleet.machines.iter_mut().for_each(|it| it.dir.push("worker-0"));
     let tables = fleet.put(5);
     let workers = |client: &Client| {
         let all = client.status().unwrap().banks.into_iter().flat_map(|bank| bank.workers);

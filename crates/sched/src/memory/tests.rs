@@ -171,7 +171,8 @@ impl Lone {
     /// Why the run is stopped, if it is, and whether the worker restarts.
     fn fate(self) -> Option<(Cause, bool)> {
         let (mut ledger, work) = (Ledger::new(Some(640)), (JobId::new(BankId::FIRST, 0), Kind(0)));
-        let [at_first, machine] = self.left_mib.map(|it| Some(Machine { all: 1 << 30, left: it << 20 }));
+        let [at_first, machine] =
+            self.left_mib.map(|it| Some(Machine { all: 1 << 30, left: it << 20 }));
         ledger.read(&Reading { machine: at_first, ..Reading::default() }, |_| false, Time::ZERO);
         for _ in 0..self.earlier_runs {
             ledger.start(0, work, Needs::default(), Time::ZERO);

@@ -220,16 +220,19 @@ impl Standings {
         })
     }
 
-    /// Which runs at `site` are late, if the worker there is slow. Evidence comes as slowly as its runs end, so
+    /// Which runs of `job` at `site` are late, if the worker there is slow. Evidence comes as slowly as its runs end, so
     /// this goes for every sort with which it has not been seen to keep up.
-    pub fn late_runs(&self, site: Site) -> impl Iterator<Item = Late> {
+    pub fn late_runs(&self, site: Site, job: JobId) -> impl Iterator<Item = Late> {
         let is_slow = self.doubts(site).any(|(_, record)| record.is_slow());
         let keeps_up =
             move |it: &Field| it.records.get(&site).is_some_and(|it| it.slowness.keeps_up);
         let fields = self.by_sort.iter().filter(move |(_, field)| is_slow && !keeps_up(field));
-        fields.flat_map(|(&Sort { kind, .. }, field)| {
-            let by_job = field.usual.iter();
-            by_job.filter_map(move |(&job, it)| Some(Late { job, kind, after_ms: it.late_ms()? }))
+        let fields = fields.filter(move |(sort, _)| **sort == Sort::of(job, sort.kind));
+        fields.filter_map(move |(&Sort { kind, .. }, field)| {
+            // If none of the job's tasks has finished at this bank, the job before it is the best guide there is.
+            // Otherwise a first task would take its whole time on a worker that is known to be slow.
+            let latest = || field.usual.values().max_by_key(|it| it.heard_ms);
+            Some(Late { job, kind, after_ms: field.usual.get(&job).or_else(latest)?.late_ms()? })
         })
     }
 

@@ -65,7 +65,13 @@ impl Usual {
 
 impl Slowness {
     /// Weighs the runs of a worker with so many `slots`, which so far `is_slow` or not, and says whether they were slow.
-    pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32, is_slow: bool) -> bool {
+    pub fn weigh(
+        &mut self,
+        successes: Successes,
+        usual: &Usual,
+        slots: u32,
+        is_slow: bool,
+    ) -> bool {
         let Some(mean) = usual.mean() else { return false };
         // Tasks that have all taken the same time so far may not go on doing so.
         let variance = (usual.squares / usual.runs - mean * mean).max((3 * DOUBLING / 2).pow(2));

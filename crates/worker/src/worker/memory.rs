@@ -86,7 +86,9 @@ impl Worker {
         let call = &self.tasks[at].call;
         let (task, job, mib) = (name(call), call.label.job, finding.taken_mib);
         tracing::info!(task, %job, mib, "memory is short, and a run {what}");
-        if matches!(finding.cause, Cause::Outgrown(_) | Cause::Error) && self.tasks.stopwatch.instead(at).is_some() {
+        if matches!(finding.cause, Cause::Outgrown(_) | Cause::Error)
+            && self.tasks.stopwatch.instead(at).is_some()
+        {
             self.tasks.time_out(at, now);
         } else {
             self.last_outgrowth = self.outgrowth(at, finding, what, name);
@@ -114,13 +116,15 @@ impl Worker {
             outgrown_mib: if let Cause::Outgrown(mib) = cause { Some(mib) } else { None },
             is_error: cause == Cause::Error,
             is_replaceable: self.tasks[at].failure.is_replaceable,
-            reason: Hindrance::new(task, describe(&self.tasks[at].call, finding, what, name)).reason,
+            reason: Hindrance::new(task, describe(&self.tasks[at].call, finding, what, name))
+                .reason,
         })
     }
 }
 
 fn describe(call: &Call, finding: Finding, what: &str, name: Namer) -> String {
     let (name, depth, mib) = (name(call), call.label.depth, finding.taken_mib);
-    let alone = if finding.cause == Cause::Error { ". It does not fit even alone there" } else { "" };
+    let alone =
+        if finding.cause == Cause::Error { ". It does not fit even alone there" } else { "" };
     format!("task `{name}` at depth {depth} {what}, with {mib} MiB of memory{alone}")
 }

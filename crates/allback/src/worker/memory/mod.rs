@@ -163,7 +163,11 @@ impl Warden {
         self.legacy = identity.with(|state, _| {
             let outgrowth = state.worker.last_outgrowth().filter(|_| is_restarting).cloned();
             let stopped = outgrowth.map(|outgrowth| Killed { nonce: identity.nonce(), outgrowth });
-            Legacy { pid: std::process::id(), lessons: state.worker.memory().lessons().clone(), stopped }
+            Legacy {
+                pid: std::process::id(),
+                lessons: state.worker.memory().lessons().clone(),
+                stopped,
+            }
         });
     }
 

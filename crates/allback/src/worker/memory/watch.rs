@@ -56,8 +56,8 @@ impl Watch {
                 self.identity.with_all_runs(|worker, _| self.gauges.seats(&self.identity, worker));
             let spent = thread_time();
             let mut reading = self.measure(&seats);
-            let is_waiting =
-                seats.is_empty() && self.identity.with(|it, _| it.worker.memory().awaits_readings());
+            let is_waiting = seats.is_empty()
+                && self.identity.with(|it, _| it.worker.memory().awaits_readings());
             // Others may take from it too, with all the cores that it has.
             let lasts =
                 machine.map_or(MACHINE_INTERVAL, |it| time_to_take(it.left / 2, machine_cores));
