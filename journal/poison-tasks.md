@@ -31,4 +31,6 @@ as a suspect starts, and only its own or a newer one can convict it.
 A suspect goes to its bank's emptiest worker. But the emptiest is soon the one that crashed and was restarted, so a suspect that
 waits behind a long task is asked back whenever a worker is idle.
 
+How many crashes convict a task is [the same question as for errors](standing.md#crashes).
+
 Provers were charged for SIGKILL like for any crash, so an operator or the kernel could fail a job. They no longer are.

@@ -25,6 +25,23 @@ Both of the worker's back-offs are gone. The bank also keeps a standing for each
 
 Rejected options were reasoned about, not measured.
 
+## Crashes
+
+Crashes kept a rule of their own for a while: the third convicted, with a reprieve and a forced move as patches. Three machines on which every task crashes could then fail a job.
+A crash is now a failed run like any other. It is the task's error if that ran alone, and otherwise counts only against the worker. Three things had to differ, since a try costs a process.
+
+| | why |
+|---|---|
+| The first pause is 1 s, and the span at most 8 s. | At an error's pace, by arithmetic, a young job would cost 12 processes and an old one 300. Pauses that double up to minutes would cover a whole outage with 15, but P5 allows 5 s without a run. |
+| The first crash that weighs asks the job's home for the span. | An error asks only when it has had enough, and begins again if the job is older. That would waste up to four crashes. |
+| A worker whose last run failed is not sound, for errors too. | A machine that begins to crash fails one run in each life. Its 30 earlier successes would vouch for it through a dozen crashes. |
+
+In the simulator, on 1 to 24 workers, a task that crashes everywhere fails a new job within 2.5 s and 6 crashes, and one of 15 minutes within 10.5 s and 10 crashes. It was 3 crashes.
+A first task finds the one healthy machine among six, and a search goes on when 6 machines of 12 begin to crash. The price falls on workers that nothing restarts: a bad task now ends up to ten of those.
+
+A suspect needs a whole worker, and the emptiest is the one that it has just crashed. So only its first three tries may go there. After that it waits for the best place, however busy:
+five idle machines that crash and one busy one that does not look exactly like a bad task.
+
 ## Slow machines
 
 Slowness is a second flaw in the same standing, with the same spells, trials and naming. Each commit brings the sums of the logarithms of its runs' times. The bank holds those against the usual
@@ -33,6 +50,18 @@ With Pareto and log-logistic times, 60,000 runs each on 12 workers named none, a
 
 A late run is cancelled and started again, and does not race its second run. A commit merges a task's effects with those of its unlogged descendants, so a bank cannot
 discard one task of it. A race would have to make the first run speculative. On a machine that is 30 times slower, it would win only from the last 3% of its way.
+
+Both designs start the second run at the same moment, so a race gains only where the first would end sooner. Take a task of length T on a machine that is k times slower, which has run for t when a slot comes free.
+A move ends at t + T, and a race at the earlier of that and kT.
+
+| k | a race wins if the run is in its last | it then gains on average | over all late runs |
+|---|---|---|---|
+| 30 | 3% | T / 2 | 0.017 T |
+| 4, the least that counts as slow | 25% | T / 2 | 0.125 T |
+
+That is arithmetic, for a t anywhere in the run. It is paid once, at a job's end, and is never over one T: 0.25 s of the 30 s of `weather`. A move also frees the slow slot, and no effect outside happens twice at once.
+No task is moved for ever. It is late only on a worker that is proven slow, it then shuns doubted workers, and after two stops of any kind it stays. In the simulator, twelve tasks of 20 s among ones of 0.1 s
+ended after 20.03, 20.44 and 20.61 s with one, two and three slow workers of ten.
 
 Runs that have not ended are no evidence. Under a heavy tail, the slots of a healthy worker also fill with long tasks.
 
@@ -59,8 +88,10 @@ The simulator's `--weather` and its stories found the first four.
 - **A trial of one task for each slot took 147.** A commit counted the tasks that it handed back as still held, so the bank saw a free slot for each error. That was in the released code too, and had fed the black hole.
 - **Every error waited for the next review, up to 10 ms.** A sick worker's slots are refilled every 3 ms, so with two slots it was stopped after 12 errors, and a trial took 6 to 8 runs: 58 in 7 s, of two types.
   Now the eighth error, and one on trial, are judged in the entry that brings them. The others still wait, since a review looks at every worker.
-- **A fourth crash if the third was on a worker with many failures.** Bad tasks alone give any worker those, so a test of "three crashes" failed in two runs of about ten. Now the worker must stand out from the others.
+- **A fourth crash if the third was on a worker with many failures.** Bad tasks alone give any worker those, so a test of "three crashes" failed in two runs of about ten. That rule [has gone](#crashes).
 - **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
+  That was still too much for a worker on which every leaf hangs, and a test's hangs were cut to 3 s to hide it. Now such runs clear nobody, unless the job has hardly any others.
+- **A run is late by its own job's usual time.** At a bank where none of the job's tasks had finished there was none, so a task of 20 s stayed for 600 s on a worker that was known to be slow. Now the job before it is the guide.
 - **Proof only from a worker that hardly ever fails.** Beside other jobs' bad tasks there is none, so a sick worker was kept out but never named. The outside check found that.
 
 ## Limits
@@ -68,4 +99,4 @@ The simulator's `--weather` and its stories found the first four.
 - A worker fails what is in its own queue until its bank's answer comes. Each of those tasks loses one pause.
 - In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
 - A slow worker is compared only with those of its own bank, and only after a slow run in each slot and more. One that hangs is found only through time limits.
-- A crash still convicts at the third, without a span, since each costs a process. Its tries do go to other places, and count against the site.
+- An outage in which tasks crash, and do not merely err, is outlasted for 8 s at most.

@@ -13,7 +13,7 @@ A task that grew without end was tried for ever, since a SIGKILL blames nobody.
 | **The worker measures, and stops a run itself** | It works anywhere, and knows which task it was. It can be too late, so it also leaves word for its successor. |
 
 A task that was stopped is from then on [large](wide-tasks.md), with two figures. What to keep free for it is a guess, and a worker that has less runs it alone. What it has outgrown is proven, and sends it to a larger worker.
-Only the second can fail a job. It takes a run that was alone, after an earlier stop, and that took seven eighths of the limit itself. That part halves with every third stop, down to an eighth, since earlier runs may leave some memory in every try.
+Only the second can fail a job, and [one rule](#whom-to-blame) says when.
 
 ## Hold first, then stop
 
@@ -59,7 +59,7 @@ given all of it. `kcmp` told that, but containers forbid it. Such a child has no
 To divide the machine among them would fail a task that needs a tenth of it, on 32 workers. A shared ledger would miss other programs, and other containers. So each watches what is left, and stops its largest run once that falls below a margin
 that rises with the run's size. The largest on the machine then goes first, and nobody confers.
 
-At first such a stop counted toward proof like any other. With four workers in one group of 800 MiB, a task of 300 MiB then failed its job for its neighbours' memory. Now it counts only after six stops, and if the machine has never had more left.
+At first such a stop counted toward proof like any other. With four workers in one group of 800 MiB, a task of 300 MiB then failed its job for its neighbours' memory. Now it is an error, and only if the machine has never had more left.
 
 A first version took `--task-memory 10GiB` at its word in a group of 800 MiB. A task that grew without end was stopped 52 times in 30 s, and never came near the limit that would prove it too large.
 A limit is now cut to seven eighths of what there is.
@@ -75,8 +75,25 @@ These are development builds, with all 12 workers and their banks on four cores 
 `memory` took 1.48 to 1.52 before the last two trials above, and 1.36 after, against the model's 1.30. A real restart costs more than the model's: tables that the worker had not saved are lost, with the work that used them.
 Near the limit a look took 0.6 ms, a sixth of all the processor time. It now asks the control groups only when they could have filled, and only the threads that have runs. What that gained by itself was not measured.
 
-## What the worker's own process keeps
+## Whom to blame
 
-A task of 204 MiB failed its job on a worker with 300. An earlier run there had panicked, and the symbols for its backtrace probably took the rest. A worker restarted only if such a leftover was larger than every run, so each try
-met the same shortage, and after three the task was blamed. Now it also restarts when it stops its only run while over an eighth of the limit belongs to no run.
-The job was then right in four runs of four, but some restarts were too hasty for a goodbye, which the test forbids. Its task now returns an error instead, since what a panic takes depends on `RUST_BACKTRACE` and on the build. The panic stays as [a known issue](../known/programs/panic_while_memory_is_short.sh), and this rule has no passing test of its own.
+A task of 204 MiB failed its job on a worker with 300, where an earlier panic had loaded the symbols for a backtrace. A prover of 8 MiB failed on one with 64, which had kept the buffers of a put.
+Both came of asking how much of a process is the run's own.
+
+| rule | what went wrong |
+|---|---|
+| Alone, and it took seven eighths of the limit itself | Beside a cache that other tasks keep filling, a task that grows without end is tried for ever. |
+| That part halves with every third stop | In the end it blames any task. |
+| Also restart if over an eighth is nobody's | Other tasks fill the new process first. Some restarts had no goodbye, so the worker was fenced. |
+| **Alone, as the first run of a new process** | Nothing is divided, so nothing can be laid to the wrong run. It costs a hog one more run and one restart. |
+
+The hard part is to be first. A task that is handed back goes to the emptiest worker long before its own has restarted. So it waits at its bank, and the entry in which a worker joins delivers it.
+Any newcomer will do: two workers of one host may swap their sites. The wait is 2 s and doubles with each stop, since the worker may never return, or may take a minute to import its libraries.
+Without that wait, the story `what_other_tasks_leave_in_a_process…` fails, as it does if a used process may convict. Both are planted bugs.
+
+Three cases are not the task's for sure, even alone: the machine gives out below the limit, the kernel kills the run, or the process has panicked. The first two had counts of their own, six stops and three,
+after which one machine's shortage was taken for that of all its size. Now each is an error, and [the tries](standing.md) tell the machine from the task.
+
+While only provers run, the worker's own process does not count. It holds nothing of theirs, and a put of 200 MB would fill a new process just as it did the old.
+
+A restart always says goodbye now. Skipping that saved one trip to the bank, and cost a fence. If the kernel is quicker, the note still speaks.

@@ -198,7 +198,7 @@ fn a_slow_worker_is_named_and_holds_up_neither_the_end_of_a_job_nor_the_lines_of
 
 /// Such a task is late wherever it runs, and would be moved for ever if that were reason enough.
 #[test]
-fn long_tasks_among_slow_workers_are_moved_at_most_once_and_lose_little() {
+fn long_tasks_among_slow_workers_are_moved_early_and_then_left_to_finish() {
     for (banks, slow) in [(1, 1), (1, 3), (2, 2)] {
         let mut world = fleet(banks, 10);
         (0..slow).for_each(|n| world.inject(Fault::Health(world.worker(n), Health::Slow)));
@@ -211,14 +211,8 @@ fn long_tasks_among_slow_workers_are_moved_at_most_once_and_lose_little() {
         let mut steps = Vec::from_iter((0..12).map(long));
         steps.push(Step::spawn(flat(&mut world, 20, &[Step::Work(ms(100))])));
         let root = world.task(steps);
-        let runs = world.report().runs;
         finish(&mut world, root);
         let (time, report) = (world.now() - began, world.settle());
-        eprintln!(
-            "MOVE {banks} {slow} {time:?} {} {}",
-            report.late_runs - moved,
-            report.runs - runs
-        );
         assert!(time < ms(22_000), "{time:?}");
         assert!((1..=34).contains(&(report.late_runs - moved)));
     }

@@ -39,7 +39,9 @@ impl Bank {
         if runs_tasks {
             self.site_of(worker);
             let newcomer = self.identities.committing(worker);
-            if let Some(mut task) = self.queues.set_aside.take_awaiting(&mut self.parts, |it| newcomer.takes(it)) {
+            if let Some(mut task) =
+                self.queues.set_aside.take_awaiting(&mut self.parts, |it| newcomer.takes(it))
+            {
                 (task.since, task.history.get_or_insert_default().next) = (self.events.now(), None);
                 newcomer.tasks.deliver(task, true);
             }

@@ -61,7 +61,11 @@ impl SetAside {
     }
 
     /// One of the tasks that wait for a new process, if a newcomer `can_run` any that is first in its queue.
-    pub(super) fn take_awaiting(&mut self, parts: &mut JobParts, can_run: impl Fn(&Task) -> bool) -> Option<Task> {
+    pub(super) fn take_awaiting(
+        &mut self,
+        parts: &mut JobParts,
+        can_run: impl Fn(&Task) -> bool,
+    ) -> Option<Task> {
         self.awaiting.values_mut().find_map(|tasks| {
             let task = tasks.pop_next(parts)?;
             if can_run(&task) {
