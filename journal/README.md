@@ -55,7 +55,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
-- [Circles](circles.md): while a bank is down, the others free the tables that it cannot know of.
+- [Loans within a bank](local-loans.md): what that costs, and why it replaced [circles](circles.md).
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.

@@ -1,5 +1,7 @@
 # Circles: freeing tables while a bank is down
 
+Circles are gone, since [no loan leaves its bank](local-loans.md) any more. Commit 83d1aa16 has them.
+
 ## The problem, and how we knew
 
 A table that a borrower puts and passes on is [held back](loans.md#stray-references) until every worker of every bank has cleared an epoch. A bank that is down clears
@@ -37,7 +39,7 @@ cleared epoch is left to lend afterwards.
 
 ## The model
 
-[`models/src/circles.rs`](../models/src/circles.rs) was written before the code. It has two banks and a silent third, fenced workers that carry on, old news from deposed leaders, and circles that open and close. It catches eight planted flaws, and
+`models/src/circles.rs` was written before the code. It has two banks and a silent third, fenced workers that carry on, old news from deposed leaders, and circles that open and close. It catches eight planted flaws, and
 found none in the design, in 133,000 to 10.9 million states. The first version let workers hear any news that their bank had ever had, and ran out of 8 GB. It leaves out returns, claims and removals, which
 `allback-sim --outages` has. Leases hide the races of fenced workers from the simulator, so stamps are tested only by the model and by unit tests.
 

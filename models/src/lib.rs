@@ -2,7 +2,6 @@
 //!
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
-pub mod circles;
 pub mod credit;
 pub mod loans;
 pub mod needs;

@@ -9,7 +9,7 @@ use allback_protocol::commit::{Commit, Request};
 use allback_protocol::feed::{Changes, Fact, News, Version};
 use allback_protocol::fleet::{Inbox, Member};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::loan::{Datagram, Loan, LoanId, Return, stamp};
+use allback_protocol::loan::{Datagram, Loan, LoanId, Return};
 use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
 use allback_protocol::standing::Blame;
 use allback_protocol::status::ReplicaStatus;
@@ -131,7 +131,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
         }
         for (_, datagram) in worker.take_datagrams() {
             report.count_datagram(Some(peer(0)), &datagram);
-            peers.hear(datagram).inspect(|answer| worker.handle_datagram(&stamp(answer, 0), now));
+            peers.hear(datagram).inspect(|answer| worker.handle_datagram(answer, now));
         }
         while worker.poll_event().is_some() {}
         match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
@@ -160,13 +160,9 @@ pub fn pester_worker(script: &[u8]) -> Report {
                 let frame = codec::encode(&FromBank::Deliveries { first, tasks });
                 worker.handle_link(&LinkEvent::Frame(link, frame), now);
             }
-            (15, _) => worker.handle_datagram(&stamp(frame, 0), now),
-            (13 | 16, _) => {
-                worker.handle_datagram(&stamp(&peers.lend(frame).unwrap_or_default(), 0), now)
-            }
-            (14, _) => {
-                worker.handle_datagram(&stamp(&peers.give_back(frame).unwrap_or_default(), 0), now)
-            }
+            (15, _) => worker.handle_datagram(&Bytes::copy_from_slice(frame), now),
+            (13 | 16, _) => worker.handle_datagram(&peers.lend(frame).unwrap_or_default(), now),
+            (14, _) => worker.handle_datagram(&peers.give_back(frame).unwrap_or_default(), now),
             // These would end the identity or the link, and with it all that there is to test.
             _ if action != 8
                 && matches!(
@@ -201,13 +197,7 @@ impl Peers {
         let version = Version { origin: 0, change: 1 };
         let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
         let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];
-        FromBank::News(News {
-            new_since: None,
-            banks: vec![(BankId::FIRST, false)],
-            changes,
-            epoch: 0,
-            circle: None,
-        })
+        FromBank::News(News { changes, ..News::default() })
     }
 
     /// Gives the answer, if there is one at once.

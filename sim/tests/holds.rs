@@ -225,30 +225,37 @@ fn a_task_runs_only_a_few_tables_ahead_of_its_saves_however_quick_they_were() {
     world.settle();
 }
 
-/// A line passes small tables from one bank's worker to the other's, and the putter's bank stops.
+/// A task wraps a table of a bank that has stopped. If that one is deep, the new table must have the same home.
 #[test]
 fn a_table_that_cannot_be_saved_while_its_bank_is_down_slows_no_other_put() {
-    let workers = vec![Some(1), Some(0)];
-    let shape = Shape { banks: vec![1, 1], workers, copies: 1, ..Shape::default() };
-    let mut world = World::new(shape);
-    let keeper = world.task([Step::Keep(ms(30_000))]);
-    let putter = world.task([Step::Work(ms(1000)), Step::UnsavedTable(100), away(keeper)]);
-    let root = world.task([Step::Work(ms(1000)), away(putter)]);
-    world.inject(Fault::PowerOff(world.worker(0)));
-    world.submit(Mission::new(root));
-    world.run_until(|world| world.report().runs == 1);
-    world.inject(Fault::Start(world.worker(0)));
-    world.run_until(|world| world.report().unsaved_tables == 1);
-    world.replicas(1).for_each(|replica| world.inject(Fault::Pause(replica)));
-    world.run(ms(10_000));
-    assert_eq!((world.report().runs, world.report().newly_saved), (3, 2), "both try to save it");
+    let mut stuck = 0;
+    for seed in 0..12 {
+        let workers = vec![Some(1), Some(0)];
+        let shape = Shape { seed, banks: vec![1, 1], workers, copies: 1, ..Shape::default() };
+        let mut world = World::new(Shape { note_units: u32::MAX, ..shape });
+        let wrapper = world.task([Step::Work(ms(1000)), Step::PutWith, EMIT]);
+        let puts = vec![Step::UnsavedTable(100); 1 + seed as usize % 4];
+        let putter = world.task(puts.into_iter().chain([away(wrapper)]));
+        let root = world.task([Step::Work(ms(1000)), away(putter)]);
+        world.inject(Fault::PowerOff(world.worker(0)));
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 1);
+        world.inject(Fault::Start(world.worker(0)));
+        world.run_until(|world| world.report().runs == 3);
+        world.run(ms(500));
+        world.replicas(1).for_each(|replica| world.inject(Fault::Pause(replica)));
+        world.run(ms(10_000));
+        stuck += u32::from(!world.is_done(root));
 
-    let other =
-        world.task([Step::UnsavedTable(100), Step::Drop, Step::UnsavedTable(100), Step::Drop]);
-    world.submit(Mission::new(other));
-    world.run_until(|world| world.is_done(other));
-    assert_eq!(world.report().unsaved_tables, 3, "a put waited for its save");
-    world.settle();
+        let before = world.report().unsaved_tables;
+        let other =
+            world.task([Step::UnsavedTable(100), Step::Drop, Step::UnsavedTable(100), Step::Drop]);
+        world.submit(Mission::new(other));
+        world.run_until(|world| world.is_done(other));
+        assert_eq!(world.report().unsaved_tables, before + 2, "a put waited for its save");
+        world.settle();
+    }
+    assert!(stuck > 0, "no table needed that bank");
 }
 
 #[test]

@@ -197,12 +197,13 @@ fn the_copies_of_a_lost_banks_table_stay_while_a_task_refers_to_it() {
 #[test]
 fn a_borrowed_table_outlasts_the_bank_that_had_all_of_its_credit() {
     let mut world = one_worker_at_each_of(2);
-    let borrower = world.task([Step::Work(ms(500)), Step::Map]);
-    let lender =
-        world.task([Step::Put, Step::Work(ms(300)), Step::spawn_at(Place::Away(0), borrower)]);
-    let root = world.task([Step::spawn_at(Place::Away(0), lender)]);
+    let borrower =
+        world.task([Step::References, Step::Keep(ms(15_000)), Step::Work(ms(200)), Step::Map]);
+    let away = Step::spawn_at(Place::Away(0), borrower);
+    let maker = world.task([Step::Put, Step::PutWith, Step::Work(ms(300)), away]);
+    let root = world.task([Step::spawn_at(Place::Away(0), maker)]);
     world.submit(Mission::new(root));
-    world.run_until(|world| world.report().runs == 3);
+    world.run_until(|world| world.report().followed == 1);
     world.inject(Fault::Destroy(1));
     world.inject(Fault::WriteOff(1));
     let report = world.settle();

@@ -106,8 +106,8 @@ pub(crate) enum Command<'a> {
         reachable: bool,
         open: bool,
     },
-    /// The only banks to which anything is sent from now on, or none if all are in reach.
-    Circle(Option<Vec<BankId>>),
+    /// These banks, in order, have long been out of reach.
+    Away(Vec<BankId>),
     /// The task types that the workers of `bank` know.
     Types {
         bank: BankId,

@@ -1,8 +1,8 @@
-//! How what one bank knows of its workers and jobs reaches the other banks, and their workers.
+//! How what one bank knows of its workers and jobs reaches its workers and the other banks.
 //!
 //! Each bank's leader publishes a *feed* of facts, and each fact carries the version in which it last
-//! changed. So whoever says how far they have heard is sent only the rest, and thousands of workers are
-//! told of a fence in a few bytes each.
+//! changed. So whoever says how far they have heard is sent only the rest, and a fence takes a few
+//! bytes to tell. Of another bank's feed, a worker hears only the bounds.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,6 @@ pub enum Fact {
     Types(TaskTypes),
     /// All the bounds of a running job.
     Bounds(JobId, Vec<Bound>),
-    /// How many credentials the bank knows to be revoked. One that knows of fewer passes none of this feed
-    /// on, or it might tell a revoked worker the secrets that were made to shut it out.
-    Revocations(usize),
     /// How large the bank's workers are.
     Sizes(Sizes),
 }
@@ -49,7 +46,6 @@ pub enum Subject {
     Disk(WorkerId),
     Types,
     Bounds(JobId),
-    Revocations,
     Sizes,
 }
 
@@ -67,18 +63,16 @@ pub struct Changes {
 }
 
 /// What a bank tells a worker of the rest of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct News {
-    /// Every bank in order, and whether keyed tasks go there. Never so for the worker's own.
-    pub banks: Vec<(BankId, bool)>,
-    /// What the worker has not heard of their buckets and bounds.
+    /// If that has changed: every bank in order, and whether keyed tasks go there. Never so for the worker's own.
+    pub banks: Option<Vec<(BankId, bool)>>,
+    /// What the worker has not heard of each bank's bounds, and of its own bank's buckets.
     pub changes: Vec<(BankId, Changes)>,
     /// The bank's epoch.
     pub epoch: Epoch,
-    /// While some bank is out of reach: the only banks to whose workers a datagram may be sent.
-    pub circle: Option<Vec<BankId>>,
-    /// Once that circle holds: the epoch after which tables count as new in it. Ids from before do not.
-    pub new_since: Option<Epoch>,
+    /// About how many failure domains have disks, for each of the cluster's workers that takes tasks. At most 1.
+    pub domains_per_worker: Option<f32>,
 }
 
 impl Fact {
@@ -90,7 +84,6 @@ impl Fact {
             Fact::Types(_) => Subject::Types,
             Fact::Sizes(_) => Subject::Sizes,
             Fact::Bounds(job, _) => Subject::Bounds(job),
-            Fact::Revocations(_) => Subject::Revocations,
         }
     }
 }

@@ -30,6 +30,49 @@ pub struct Member {
     pub domain: Option<String>,
 }
 
+/// A worker, as another can name it. Workers know only those of their own bank by their keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Addressee {
+    /// This one.
+    Worker(WorkerId),
+    /// Whoever has this key at that bank.
+    Key(BankId, u64),
+}
+
+/// What workers say to each other to share out [readers](crate::task::Place::Reader).
+///
+/// It goes in a datagram if one can get there, and otherwise by way of the banks' leaders.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Deal {
+    /// The sender has too many readers, and asks for a `Waiting`.
+    Poll {
+        /// The sender.
+        dealer: WorkerId,
+        /// The receiver, as the sender knows it.
+        asked: Addressee,
+        /// Whether the receiver would have to fetch their table.
+        is_new: bool,
+    },
+    /// How many tasks wait on the sender.
+    Waiting {
+        /// The sender.
+        worker: WorkerId,
+        /// As in the poll.
+        asked: Addressee,
+        /// Beyond those that can start at once.
+        tasks: u32,
+    },
+}
+
+impl Addressee {
+    /// The bank that it belongs to.
+    pub fn bank(self) -> BankId {
+        match self {
+            Addressee::Worker(WorkerId { bank, .. }) | Addressee::Key(bank, _) => bank,
+        }
+    }
+}
+
 /// The other bank that a key maps to, if tasks can go there. `banks` is as in [`News`](crate::feed::News).
 ///
 /// A task that `must_leave` its own bank, for want of a second worker there, tries every other.

@@ -7,7 +7,7 @@ use crate::commit::{Refusal, Reply};
 use crate::credential::Credential;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
-use crate::fleet::Inbox;
+use crate::fleet::{Addressee, Deal, Inbox};
 use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
 use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
@@ -41,6 +41,8 @@ pub enum ToBank<'a> {
     Read(u32),
     /// How far a worker has heard of each bank's feed. It is told the rest from then on.
     Follow(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<(BankId, Version)>),
+    /// From a worker, or passed on by its bank: for another worker.
+    Deal(Addressee, Deal),
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// What a worker's tasks have printed and done, for people to read.
@@ -180,6 +182,8 @@ pub enum FromBank<'a> {
     },
     /// Another worker has room: give up the [large](crate::size) tasks that wait.
     ShedLarge,
+    /// From another worker.
+    Deal(Deal),
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
     /// Nobody wants these shared goals any more: give back those that have not started.

@@ -38,7 +38,8 @@ impl Role {
                 ..
             }
         );
-        self.is_trusted() || !(is_of_a_disk || matches!(message, ToBank::Report(_)))
+        self.is_trusted()
+            || !(is_of_a_disk || matches!(message, ToBank::Report(_) | ToBank::Deal(..)))
     }
 
     /// Whether it may send `commit`, whatever the requests in it.

@@ -6,15 +6,20 @@
 //! same and so fetch it once. An idle worker becomes a helper if every machine that has the table
 //! would still have more of its readers to run than that fetch takes.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use allback_protocol::fleet::Addressee;
 use allback_protocol::link::Time;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::tuning::{MAX_POLL_INTERVAL, MAX_READERS, PASS_COST, POLL_INTERVAL, RATION};
+
+/// A helper that leaves so many polls in a row unanswered has gone. To replace one that is only late costs a fetch.
+const SILENCES: u8 = 4;
 
 /// Whom a worker deals its readers to.
 #[derive(Default)]
@@ -23,7 +28,7 @@ pub struct Spread {
     pub neighbours: Vec<WorkerId>,
     helpers: FxHashMap<TableId, Helpers>,
     /// The workers that it has asked lately, and is not to ask again yet.
-    polled: FxHashMap<WorkerId, Poll>,
+    polled: FxHashMap<Addressee, Poll>,
     next_round: Time,
     /// Until then, the readers of a table that this worker has offered to help with may be on their way.
     engaged_until: Time,
@@ -53,7 +58,8 @@ pub struct WaitingReaders {
 
 #[derive(Default)]
 struct Helpers {
-    workers: Vec<WorkerId>,
+    /// Each with the number of polls in a row that it has not answered.
+    workers: BTreeMap<WorkerId, u8>,
     /// How many others it has asked. They are the workers of keys that count on from one that the
     /// table gives, so all who deal out its readers try the same machines first.
     candidates: u64,
@@ -63,6 +69,13 @@ struct Poll {
     again_at: Time,
     /// What it was asked about, until it has answered.
     about: Option<(Label, TableId)>,
+}
+
+impl Helpers {
+    fn note_silence(&mut self, worker: WorkerId) {
+        self.workers.entry(worker).and_modify(|silences| *silences += 1);
+        self.workers.retain(|_, silences| *silences < SILENCES);
+    }
 }
 
 impl WaitingReaders {
@@ -107,40 +120,43 @@ impl Spread {
         FxBuildHasher.hash_one(table)
     }
 
-    /// Says whether it is time to poll again. It forgets the tables that are no longer `known`.
+    /// Says whether it is time to poll again. It forgets the tables that are no longer `known`, and the
+    /// helpers that have stopped answering.
     pub fn begin_round(&mut self, known: impl Fn(TableId) -> bool, now: Time) -> bool {
         if now < self.next_round {
             return false;
         }
         self.next_round = now + POLL_INTERVAL;
         self.helpers.retain(|&table, _| known(table));
-        self.polled.retain(|_, poll| now < poll.again_at);
+        for (asked, poll) in self.polled.extract_if(|_, poll| now >= poll.again_at) {
+            if let (Addressee::Worker(worker), Some((_, table))) = (asked, poll.about) {
+                self.helpers.entry(table).and_modify(|helpers| helpers.note_silence(worker));
+            }
+        }
         true
     }
 
     /// Whom to ask whether they are running out, and for each whether it would be a new helper.
     ///
-    /// `worker_for` gives the worker of a key, unless that is this one, and `is_live` says which
-    /// workers still take tasks.
+    /// `worker_for` gives the worker of a key, unless that is this one.
     pub fn poll(
         &mut self,
         backlog: &WaitingReaders,
-        worker_for: impl Fn(u64) -> Option<WorkerId>,
-        is_live: impl Fn(WorkerId) -> bool,
+        worker_for: impl Fn(u64) -> Option<Addressee>,
         now: Time,
-    ) -> Vec<(WorkerId, bool)> {
+    ) -> Vec<(Addressee, bool)> {
         if !backlog.is_worth_moving() {
             return Vec::new();
         }
         let Helpers { workers, candidates } = self.helpers.entry(backlog.table).or_default();
-        workers.retain(|&helper| is_live(helper));
         // They no more than double in a round, so that one bad estimate costs few fetches.
         let earned = backlog.earned_helpers(1 + self.neighbours.len());
         let more = earned.saturating_sub(workers.len()).min(1 + workers.len()) as u64;
         let first = FxBuildHasher.hash_one(backlog.table).wrapping_add(*candidates);
         *candidates += more;
         let new = (0..more).filter_map(|n| worker_for(first.wrapping_add(n)));
-        let takers = self.neighbours.iter().chain(&*workers).map(|&taker| (taker, false));
+        let takers = self.neighbours.iter().chain(workers.keys());
+        let takers = takers.map(|&taker| (Addressee::Worker(taker), false));
         let mut polls: Vec<_> = takers.chain(new.map(|candidate| (candidate, true))).collect();
         polls.retain(|&(worker, _)| {
             let about = Some((backlog.label, backlog.table));
@@ -162,7 +178,7 @@ impl Spread {
     }
 
     /// What `worker` was asked about, if its answer is still awaited.
-    pub fn take_poll(&mut self, worker: WorkerId) -> Option<(Label, TableId)> {
+    pub fn take_poll(&mut self, worker: Addressee) -> Option<(Label, TableId)> {
         self.polled.get_mut(&worker)?.about.take()
     }
 
@@ -182,19 +198,19 @@ impl Spread {
             true => (backlog.tasks, 1),
             false => (backlog.readers, near),
         };
-        let is_new = !self.neighbours.contains(&to) && !helpers.contains(&to);
+        let is_new = !self.neighbours.contains(&to) && !helpers.contains_key(&to);
         let is_welcome = waiting == 0 || backlog.readers > MAX_READERS;
         if is_new && !(is_welcome && helpers.len() < backlog.earned_helpers(near)) {
-            self.polled.remove(&to);
+            self.polled.remove(&Addressee::Worker(to));
             return 0;
         }
-        helpers.extend(is_new.then_some(to));
+        helpers.extend((!self.neighbours.contains(&to)).then_some((to, 0)));
         let ration = eaters * backlog.run.max(RATION).div_duration_f64(gap).ceil() as usize;
         let lacking = ration.saturating_sub(waiting).max(own.saturating_sub(MAX_READERS));
         let tasks = lacking.min(own.saturating_sub(waiting) / 2);
         let lasts = gap.mul_f64((waiting + tasks) as f64 / eaters as f64);
         let again_at = now + (lasts / 2).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL);
-        self.polled.insert(to, Poll { again_at, about: None });
+        self.polled.insert(Addressee::Worker(to), Poll { again_at, about: None });
         tasks
     }
 }
@@ -237,11 +253,16 @@ mod tests {
         second: u64,
         waiting: impl Fn(WorkerId) -> usize,
     ) -> (usize, Vec<WorkerId>) {
-        let (now, worker_for) = (Time::from_secs(second), |key| Some(worker(key as u32 | 1024)));
+        let (now, worker_for) =
+            (Time::from_secs(second), |key| Some(Addressee::Key(BankId(1), key)));
         assert!(spread.begin_round(|_| true, now) && !spread.begin_round(|_| true, now));
         let (mut near, mut helpers) = (0, Vec::new());
-        for (worker, _) in spread.poll(&backlog, worker_for, |_| true, now) {
-            assert!(spread.take_poll(worker).is_some() && spread.take_poll(worker).is_none());
+        for (asked, _) in spread.poll(&backlog, worker_for, now) {
+            assert!(spread.take_poll(asked).is_some() && spread.take_poll(asked).is_none());
+            let worker = match asked {
+                Addressee::Worker(worker) => worker,
+                Addressee::Key(_, key) => worker(key as u32 | 1024),
+            };
             match spread.deal(&backlog, worker, waiting(worker), now) {
                 0 => {}
                 tasks if spread.neighbours.contains(&worker) => near += tasks,
@@ -286,6 +307,20 @@ mod tests {
     fn all_who_deal_out_a_table_find_the_same_helpers() {
         let helpers = |seed| round(&mut Spread::new(seed), backlog(2900), 0, |_| 0).1;
         assert!(helpers(1) == helpers(2) && helpers(1).len() == 1);
+    }
+
+    #[test]
+    fn a_helper_is_replaced_once_it_has_long_been_silent_and_not_before() {
+        for (silences, is_replaced) in [(SILENCES - 1, false), (SILENCES, true)] {
+            let (mut spread, backlog) = (spread(0), backlog(250));
+            let (_, first) = round(&mut spread, backlog, 0, |_| 0);
+            for now in (1..=silences).map(|second| Time::from_secs(second.into())) {
+                spread.begin_round(|_| true, now);
+                assert_eq!(spread.poll(&backlog, |_| None, now).len(), 1);
+            }
+            let (_, later) = round(&mut spread, backlog, 100, |_| 0);
+            assert_eq!((later.len(), later != first), (1, is_replaced));
+        }
     }
 
     #[test]

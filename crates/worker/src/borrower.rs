@@ -6,7 +6,7 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Claim, Cleared, Datagram, Epoch, Loan, LoanId, Return};
 use allback_protocol::task::Spawn;
-use allback_protocol::{WorkerId, codec};
+use allback_protocol::{BankId, WorkerId, codec};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -78,7 +78,7 @@ impl Borrower {
     }
 
     /// Clears the epochs that it has stopped relying on.
-    pub fn clear_epochs(&mut self, tasks: &Tasks, fleet: &Fleet) {
+    pub fn clear_epochs(&mut self, tasks: &Tasks, bank: BankId) {
         let (speculations, tables) = (tasks.speculations(), &tasks.tables);
         if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
             return;
@@ -87,8 +87,8 @@ impl Borrower {
             let relied_on = [speculations.oldest_epoch(counts), tables.oldest_epoch(counts)];
             relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
         };
-        let is_inside = |handle: &Handle| fleet.is_in_circle(handle.table().home());
-        let cleared = Cleared { all: oldest(&|_| true), inside: oldest(&is_inside) };
+        let is_own = |handle: &Handle| handle.table().home() == bank;
+        let cleared = Cleared { all: oldest(&|_| true), own: oldest(&is_own) };
         self.cleared = self.cleared.max(cleared);
     }
 
@@ -198,7 +198,6 @@ impl Borrower {
         let Some(epochs) = &mut self.epochs else { return };
         if let Some((_, floor)) = epochs.rise.take_if(|(at, _)| *at <= now) {
             epochs.floor = floor;
-            fleet.note_floor(floor);
         }
         if epochs.floor < epochs.current {
             epochs.rise.get_or_insert((now + EPOCH_GRACE, epochs.current));

@@ -1,17 +1,19 @@
-//! The other workers, as far as this one has heard: whom a key maps to, and who is worth lending to.
+//! The other workers of this one's bank, as far as it has heard: whom a key maps to, and who is worth lending to.
+//!
+//! It has the address and secret of no other bank's worker, so no loan can leave the bank.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use allback_protocol::feed::{Changes, Fact, News, Subject, Version};
-use allback_protocol::fleet::{self, Inbox, Member};
+use allback_protocol::fleet::{self, Addressee, Inbox, Member};
 use allback_protocol::link::Time;
-use allback_protocol::loan::{self, Datagram, Epoch, LoanId};
+use allback_protocol::loan::{Datagram, LoanId};
 use allback_protocol::{BankId, WorkerId, codec};
 use allback_sched::Prospect;
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 /// A worker that did not answer is lent nothing for this long, and each further time for twice as long.
 const SHUN: Duration = Duration::from_secs(2);
@@ -30,26 +32,17 @@ pub(crate) struct Fleet {
     own_bank: BankId,
     /// Each bank, and whether tasks go there.
     banks: Vec<(BankId, bool)>,
-    /// The only banks to whose workers anything may be sent, if not all, and the epoch in which it heard so.
-    circle: (Epoch, Option<Vec<BankId>>),
-    /// What it [stamps](loan::stamp) its datagrams with.
-    stamp: Epoch,
-    buckets: BTreeMap<BankId, Buckets>,
+    versions: BTreeMap<BankId, Version>,
+    buckets: Vec<Option<WorkerId>>,
     peers: FxHashMap<WorkerId, OtherWorker>,
     /// Every worker, to draw from.
     all: Vec<WorkerId>,
-    /// How many failure domains have disks, for each worker that takes tasks.
+    /// As in [`News::domains_per_worker`].
     domains_per_worker: f64,
     draws: u64,
     /// While no datagram is known to get through: when to ping next, and how long to wait after that.
     doubt: Option<(Time, Duration)>,
     outbox: Vec<(Arc<Inbox>, Bytes)>,
-}
-
-#[derive(Default)]
-struct Buckets {
-    version: Version,
-    workers: Vec<Option<WorkerId>>,
 }
 
 #[derive(Default)]
@@ -72,12 +65,11 @@ struct Shunned {
 
 impl Fleet {
     pub fn new(own_bank: BankId, seed: u64) -> Fleet {
-        let (banks, buckets, peers, all, outbox) = Default::default();
+        let (banks, versions, buckets, peers, all, outbox) = Default::default();
         Fleet {
             own_bank,
             banks,
-            circle: (0, None),
-            stamp: 0,
+            versions,
             buckets,
             peers,
             all,
@@ -88,65 +80,37 @@ impl Fleet {
         }
     }
 
-    /// How far it has heard of each bank's workers.
+    /// How far it has heard of each bank's feed.
     pub fn versions(&self) -> Vec<(BankId, Version)> {
-        self.buckets.iter().map(|(&bank, buckets)| (bank, buckets.version)).collect()
+        self.versions.clone().into_iter().collect()
     }
 
-    pub fn handle_news(&mut self, News { banks, changes, epoch, circle, .. }: News) {
-        // A deposed leader may not know of a circle that this worker has since promised to keep to.
-        if epoch >= self.circle.0 {
-            self.circle = (epoch, circle);
-        }
+    pub fn handle_news(&mut self, News { banks, changes, domains_per_worker, .. }: News) {
+        banks.into_iter().for_each(|banks| self.banks = banks);
+        self.domains_per_worker = domains_per_worker.map_or(self.domains_per_worker, f64::from);
         let mut has_changed = false;
         for (bank, changes) in changes {
             has_changed |= self.change_buckets(bank, changes);
         }
-        // Bounds may improve fifty times a second, and the fleet may have thousands of workers.
-        if !has_changed && banks == self.banks {
-            return;
-        }
-        self.buckets.retain(|bank, _| banks.iter().any(|(member, _)| member == bank));
-        self.banks = banks;
-        self.all = self.buckets.values().flat_map(|it| &it.workers).flatten().copied().collect();
-        if self.peers.len() > self.all.len() {
+        // Bounds may improve fifty times a second, and the bank may have hundreds of workers.
+        if has_changed {
+            self.all = self.buckets.iter().flatten().copied().collect();
             let mut old = std::mem::take(&mut self.peers);
             self.peers = self.all.iter().filter_map(|id| old.remove_entry(id)).collect();
         }
-        let domains: FxHashSet<_> = self.peers.values().flat_map(|it| &it.domain).collect();
-        let takers = self.peers.values().filter(|it| it.takes_tasks).count();
-        if takers > 0 {
-            self.domains_per_worker = domains.len() as f64 / takers as f64;
-        }
-    }
-
-    /// This worker may have cleared the epochs before `floor`. In a circle, that tells the banks that
-    /// the tables which they open from now on are safe with it.
-    pub fn note_floor(&mut self, floor: Epoch) {
-        if self.circle.1.is_some() {
-            self.stamp = self.stamp.max(floor);
-        }
-    }
-
-    /// Whether this worker has heard of the datagram's stamp. If so, it passes that stamp on from now on.
-    pub fn admit(&mut self, datagram: &[u8]) -> bool {
-        let stamp = loan::stamp_of(datagram).filter(|&stamp| stamp <= self.circle.0);
-        stamp.inspect(|&stamp| self.stamp = self.stamp.max(stamp)).is_some()
-    }
-
-    /// Whether anything may be sent to `bank` or its workers.
-    pub fn is_in_circle(&self, bank: BankId) -> bool {
-        self.circle.1.as_ref().is_none_or(|banks| banks.contains(&bank))
     }
 
     /// Versions only rise, so a worker that has gone never comes back as if it were new. If it did,
     /// its old loans could be taken a second time.
     fn change_buckets(&mut self, bank: BankId, changes: Changes) -> bool {
-        let Buckets { version, workers } = self.buckets.entry(bank).or_default();
+        let (version, workers) = (self.versions.entry(bank).or_default(), &mut self.buckets);
         if changes.version < *version {
             return false;
         }
         let heard = std::mem::replace(version, changes.version);
+        if bank != self.own_bank {
+            return false;
+        }
         let mut has_changed = changes.listing.is_some();
         if has_changed {
             let buckets = (0..).zip(&mut *workers);
@@ -171,14 +135,15 @@ impl Fleet {
     }
 
     /// The worker that the banks would give a task with this key, if it is spawned on `me`.
-    pub fn worker_for(&self, key: u64, me: WorkerId, is_away: bool) -> Option<WorkerId> {
-        let workers = |bank| self.buckets.get(&bank).map(|buckets| &buckets.workers);
-        let must_leave = is_away && workers(me.bank)?.len() < 2;
-        let bank = fleet::bank_for(key, self.banks.iter().copied(), must_leave);
-        let workers = workers(bank.unwrap_or(me.bank))?;
-        let (before, after) = workers.split_at(fleet::bucket_for(key, workers.len()));
+    pub fn worker_for(&self, key: u64, me: WorkerId, is_away: bool) -> Option<Addressee> {
+        let must_leave = is_away && self.buckets.len() < 2;
+        if let Some(bank) = fleet::bank_for(key, self.banks.iter().copied(), must_leave) {
+            return Some(Addressee::Key(bank, key));
+        }
+        let (before, after) = self.buckets.split_at(fleet::bucket_for(key, self.buckets.len()));
         let mut in_turn = after.iter().chain(before).flatten().copied();
-        in_turn.find(|&worker| self.takes_tasks(worker) && !(is_away && worker == me))
+        let worker = in_turn.find(|&worker| self.takes_tasks(worker) && !(is_away && worker == me));
+        worker.map(Addressee::Worker)
     }
 
     /// Any worker that is ready for a loan, but for these.
@@ -191,8 +156,7 @@ impl Fleet {
     }
 
     pub fn prospect(&self, worker: WorkerId, now: Time) -> Prospect {
-        let peer = self.peers.get(&worker).filter(|_| self.trades_with(worker.bank));
-        match peer.filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
+        match self.peers.get(&worker).filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
             Some(peer) if now < peer.shunned.until => Prospect::Unreachable,
             Some(peer) if now < peer.busy_until => Prospect::Busy,
             Some(_) => Prospect::Ready,
@@ -209,18 +173,12 @@ impl Fleet {
         self.domains_per_worker
     }
 
-    /// Whether tasks may go to and from that bank's workers. A bank that may have been rolled back
-    /// exchanges none with other banks, and so neither do its workers.
-    pub fn trades_with(&self, bank: BankId) -> bool {
-        bank == self.own_bank || self.banks.contains(&(bank, true)) && self.is_in_circle(bank)
-    }
-
-    /// The leader is gone, and the next has yet to say with whom it trades.
+    /// The leader is gone. Until the next has spoken, keyed tasks stay in this bank, where they need none.
     pub fn close_routes(&mut self) {
         self.banks.iter_mut().for_each(|(_, is_open)| *is_open = false);
     }
 
-    pub fn takes_tasks(&self, worker: WorkerId) -> bool {
+    fn takes_tasks(&self, worker: WorkerId) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.takes_tasks)
     }
 
@@ -282,11 +240,10 @@ impl Fleet {
         self.doubt.filter(|_| self.all.len() > 1).map_or(Time::MAX, |(ping_at, _)| ping_at)
     }
 
-    /// Sends an encoded datagram, if the worker is still there and inside the circle.
+    /// Sends an encoded datagram, if the worker is still there.
     pub fn send(&mut self, to: WorkerId, datagram: Bytes) {
         let inbox = self.peers.get(&to).and_then(|peer| peer.inbox.clone());
-        let inbox = inbox.filter(|_| self.is_in_circle(to.bank));
-        self.outbox.extend(inbox.map(|inbox| (inbox, loan::stamp(&datagram, self.stamp))));
+        self.outbox.extend(inbox.map(|inbox| (inbox, datagram)));
     }
 
     pub fn take_datagrams(&mut self) -> Vec<(Arc<Inbox>, Bytes)> {
@@ -296,59 +253,5 @@ impl Fleet {
     fn draw(&mut self) -> Option<WorkerId> {
         self.draws = self.draws.wrapping_add(1);
         self.all.get(fleet::mix(self.draws) as usize % self.all.len().max(1)).copied()
-    }
-}
-
-/// Timeouts hide these races from the simulator, but no promise may rest on a clock.
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const NEAR: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
-    const FAR: WorkerId = WorkerId { bank: BankId(1), serial: 0 };
-
-    /// A fleet that has heard of both workers, and of this epoch and circle.
-    fn hear(fleet: &mut Fleet, epoch: Epoch, circle: Option<Vec<BankId>>) {
-        let changes = [NEAR, FAR].map(|id| {
-            let inbox = Some(Inbox { address: id.to_string(), secret: [0; 16] });
-            let version = Version { origin: 0, change: 1 };
-            let facts = vec![(
-                version,
-                Fact::Bucket(
-                    0,
-                    Some(Member { id, inbox, takes_tasks: true, is_present: true, domain: None }),
-                ),
-            )];
-            (id.bank, Changes { version, facts, ..Changes::default() })
-        });
-        let banks = vec![(NEAR.bank, false), (FAR.bank, true)];
-        fleet.handle_news(News { banks, changes: changes.into(), epoch, circle, new_since: None });
-    }
-
-    /// The stamp of a datagram to `worker`, if one is sent.
-    fn send(fleet: &mut Fleet, worker: WorkerId) -> Option<Epoch> {
-        fleet.send(worker, codec::encode(&Datagram::Pong));
-        loan::stamp_of(&fleet.take_datagrams().pop()?.1)
-    }
-
-    #[test]
-    fn nothing_leaves_the_circle_until_news_that_is_no_older_opens_it() {
-        let mut fleet = Fleet::new(NEAR.bank, 0);
-        hear(&mut fleet, 5, Some(vec![NEAR.bank]));
-        hear(&mut fleet, 4, None);
-        fleet.note_floor(5);
-        assert_eq!([NEAR, FAR].map(|to| send(&mut fleet, to)), [Some(5), None]);
-        hear(&mut fleet, 6, None);
-        assert!(send(&mut fleet, FAR).is_some());
-    }
-
-    #[test]
-    fn a_stamp_is_admitted_only_once_its_epoch_is_heard_of_and_is_then_passed_on() {
-        let (mut fleet, datagram) = (Fleet::new(NEAR.bank, 0), loan::stamp(&[], 5));
-        hear(&mut fleet, 4, None);
-        assert!(!fleet.admit(&datagram));
-        hear(&mut fleet, 5, Some(vec![NEAR.bank]));
-        assert!(fleet.admit(&datagram));
-        assert_eq!(send(&mut fleet, NEAR), Some(5));
     }
 }

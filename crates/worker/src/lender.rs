@@ -457,8 +457,8 @@ mod tests {
             };
             let facts = [(0, BORROWER), (1, ME)].map(member).into();
             let changes = Changes { version, facts, ..Changes::default() };
-            let (banks, changes) = (vec![(ME.bank, false)], vec![(ME.bank, changes)]);
-            fleet.handle_news(News { banks, changes, epoch: 3, circle: None, new_since: None });
+            let changes = vec![(ME.bank, changes)];
+            fleet.handle_news(News { changes, epoch: 3, ..News::default() });
             let (mut lender, at) = (Lender::new(0), tasks.bear(call(), State::Placing, None));
             let terms = Terms { lender: ME, epoch: 3, term: Duration::ZERO, trip: Duration::ZERO };
             lender.lend(&mut tasks, &mut fleet, (at, BORROWER, false), terms, Time::ZERO);

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use allback_protocol::limits::MAX_RESERVED_IDS;
 use allback_protocol::link::Time;
-use allback_protocol::loan::Epoch;
 use allback_protocol::{BankId, TableId};
 
 use crate::ticket::Ticket;
@@ -21,8 +20,6 @@ const IDLE: Duration = Duration::from_secs(5);
 pub(crate) struct ReservedIds {
     by_home: BTreeMap<BankId, Supply>,
     waiting: Vec<Ticket>,
-    /// The last epoch after which its bank has said that tables count as new.
-    new_since: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -82,15 +79,6 @@ impl ReservedIds {
     /// Whether there are more than an idle worker has.
     pub fn has_excess(&self, own: BankId) -> bool {
         self.by_home.iter().any(|(&home, stock)| home != own || stock.batch > FEW)
-    }
-
-    /// Takes out all, if it is news that only tables from after this epoch count as new.
-    pub fn take_old(&mut self, new_since: Option<Epoch>) -> Vec<TableId> {
-        if new_since <= self.new_since {
-            return Vec::new();
-        }
-        self.new_since = new_since;
-        self.by_home.values_mut().flat_map(|stock| stock.tables.drain(..)).collect()
     }
 
     /// Takes out those that are no longer worth keeping.

@@ -38,7 +38,7 @@ impl Bank {
         // Of any other scope, a bank may have heard already. It must then hear of the end too.
         let is_news = account.home() == self.id && !self.cancelled.contains(&account);
         for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-            if is_news && self.epochs.shuts_out(bank) || self.cancelled.never_tell(bank, account) {
+            if is_news && self.directory.is_away(bank) || self.cancelled.never_tell(bank, account) {
                 self.cancelled.tell_later(bank, account);
             } else {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));
@@ -51,7 +51,7 @@ impl Bank {
     pub(super) fn tell_untold(&mut self) {
         let stays = self.removal(self.id).is_none();
         let wait =
-            |bank| stays && self.epochs.shuts_out(bank) && self.directory.get(bank).is_some();
+            |bank| stays && self.directory.is_away(bank) && self.directory.get(bank).is_some();
         for (bank, accounts) in self.cancelled.take_untold(wait) {
             for account in accounts.into_iter().filter(|_| self.directory.get(bank).is_some()) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));

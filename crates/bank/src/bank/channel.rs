@@ -14,7 +14,6 @@ use allback_credit::{Balance, Credit, Recount, Return, Share};
 use allback_protocol::encoded::Encoded;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
-use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::{Crowding, Lane, PerLane, Prefix};
 use allback_protocol::standing::Sort;
 use allback_protocol::task::Place;
@@ -26,7 +25,6 @@ use super::backlog::Backlog;
 use super::cancelled::Cancelled;
 use super::deferred::{Budget, DeferredWork};
 use super::directory::Directory;
-use super::epochs::EpochNews;
 use super::job_queues::JobQueues;
 use super::pace::Pace;
 use super::remote_call::RemoteCall;
@@ -47,10 +45,8 @@ const TURNS_PER_WINDOW: usize = 64;
 /// What one bank sends to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Item {
+    #[serde(alias = "Claimed")]
     Task(Place, Task),
-    /// A task that a worker of the receiver has borrowed, and asked to keep. Its line is of no later
-    /// epoch than this, which is that of the owner's bank.
-    Claimed(Claim, Epoch, Task),
     /// For the owner of its key, or for the first bank, which knows who that is.
     Goal(GoalKey, Task),
     /// From the first bank: the banks among which the job's keys are divided.
@@ -67,8 +63,7 @@ pub(super) enum Item {
     Forget(AccountId),
     RemoteCall(RemoteCall),
     Shared(Box<GraphMessage>),
-    Epochs(EpochNews),
-    /// From a retiring bank: a share that it was holding back.
+    /// After a write-off: a share for the receiver to [hold back](super::epochs).
     HeldBack(Share),
     RemovalMessage(Box<RemovalMessage>),
     /// From the first bank: the jobs for whose [early results](super::early_results) it has no room.
@@ -85,7 +80,7 @@ impl Item {
     /// The job in whose turn it travels, if it is work.
     fn job(&self) -> Option<JobId> {
         match self {
-            Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => Some(task.job()),
+            Item::Task(_, task) | Item::Goal(_, task) => Some(task.job()),
             Item::TaskReport(report) => report.job,
             Item::Shared(message) => message.job(),
             _ => None,
@@ -103,9 +98,7 @@ impl Item {
 
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
-            Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => {
-                task.shares().map(Share::credit).collect()
-            }
+            Item::Task(_, task) | Item::Goal(_, task) => task.shares().map(Share::credit).collect(),
             Item::TaskReport(report) => report.shares().map(Share::credit).collect(),
             Item::RemoteCall(remote_call) => {
                 remote_call.shares().into_iter().map(Share::credit).collect()
@@ -116,7 +109,7 @@ impl Item {
             Item::HeldBack(share) => vec![share.credit()],
             Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
-            Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => Vec::new(),
+            Item::Cancel(_) | Item::Forget(_) | Item::Crowded(_) => Vec::new(),
         }
     }
 

@@ -190,8 +190,7 @@ impl Bank {
             self.place(place, task);
         }
         self.disown(worker, commit.disowned);
-        let epoch = self.epochs.current();
-        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, epoch, task));
+        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);

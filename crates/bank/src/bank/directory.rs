@@ -20,6 +20,9 @@ pub(crate) struct Directory {
     membership: Membership,
     /// Rises whenever a [`BankInfo`] or the membership changes.
     pub version: u64,
+    /// The banks that have been out of reach for longer than an election takes, in order.
+    #[serde(default)]
+    pub away: Vec<BankId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +61,10 @@ impl Directory {
     /// Each bank, and whether keyed tasks are sent there.
     pub fn openness(&self) -> impl ExactSizeIterator<Item = (BankId, bool)> + Clone {
         self.routes.iter().map(|route| (route.info.id, route.open))
+    }
+
+    pub fn is_away(&self, bank: BankId) -> bool {
+        self.away.binary_search(&bank).is_ok()
     }
 
     pub fn infos(&self) -> Vec<BankInfo> {

@@ -12,7 +12,6 @@ impl Bank {
     /// Whether sealing the lane would make a batch.
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
-            || lane == Lane::Credit && self.epochs.is_behind(self.identities.cleared())
             || lane == Lane::Credit
                 && (self.ledger.has_returns() || self.due_sums().next().is_some())
     }
@@ -27,7 +26,7 @@ impl Bank {
             || self.removal(self.id).is_some()
     }
 
-    /// A bank that is new must also hear what is being cancelled, who owns goals, and the epoch.
+    /// A bank that is new must also hear what is being cancelled, and who owns goals.
     pub(super) fn learn(&mut self, info: BankInfo) {
         let bank = info.id;
         let is_new = self.directory.get(bank).is_none();
@@ -46,9 +45,6 @@ impl Bank {
             let crowding = self.early_results.crowding.clone();
             if self.id == BankId::FIRST && crowding != Default::default() {
                 self.channels.with(bank).push(Lane::Credit, &Item::Crowded(crowding));
-            }
-            if let Some(news) = self.epochs.news(&self.directory) {
-                self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
             }
         }
     }
@@ -94,14 +90,12 @@ impl Bank {
         match item {
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
-            Item::Claimed(claim, epoch, task) => self.pass_claimed(claim, epoch, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
             Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
             Item::Crowded(crowding) => self.early_results.crowding = crowding,
-            Item::Epochs(news) => self.epochs.handle_news(from, news),
-            Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
+            Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
@@ -112,7 +106,7 @@ impl Bank {
                 self.standings.note_success_elsewhere(site, sort, share)
             }
             Item::Shared(message) => self.handle_graph_message(*message),
-            Item::RemoteCall(remote_call) => self.run_remote_call(from, remote_call),
+            Item::RemoteCall(remote_call) => self.run_remote_call(remote_call),
             Item::Return(credit) => {
                 let (account, ..) = credit.credit();
                 let reason = format!("bank {from} returned credit of {account} that is not out");

@@ -134,6 +134,11 @@ impl Identities {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
+    /// Who is in the bucket that a key maps to.
+    pub fn with_key(&self, key: u64) -> Option<WorkerId> {
+        *self.buckets.get(fleet::bucket_for(key, self.buckets.len()))?
+    }
+
     /// Who is in each bucket.
     pub fn members(&self) -> impl ExactSizeIterator<Item = Option<Member>> {
         self.buckets.iter().map(|bucket| {

@@ -110,16 +110,6 @@ impl RemoteCalls {
         self.prompt();
     }
 
-    /// The same for the calls for shares of borrowed tables at `home`, to which there is another way now.
-    pub(super) fn borrow_again(&mut self, home: BankId) {
-        let is_stuck = |purpose: &Purpose, answer: &mut Option<_>| {
-            answer.is_none() && matches!(purpose, Purpose::Borrowed(it) if it.home() == home)
-        };
-        if self.answers.extract_if(.., is_stuck).count() > 0 {
-            self.prompt();
-        }
-    }
-
     pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
         self.answers.values().flatten().flatten().map(|(share, _)| share)
     }
@@ -130,15 +120,6 @@ impl RemoteCalls {
 }
 
 impl RemoteCall {
-    /// The bank that it is for, if it may go by way of a third. An epoch waits for these, and for no others.
-    pub fn detours_to(&self) -> Option<BankId> {
-        match self {
-            RemoteCall::Out(_, TableWork::Issue(table)) => Some(table.home()),
-            RemoteCall::Back(worker, Purpose::Borrowed(_), _) => Some(worker.bank),
-            _ => None,
-        }
-    }
-
     pub fn shares(&self) -> Vec<&Share> {
         match self {
             RemoteCall::Out(_, TableWork::Split(share)) => vec![share],

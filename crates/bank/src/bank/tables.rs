@@ -174,19 +174,12 @@ impl Bank {
         share.map(|share| (share, Extent::default())).into_iter().collect()
     }
 
-    pub(super) fn run_remote_call(&mut self, from: BankId, remote_call: RemoteCall) {
-        if let Some(to) =
-            remote_call.detours_to().filter(|&to| self.directory.successor(to) != self.id)
-        {
-            return self.channels.with(to).push(Lane::Work, &Item::RemoteCall(remote_call));
-        }
+    pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
         match remote_call {
             RemoteCall::Out(worker, work) => {
                 let (purpose, references) = self.do_at_home(work);
                 let answer = RemoteCall::Back(worker, purpose, references);
-                // One that came by way of a third bank goes back by it.
-                let retraces = answer.detours_to().is_some() && from != self.id;
-                self.send_call(if retraces { from } else { worker.bank }, answer);
+                self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
             RemoteCall::Back(worker, purpose, references) => {
                 let unwanted = match self.identities.live.get_mut(&worker) {
@@ -243,9 +236,7 @@ impl Bank {
     fn keep_contents(&mut self, table: TableId, contents: Contents) {
         if self.catalog.is_orphan(table) {
             // A lost table keeps nothing, but whoever was lent it as an unsaved table counts on that.
-            return self
-                .epochs
-                .hold_back_for_another(contents.references.into_iter().map(|it| it.0));
+            return contents.references.into_iter().for_each(|it| self.hold_back_everywhere(it.0));
         }
         match self.catalog.contains(table) {
             true => self.contents.fill(table, contents, &mut self.ledger),
@@ -270,13 +261,9 @@ impl Bank {
             return Ok(Some(self.do_at_home(work).1));
         }
         self.identities.committing(worker).remote_calls.begin(purpose);
-        self.send_call(purpose.home(), RemoteCall::Out(worker, work));
+        let call = Item::RemoteCall(RemoteCall::Out(worker, work));
+        self.channels.with(purpose.home()).push(Lane::Work, &call);
         Ok(None)
-    }
-
-    fn send_call(&mut self, to: BankId, call: RemoteCall) {
-        let next = if call.detours_to().is_some() { self.epochs.way_to(to) } else { to };
-        self.channels.with(next).push(Lane::Work, &Item::RemoteCall(call));
     }
 
     fn do_at_home(&mut self, work: TableWork) -> (Purpose, References) {

@@ -252,7 +252,7 @@ fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
     catch_up(&mut first, &mut second);
     assert!(second.cancelled.contains(&earlier.account()));
 
-    apply(&mut first, Command::Circle(Some(vec![BankId::FIRST])));
+    apply(&mut first, Command::Away(vec![second.id]));
     first.cancel(earlier.account());
     first.ledger.give_back(earlier);
     let lasting = cancel(&mut first);
@@ -263,7 +263,7 @@ fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
     }
     assert!(first.channels.bytes() < 200, "{} bytes wait", first.channels.bytes());
 
-    apply(&mut first, Command::Circle(None));
+    apply(&mut first, Command::Away(Vec::new()));
     catch_up(&mut first, &mut second);
     assert_eq!(*second.cancelled.accounts(), [lasting.account()].into());
     first.ledger.give_back(lasting);
@@ -274,13 +274,13 @@ fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
 #[test]
 fn a_bank_that_is_away_hears_the_end_of_a_job_that_it_cancelled_itself() {
     let [mut first, mut second] = two_banks();
-    apply(&mut first, Command::Circle(Some(vec![BankId::FIRST])));
+    apply(&mut first, Command::Away(vec![second.id]));
     let job = submit(&mut first, "job");
     second.handle_cancel(job);
     ask(&mut first, Request::Cancel(job));
     assert!(first.jobs.verdict(job).is_some());
 
-    apply(&mut first, Command::Circle(None));
+    apply(&mut first, Command::Away(Vec::new()));
     catch_up(&mut first, &mut second);
     assert!(second.cancelled.accounts().is_empty());
 }
@@ -401,31 +401,12 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
 }
 
 #[test]
-fn two_banks_that_are_apart_clear_their_epochs_by_way_of_a_third() {
-    let ids = [0, 1, 2].map(BankId);
-    let [mut between, mut left, mut right] = ids.map(Bank::new);
-    for bank in [&mut between, &mut left, &mut right] {
-        apply(bank, Command::Found { nonce: 1, rules: Rules::default() });
-        for id in ids {
-            apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
-        }
-    }
-    for bank in [&mut left, &mut right] {
-        apply(bank, Command::Circle(Some(vec![between.id, bank.id])));
-    }
-    let table = left.open_table(None);
-    left.epochs.hold_back([table]);
-    let mut talk = |bank: &mut Bank| {
-        hop(bank, &mut between);
-        hop(&mut between, bank);
-    };
-    (0..10).for_each(|_| talk(&mut left));
-    assert_eq!(left.catalog.len(), 1, "nobody has heard from the right");
-    for _ in 0..10 {
-        talk(&mut right);
-        talk(&mut left);
-    }
-    assert_eq!(left.catalog.len(), 0);
+fn a_bank_frees_what_it_has_held_back_without_a_word_to_or_from_another() {
+    let [mut first, _] = two_banks();
+    let table = first.open_table(None);
+    first.epochs.hold_back([table]);
+    first.apply(&[]);
+    assert_eq!((first.catalog.len(), first.channels.bytes()), (0, 0));
 }
 
 #[test]
@@ -456,46 +437,22 @@ fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
 }
 
 #[test]
-fn a_worker_gets_a_share_of_a_borrowed_table_by_way_of_a_third_bank() {
-    let [mut between, mut left] = two_banks();
-    let mut right = Bank::new(BankId(2));
-    apply(&mut right, Command::Found { nonce: 1, rules: Rules::default() });
-    for bank in [&mut between, &mut left, &mut right] {
-        for id in [0, 1, 2].map(BankId) {
-            apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
-        }
-    }
-    // It asks as the link fails, so its first call is stuck.
-    let table = right.open_table(None);
-    assert_eq!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Later);
-    let prompts = |bank: &Bank| bank.identities.live[&identity(bank)].remote_calls.prompts();
-    apply(&mut left, Command::Circle(Some([0, 1].map(BankId).into())));
-    assert_eq!(prompts(&left), 1);
-    assert_eq!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Later);
-
-    hop(&mut left, &mut between);
-    hop(&mut between, &mut right);
-    hop(&mut right, &mut between);
-    hop(&mut between, &mut left);
-    assert!(matches!(ask(&mut left, Request::KeepBorrowed(table.account())), Reply::Table(..)));
-
-    // When the link is mended, that call is answered too, and its share goes back.
-    apply(&mut left, Command::Circle(None));
-    commit(&mut left, Commit { dropped: vec![table.account()], ..Commit::default() });
-    right.ledger.give_back(table);
-    apply(&mut left, Command::Route { bank: right.id, reachable: true, open: true });
-    for _ in 0..2 {
-        hop(&mut left, &mut right);
-        hop(&mut right, &mut left);
-    }
-    assert_eq!(right.catalog.len(), 0);
+fn what_is_held_back_for_a_write_off_waits_for_every_bank() {
+    let [mut first, mut second] = two_banks();
+    apply(&mut second, Command::Route { bank: first.id, reachable: true, open: true });
+    let table = first.open_table(None);
+    first.hold_back_everywhere(table);
+    hop(&mut first, &mut second);
+    assert_eq!(first.catalog.len(), 1);
+    hop(&mut second, &mut first);
+    assert_eq!(first.catalog.len(), 0);
 }
 
 #[test]
 fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worker() {
     let [mut first, _] = two_banks();
-    for (circle, owners) in [(Some(vec![BankId::FIRST]), 1), (None, 2)] {
-        apply(&mut first, Command::Circle(circle));
+    for (away, owners) in [(vec![BankId(1)], 1), (Vec::new(), 2)] {
+        apply(&mut first, Command::Away(away));
         let job = submit(&mut first, &owners.to_string());
         first.goal_owner(job, GoalKey::of(b"goal"));
         assert_eq!(first.goals.owners()[&job].len(), owners);

@@ -4,6 +4,7 @@
 //! anything older. So a worker that has gone never comes back, whichever leader passes the news on.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::feed::{Changes, Fact, Subject, Version};
@@ -19,6 +20,9 @@ pub(super) struct Feed {
     versions: BTreeMap<Subject, Version>,
     /// Rises whenever facts are withdrawn, so that each listener is told once which are left.
     listings: u64,
+    /// The last subject of each sort to be withdrawn, and `listings` before that. Without these, the death
+    /// of one worker would send every worker of every bank a listing, though none of them follows disks.
+    withdrawn: Vec<(Subject, u64)>,
     /// A copy that lacks some pages passes nothing on: its listing would withdraw what is in those.
     is_complete: bool,
 }
@@ -72,11 +76,14 @@ impl Feed {
         self.bounds_version > cursor.version
     }
 
-    pub fn publish(&mut self, fact: Fact) {
-        if self.get(fact.subject()) != Some(&fact) {
+    /// Says whether it is news.
+    pub fn publish(&mut self, fact: Fact) -> bool {
+        let is_news = self.get(fact.subject()) != Some(&fact);
+        if is_news {
             self.version.change += 1;
             self.insert(self.version, fact);
         }
+        is_news
     }
 
     pub fn withdraw(&mut self, which: impl Fn(Subject) -> bool) {
@@ -111,7 +118,8 @@ impl Feed {
             (cursor.version, bytes) = (version, bytes + bytes_of(fact));
             facts.push((version, fact.clone()));
         }
-        let needs_listing = cursor.listings != self.listings;
+        let is_unheard = |&(subject, at): &(_, u64)| at >= cursor.listings && wants(subject);
+        let needs_listing = cursor.listings == 0 || self.withdrawn.iter().any(is_unheard);
         *cursor = Cursor { version: self.version, listings: self.listings };
         let listing =
             needs_listing.then(|| self.versions.keys().copied().filter(|it| wants(*it)).collect());
@@ -133,8 +141,12 @@ impl Feed {
 
     /// Says whether there was any.
     fn remove(&mut self, which: impl Fn(Subject) -> bool) -> bool {
-        let removed = self.versions.extract_if(.., |&subject, _| which(subject));
-        let any = removed.map(|(_, version)| self.facts.remove(&version)).count() > 0;
+        let mut any = false;
+        for (subject, version) in self.versions.extract_if(.., |&subject, _| which(subject)) {
+            any |= self.facts.remove(&version).is_some();
+            self.withdrawn.retain(|(other, _)| discriminant(other) != discriminant(&subject));
+            self.withdrawn.push((subject, self.listings));
+        }
         self.listings += u64::from(any);
         any
     }
@@ -144,11 +156,7 @@ impl Feed {
 fn bytes_of(fact: &Fact) -> usize {
     match fact {
         Fact::Bounds(_, bounds) => bounds.iter().map(|bound| 32 + bound.name.len()).sum(),
-        Fact::Bucket(..)
-        | Fact::Disk(..)
-        | Fact::Types(_)
-        | Fact::Sizes(_)
-        | Fact::Revocations(_) => 128,
+        Fact::Bucket(..) | Fact::Disk(..) | Fact::Types(_) | Fact::Sizes(_) => 128,
     }
 }
 
@@ -174,7 +182,7 @@ mod tests {
     #[test]
     fn the_most_bounds_that_there_can_be_go_in_pages_and_the_list_comes_last() {
         let (mut feed, facts) = (Feed::new(1), (0..500).map(|job| bounds(job, i64::MIN)));
-        facts.clone().for_each(|fact| feed.publish(fact));
+        facts.clone().for_each(|fact| _ = feed.publish(fact));
         let pages = pages(&feed, &mut Cursor::default());
         assert!(pages.iter().all(|page| codec::encode(page).len() < 2 * PAGE_BYTES));
         assert!(pages.iter().flat_map(|page| &page.facts).map(|(_, it)| it.clone()).eq(facts));
@@ -184,9 +192,9 @@ mod tests {
     #[test]
     fn a_listener_that_is_up_to_date_is_sent_only_what_changes() {
         let (mut feed, mut cursor) = (Feed::new(1), Cursor::default());
-        (0..9).for_each(|job| feed.publish(bounds(job, 1)));
+        (0..9).for_each(|job| _ = feed.publish(bounds(job, 1)));
         pages(&feed, &mut cursor);
-        (0..9).for_each(|job| feed.publish(bounds(job, (job != 4).into())));
+        (0..9).for_each(|job| _ = feed.publish(bounds(job, (job != 4).into())));
         let [Changes { facts, listing: None, .. }] = &pages(&feed, &mut cursor)[..] else {
             panic!()
         };
@@ -234,7 +242,7 @@ mod tests {
                         || random.u8(..40) == 0
                 };
                 let stale: Vec<_> = jobs.clone().filter(is_stale).collect();
-                stale.into_iter().for_each(|job| source.publish(bounds(job, -(step as i64))));
+                stale.into_iter().for_each(|job| _ = source.publish(bounds(job, -(step as i64))));
             }
             pages(&source, &mut first).into_iter().for_each(|it| relay.handle_changes(it));
             pages(&relay, &mut second).into_iter().for_each(|it| listener.handle_changes(it));

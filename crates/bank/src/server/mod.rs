@@ -10,6 +10,7 @@ mod balance;
 #[cfg(test)]
 mod caller_stories;
 mod cancellations;
+mod deals;
 mod doubt;
 mod drains;
 mod duplicate_banks;

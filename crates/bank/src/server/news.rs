@@ -1,6 +1,6 @@
-//! Publishes this bank's [`Feed`], keeps copies of the other banks', and passes them on to its workers.
+//! Publishes this bank's [`Feed`], keeps copies of the other banks', and tells its workers what they need of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use allback_protocol::feed::{Changes, Fact, News, Subject, Version};
@@ -17,10 +17,14 @@ use crate::Bank;
 
 /// Bounds that improve faster than this are told together.
 const BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
-/// A worker is told of epochs, routes and other banks' workers at most this often.
+/// A worker is told of epochs, routes and the bank's other workers at most this often.
 const NEWS_INTERVAL: Duration = Duration::from_millis(140);
 /// The same for jobs that end. Each time takes a list of all that is left.
 const ENDINGS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Workers are told of a change in the domains for each of them only if it is by this much, or else every
+/// worker of the cluster would hear of every death.
+const NOTABLE_CHANGE: f32 = 1.0 / 16.0;
 
 pub(super) struct Feeds {
     own: BankId,
@@ -28,6 +32,10 @@ pub(super) struct Feeds {
     has_new_bounds: bool,
     told_bounds_at: Time,
     ended_at: Time,
+    /// As in [`News::domains_per_worker`].
+    domains_per_worker: Option<f32>,
+    /// Whether any bank's workers have changed since that was worked out.
+    has_new_workers: bool,
 }
 
 /// What one worker has been told.
@@ -36,15 +44,24 @@ pub(super) struct Follower {
     cursors: BTreeMap<BankId, Cursor>,
     banks: Vec<(BankId, bool)>,
     epoch: Option<Epoch>,
-    new_since: Option<Epoch>,
+    domains_per_worker: Option<f32>,
     due_at: Time,
 }
 
 impl Feeds {
     pub fn new(bank: &Bank) -> Feeds {
         let by_bank = [(bank.id, Feed::new(bank.position))].into();
-        let (has_new_bounds, told_bounds_at, ended_at) = Default::default();
-        let mut feeds = Feeds { own: bank.id, by_bank, has_new_bounds, told_bounds_at, ended_at };
+        let (has_new_bounds, told_bounds_at, ended_at, domains_per_worker, has_new_workers) =
+            Default::default();
+        let mut feeds = Feeds {
+            own: bank.id,
+            by_bank,
+            has_new_bounds,
+            told_bounds_at,
+            ended_at,
+            domains_per_worker,
+            has_new_workers,
+        };
         bank.jobs.from(None).for_each(|(job, _)| feeds.publish_bounds(bank, job));
         feeds
     }
@@ -62,11 +79,11 @@ impl Feeds {
         self.ended_at = if tells_endings { now } else { self.ended_at };
         let (feed, live, mut members) =
             (self.own(), &bank.identities.live, bank.identities.members());
-        feed.publish(Fact::Revocations(bank.revoked().len()));
+        let mut has_new_workers = false;
         for bucket in 0.. {
             match members.next() {
                 None if feed.get(Subject::Bucket(bucket)).is_none() => break,
-                member => feed.publish(Fact::Bucket(bucket, member.flatten())),
+                member => has_new_workers |= feed.publish(Fact::Bucket(bucket, member.flatten())),
             }
         }
         for (&worker, identity) in live {
@@ -75,25 +92,44 @@ impl Feeds {
                 .disk
                 .clone()
                 .into_iter()
-                .for_each(|it| feed.publish(Fact::Disk(worker, it)));
+                .for_each(|it| _ = feed.publish(Fact::Disk(worker, it)));
         }
         feed.publish(Fact::Types(bank.queues.known().clone()));
         feed.publish(Fact::Sizes(bank.queues.sizes().clone()));
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
             Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
-            Subject::Bucket(_) | Subject::Types | Subject::Sizes | Subject::Revocations => false,
+            Subject::Bucket(_) | Subject::Types | Subject::Sizes => false,
         });
+        if std::mem::take(&mut self.has_new_workers) || has_new_workers {
+            self.count_domains();
+        }
+    }
+
+    fn count_domains(&mut self) {
+        let (mut domains, mut takers) = (BTreeSet::new(), 0);
+        for fact in self.by_bank.values().flat_map(Feed::facts) {
+            if let Fact::Bucket(_, Some(member)) = fact {
+                domains.extend(member.domain.as_deref());
+                takers += usize::from(member.takes_tasks);
+            }
+        }
+        let new = (domains.len() as f32 / takers.max(1) as f32).min(1.0);
+        let is_notable = |old: f32| (new - old).abs() > NOTABLE_CHANGE * old;
+        if takers > 0 && self.domains_per_worker.is_none_or(is_notable) {
+            self.domains_per_worker = Some(new);
+        }
     }
 
     /// Takes what another bank has published.
     pub fn handle_changes(&mut self, from: BankId, changes: Changes) {
         self.has_new_bounds |= changes.facts.iter().any(|(_, it)| matches!(it, Fact::Bounds(..)));
+        self.has_new_workers |= changes.facts.iter().any(|(_, it)| matches!(it, Fact::Bucket(..)));
         self.by_bank.entry(from).or_default().handle_changes(changes);
     }
 
     pub fn remove(&mut self, bank: BankId) {
-        self.by_bank.remove(&bank);
+        self.has_new_workers |= self.by_bank.remove(&bank).is_some();
     }
 
     /// What the workers of `bank` can run, once it has said.
@@ -163,34 +199,30 @@ impl Feeds {
         {
             return None;
         }
-        let wants = |subject| match subject {
-            Subject::Bucket(_) => profile.inbox.is_some(),
+        let wants = |of, subject| match subject {
+            Subject::Bucket(_) => of == self.own && profile.inbox.is_some(),
             Subject::Bounds(_) => !profile.is_client(),
-            Subject::Disk(_) | Subject::Types | Subject::Sizes | Subject::Revocations => false,
-        };
-        let is_ahead = |feed: &Feed| match feed.get(Subject::Revocations) {
-            Some(&Fact::Revocations(theirs)) => theirs > bank.revoked().len(),
-            _ => false,
+            Subject::Disk(_) | Subject::Types | Subject::Sizes => false,
         };
         let changes = bank.directory.ids().filter_map(|id| {
-            let feed = self.by_bank.get(&id).filter(|feed| !is_ahead(feed))?;
-            Some((id, feed.changes(follower.cursors.entry(id).or_default(), wants)?))
+            let (feed, cursor) = (self.by_bank.get(&id)?, follower.cursors.entry(id).or_default());
+            Some((id, feed.changes(cursor, |subject| wants(id, subject))?))
         });
         let (changes, epoch): (Vec<_>, _) = (changes.collect(), bank.epochs.current());
-        let new_since = bank.epochs.new_since();
-        let banks = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));
-        let is_told = follower.epoch == Some(epoch)
-            && follower.new_since == new_since
-            && banks.clone().eq(follower.banks.iter().copied());
-        if is_told && changes.is_empty() {
+        let routes = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));
+        let banks = routes.clone().ne(follower.banks.iter().copied()).then(|| {
+            follower.banks = routes.collect();
+            follower.banks.clone()
+        });
+        let domains_per_worker = self.domains_per_worker;
+        let is_told =
+            (follower.epoch, follower.domains_per_worker) == (Some(epoch), domains_per_worker);
+        if is_told && banks.is_none() && changes.is_empty() {
             return None;
         }
-        (follower.banks, follower.epoch, follower.new_since) =
-            (banks.collect(), Some(epoch), new_since);
+        (follower.epoch, follower.domains_per_worker) = (Some(epoch), domains_per_worker);
         follower.due_at = now + NEWS_INTERVAL;
-        // The circle changes only with the epoch.
-        let circle = bank.epochs.circle().map(Vec::from);
-        Some(News { banks: follower.banks.clone(), changes, epoch, circle, new_since })
+        Some(News { banks, changes, epoch, domains_per_worker })
     }
 
     /// How many jobs it keeps bounds of.

@@ -21,8 +21,7 @@ const PIECE_BYTES: usize = 16 << 10;
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
 pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
-/// A bank that stays so for this long is left out of the [circle](crate::bank::epochs). It is longer than an
-/// election: whenever the circle changes, the tables so far must wait for any other bank that is down.
+/// A bank that stays so for longer than an election takes is away: its workers' disks get no copies, and it gets no workers.
 const AWAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Peer {
@@ -121,7 +120,7 @@ impl Peer {
         self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
-    /// Whether it is to be outside the circle. If it `was` so, a new leader leaves it there until it is heard.
+    /// If it `was` away, it stays so for a new leader until it is heard.
     pub fn is_away(&mut self, was: bool, now: Time) -> bool {
         self.unheard_since = (!self.trades(now)).then(|| self.unheard_since.unwrap_or(now));
         self.unheard_since.is_some_and(|since| was || now >= since + AWAY)

@@ -90,6 +90,9 @@ impl Leader {
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(state, worker, state.bank.id, message, now)
             }
+            ToBank::Deal(to, message) if to.bank() == state.bank.id => {
+                super::deals::pass_on(self, state, to, message, now)
+            }
             ToBank::ToWorker(worker, message) if worker.bank == state.bank.id => {
                 self.pass_to_worker(state, worker, message, now);
             }
@@ -123,7 +126,7 @@ impl Leader {
                 let batches = received.map(|prefix| prefix.batches);
                 let channel = bank.channels.get(id);
                 peer.handle_received(channel, batches);
-                if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
+                if let Some(channel) = channel.filter(|_| !doubts) {
                     peer.send_batches(&bank.directory, channel, now);
                     // Only a trim makes room for more, so it must not wait for the tick.
                     if channel.is_busy() {
@@ -152,9 +155,7 @@ impl Leader {
         }
         for (id, peer) in &mut self.peers {
             let Some(channel) = state.bank.channels.get(*id) else { continue };
-            if !state.bank.epochs.shuts_out(*id) {
-                peer.send_batches(&state.bank.directory, channel, now);
-            }
+            peer.send_batches(&state.bank.directory, channel, now);
             if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= BUSY_BYTES) {
                 let received = state.bank.channels.received(*id);
                 peer.acknowledge(received, state.bank.position, &mut state.links);
@@ -166,9 +167,9 @@ impl Leader {
     pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
         self.meet_peers(state);
         self.duplicate_banks.forget_the_silent(now);
-        self.draw_circle(state, now);
+        self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
-        self.placer.handle_away(bank.directory.ids().filter(|&id| bank.epochs.shuts_out(id)));
+        self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));
         for (&id, peer) in &mut self.peers {
             if bank.channels.get(id).is_some() {
                 peer.acknowledge(bank.channels.received(id), bank.position, links);
@@ -200,15 +201,15 @@ impl Leader {
         }
     }
 
-    /// Leaves out the banks that are away, so that the rest can free their new tables without them.
-    fn draw_circle(&mut self, ServerState { bank, .. }: &ServerState, now: Time) {
-        let mut is_away = |id| {
-            self.peers.get_mut(&id).is_some_and(|peer| peer.is_away(bank.epochs.shuts_out(id), now))
+    fn note_who_is_away(&mut self, ServerState { bank, .. }: &ServerState, now: Time) {
+        let is_away = |id: &BankId| {
+            self.peers
+                .get_mut(id)
+                .is_some_and(|peer| peer.is_away(bank.directory.is_away(*id), now))
         };
-        let near: Vec<_> = bank.directory.ids().filter(|&id| !is_away(id)).collect();
-        let circle = (near.len() < bank.directory.routes().len()).then_some(near);
-        if circle.as_deref() != bank.epochs.circle() && !self.doubts() {
-            self.proposals.push(&Command::Circle(circle));
+        let away: Vec<_> = bank.directory.ids().filter(is_away).collect();
+        if away != bank.directory.away && !self.doubts() {
+            self.proposals.push(&Command::Away(away));
         }
     }
 

@@ -221,7 +221,7 @@ impl Leader {
         let mut disk_lists = self
             .disk_lists
             .iter()
-            .filter(|(bank, _)| stays(bank) && !state.bank.epochs.shuts_out(**bank));
+            .filter(|(bank, _)| stays(bank) && !state.bank.directory.is_away(**bank));
         if let Some((&bank, _)) = disk_lists
             .find(|(_, disk_list)| disk_list.iter().any(|(_, known)| Some(known.id) == disk))
         {

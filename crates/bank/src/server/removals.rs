@@ -65,7 +65,7 @@ impl Leader {
     /// if one goes away or takes long. And what does not fit at the first bank would fail a job there.
     pub fn tend_retirements(&mut self, state: &ServerState, now: Time) {
         let bank = &state.bank;
-        let is_cut_off = bank.epochs.circle().is_some()
+        let is_cut_off = !bank.directory.away.is_empty()
             || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
         let is_late = self.hand_over.gives_up(bank.may_call_off() && bank.awaits_third_bank(), now);
         if (is_cut_off || is_late) && bank.may_call_off() {

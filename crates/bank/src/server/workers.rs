@@ -123,6 +123,7 @@ impl Leader {
             ToBank::Report(report) => {
                 self.reports.add(worker, &identity.profile.host, report, state.bank.position, now)
             }
+            ToBank::Deal(to, message) => super::deals::pass_on(self, state, to, message, now),
             ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             // A client holds a table that is not saved yet only if it is that table's putter.

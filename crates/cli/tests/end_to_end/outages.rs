@@ -103,7 +103,7 @@ fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopp
     let (created, freed) = (end.created - settled.created, end.freed - settled.freed);
     assert!(created > 500, "only {created} tables were put");
     assert!(freed > created / 2, "{created} tables were put, and only {freed} were freed");
-    // What was there 10 s ago has gone, but for the few whose ids were taken before the bank stopped.
+    // What was there 10 s ago has gone.
     let (due, gone) = (settled.created - start.created, end.freed - start.freed);
     assert!(gone >= due - due / 10, "only {gone} of {due} tables were freed in time");
     assert!(paces[paces.len() - 1] > paces[0] / 3.0, "tasks a second: {paces:.0?}");

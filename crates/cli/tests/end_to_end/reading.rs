@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use allback::{Client, Context, Mapped, TableRef, Task, TaskError};
+use allback::{Client, Context, Mapped, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{
@@ -46,6 +46,8 @@ pub enum Reader {
     WrongDisk(TableRef, PathBuf),
     /// Holds the table for so many milliseconds, counts that among the `reads`, and spawns itself.
     Endless(TableRef, u64),
+    /// Spawns so many tasks under one key. Each maps the table, works a little, and counts itself under its process.
+    Hot(TableRef, u32),
 }
 
 impl Task for Reader {
@@ -103,6 +105,15 @@ impl Task for Reader {
                 std::thread::sleep(Duration::from_millis(ms));
                 cx.add("reads", 1);
                 cx.spawn(&Reader::Endless(table, ms))?;
+            }
+            Reader::Hot(table, 0) => {
+                cx.map(&table)?;
+                std::thread::sleep(Duration::from_millis(50));
+                cx.add(&std::process::id().to_string(), 1);
+            }
+            Reader::Hot(table, readers) => {
+                let reader = Reader::Hot(table, 0);
+                (0..readers).try_for_each(|_| cx.spawn_at(Place::Key(0), &reader))?
             }
             Reader::SpoilKept(gate) => {
                 let is_first = gate.arrived().is_empty();
@@ -472,6 +483,22 @@ fn a_key_that_is_hot_with_real_work_spreads() {
         "{} s, where one worker takes 60",
         figure("read_seconds")
     );
+}
+
+#[test]
+fn the_readers_of_a_hot_table_are_dealt_to_the_workers_of_other_banks() {
+    let program = std::env::current_exe().unwrap().display().to_string();
+    for cache in ["shared", "$ALLBACK_DOMAIN"] {
+        let turn = Turn::take();
+        let worker = format!(
+            "ALLBACK_CACHE_NAME={cache} exec {program} --exact tasks::worker_program --ignored"
+        );
+        let up = Up::with_program(&turn, "--banks 2 --workers 4 --slots 1", &["sh", "-c", &worker]);
+        let client = up.client();
+        let job = client.submit("hot", &Reader::Hot(client.put(pattern(4 * MB)).unwrap(), 200));
+        let counters = done(&job.unwrap()).counters;
+        assert!(counters.values().filter(|&&runs| runs >= 10).count() > 2, "{counters:?}");
+    }
 }
 
 #[test]

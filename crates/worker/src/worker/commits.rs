@@ -69,7 +69,7 @@ impl Worker {
         let (policy, here) = self.consult();
         let Shed { tasks, even_keyed } = policy.shed(asked, &here, now);
         if self.tasks.shed(tasks, even_keyed).is_some() {
-            self.poll_takers(true, now);
+            self.poll_takers(now);
         }
         self.settle_loans(now);
     }
@@ -90,7 +90,7 @@ impl Worker {
             ..Commit::default()
         };
         self.tasks.shed_throttled();
-        self.poll_takers(false, now);
+        self.poll_takers(now);
         self.tasks.spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         self.told = Told { demand, load: self.load(), reserved_ids, cleared };

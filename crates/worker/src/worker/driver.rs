@@ -63,12 +63,10 @@ impl Worker {
             Some(FromBank::News(news)) => {
                 let of_first_bank = news.changes.iter().filter(|(bank, _)| *bank == BankId::FIRST);
                 of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
-                self.renew_reserved_ids(news.new_since, now);
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.set_epoch(self.borrower.epoch().unwrap_or_default());
                     self.fleet.handle_news(news);
-                    self.fleet.note_floor(self.borrower.floor());
                 }
             }
             Some(FromBank::Shed { keep, idle_percent }) => {
@@ -92,6 +90,7 @@ impl Worker {
                 self.summary_at = now;
             }
             Some(FromBank::Recall(labels)) => labels.iter().for_each(|it| self.tasks.recall(it)),
+            Some(FromBank::Deal(message)) => self.handle_deal(message, true, now),
             Some(FromBank::AskAgain) => self.requests.ask_again(),
             Some(FromBank::Catalog(message)) => {
                 if let FromCatalog::Answer(table, answer) = &message {

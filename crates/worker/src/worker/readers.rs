@@ -2,8 +2,10 @@
 
 use std::cmp::Reverse;
 
+use allback_protocol::fleet::{Addressee, Deal};
 use allback_protocol::link::Time;
 use allback_protocol::loan::Datagram;
+use allback_protocol::message::ToBank;
 use allback_protocol::tables::Access;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId, codec};
@@ -33,7 +35,10 @@ impl Worker {
         };
         let (label, cost) = (task.call.label, now.saturating_sub(since) + self.bank_stats.detour());
         let home = self.fleet.worker_for(Spread::key_of(access.table), me, false);
-        let is_far = home.is_some_and(|it| it != me && !self.spread.neighbours.contains(&it));
+        let is_far = home.is_some_and(|home| match home {
+            Addressee::Worker(it) => it != me && !self.spread.neighbours.contains(&it),
+            Addressee::Key(..) => true,
+        });
         let follows =
             is_far && !task.is_reader && self.tasks.read_stats.should_follow(&label, access, cost);
         follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
@@ -75,11 +80,8 @@ impl Worker {
     }
 
     /// Asks those who could take the readers that wait here whether they are running out.
-    ///
-    /// If datagrams do not get through, it can only go by its bank's word that others `are_short`.
-    pub(super) fn poll_takers(&mut self, are_short: bool, now: Time) {
-        let (read_stats, is_blind) = (&self.tasks.read_stats, !self.fleet.is_in_reach());
-        let Some(me) = self.session.id().filter(|_| are_short || !is_blind) else { return };
+    pub(super) fn poll_takers(&mut self, now: Time) {
+        let (Some(me), read_stats) = (self.session.id(), &self.tasks.read_stats) else { return };
         if !self.spread.begin_round(|table| read_stats.tables().any(|(_, it)| it == table), now) {
             return;
         }
@@ -87,32 +89,48 @@ impl Worker {
         let mut backlogs: Vec<_> = backlogs.collect();
         backlogs.sort_by_key(|backlog| Reverse(backlog.readers));
         for backlog in backlogs {
-            let worker_for = |key| self.fleet.worker_for(key, me, false).filter(|&it| it != me);
-            let is_live = |worker| self.fleet.takes_tasks(worker);
-            for (worker, is_new) in self.spread.poll(&backlog, worker_for, is_live, now) {
-                match is_blind {
-                    true => self.deal_readers(worker, 0, now),
-                    false => {
-                        let poll = Datagram::Poll { dealer: me, is_new };
-                        self.fleet.send(worker, codec::encode(&poll))
-                    }
-                }
+            let worker_for = |key| {
+                self.fleet.worker_for(key, me, false).filter(|&it| it != Addressee::Worker(me))
+            };
+            for (asked, is_new) in self.spread.poll(&backlog, worker_for, now) {
+                let by_bank = !self.fleet.is_in_reach();
+                self.send_deal(asked, Deal::Poll { dealer: me, asked, is_new }, by_bank, now);
             }
         }
     }
 
-    /// Tells a `dealer` how many tasks wait here. If it looks for a new helper, only one is answered.
-    pub(super) fn handle_poll(&mut self, dealer: WorkerId, is_new: bool, me: WorkerId, now: Time) {
-        let waiting = self.spare();
-        if self.timing.slots() > 0 && (!is_new || waiting > 0 || self.spread.engage(now)) {
-            let answer = Datagram::Waiting { worker: me, tasks: waiting as u32 };
-            self.fleet.send(dealer, codec::encode(&answer));
+    /// Takes a poll or an answer to one, which has come `by_bank` or in a datagram.
+    pub(super) fn handle_deal(&mut self, message: Deal, by_bank: bool, now: Time) {
+        match message {
+            Deal::Poll { dealer, asked, is_new } => {
+                let (Some(worker), tasks) = (self.session.id(), self.spare() as u32) else {
+                    return;
+                };
+                let takes_tasks = self.timing.slots() > 0 && self.lifecycle.is_working();
+                // Of the dealers that look for a new helper, only one is told that this worker is idle.
+                if takes_tasks && (!is_new || tasks > 0 || self.spread.engage(now)) {
+                    let answer = Deal::Waiting { worker, asked, tasks };
+                    self.send_deal(Addressee::Worker(dealer), answer, by_bank, now);
+                }
+            }
+            Deal::Waiting { worker, asked, tasks } => {
+                self.deal_readers(asked, worker, tasks as usize, now)
+            }
         }
     }
 
-    /// Gives a worker that was polled its ration, less the tasks that are `waiting` there.
-    pub(super) fn deal_readers(&mut self, to: WorkerId, waiting: usize, now: Time) {
-        let about = self.spread.take_poll(to);
+    fn send_deal(&mut self, to: Addressee, message: Deal, by_bank: bool, now: Time) {
+        match to {
+            Addressee::Worker(worker) if !by_bank && self.fleet.knows(worker) => {
+                self.fleet.send(worker, codec::encode(&Datagram::Deal(message)))
+            }
+            _ => self.session.send(&ToBank::Deal(to, message), now),
+        }
+    }
+
+    /// Gives a worker that was `asked` its ration, less the tasks that are `waiting` there.
+    fn deal_readers(&mut self, asked: Addressee, to: WorkerId, waiting: usize, now: Time) {
+        let about = self.spread.take_poll(asked);
         let Some(backlog) = about.and_then(|about| self.backlog(about, now)) else { return };
         let ration = self.spread.deal(&backlog, to, waiting, now);
         let is_neighbour = self.spread.neighbours.contains(&to);

@@ -2,7 +2,7 @@ use allback_net::{DatagramReader, Datagrams, Security};
 use allback_protocol::feed::{Changes, Fact, News, Version};
 use allback_protocol::fleet::Member;
 use allback_protocol::link::{LinkCommand, LinkEvent};
-use allback_protocol::loan::{self, Datagram};
+use allback_protocol::loan::Datagram;
 use allback_protocol::message::{FromBank, Profile};
 use allback_protocol::{BankId, ClusterId, codec};
 use allback_store::{Options, Role};
@@ -18,10 +18,9 @@ fn welcome(worker: &mut Worker, member: Member, now: Time) {
     let version = Version { origin: 0, change: 1 };
     let facts = vec![(version, Fact::Bucket(0, Some(member)))];
     let changes = vec![(ME.bank, Changes { version, facts, ..Changes::default() })];
-    let banks = vec![(ME.bank, false)];
     for message in [
         FromBank::Welcome { cluster: ClusterId(0), position: 0, worker: Some(ME) },
-        FromBank::News(News { banks, changes, epoch: 0, circle: None, new_since: None }),
+        FromBank::News(News { changes, ..News::default() }),
     ] {
         worker.handle_link(&LinkEvent::Frame(link, codec::encode(&message)), now);
     }
@@ -62,7 +61,7 @@ async fn an_identity_that_has_ended_sends_no_datagram() {
 
     let (mailbox, mut arrived) = (identity.mailbox().unwrap(), Vec::new());
     let mut is_answered = || {
-        let ping = loan::stamp(&codec::encode(&Datagram::Ping(ME)), 0);
+        let ping = codec::encode(&Datagram::Ping(ME));
         identity.visit(|state, now| state.worker.handle_datagram(&ping, now));
         socket.send(&inbox, b"that was all");
         arrived.clear();

@@ -71,7 +71,7 @@ impl Bank {
             let routes = self.directory.routes().iter().filter(|it| it.open || !it.has_opened);
             // One that has never opened may also be down, or in doubt.
             let is_fit = |&bank: &BankId| {
-                bank != self.id && self.removal(bank).is_none() && !self.epochs.shuts_out(bank)
+                bank != self.id && self.removal(bank).is_none() && !self.directory.is_away(bank)
             };
             let others = routes.map(|route| route.info.id).filter(is_fit);
             let owners: Vec<_> = [self.id].into_iter().chain(others).collect();

@@ -13,7 +13,7 @@ mod write_off;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use allback_credit::{Credit, Loss, Recount};
+use allback_credit::{Credit, Loss, Recount, Share};
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::credential::Credential;
 use allback_protocol::membership::{Membership, Order, Removal};
@@ -282,8 +282,18 @@ impl Bank {
     fn await_borrowers(&mut self, lost: BankId) {
         let share = self.ledger.open();
         self.removals.borrowed.insert(share.account(), lost);
-        self.epochs.hold_back_for_another([share]);
+        self.hold_back_everywhere(share);
         self.catalog.presume_orphans(lost);
+    }
+
+    /// Keeps an account open until the workers of every bank have cleared an epoch. A table of a lost bank no
+    /// longer keeps what is inside it, and a worker of any bank may have counted on that.
+    pub(super) fn hold_back_everywhere(&mut self, mut share: Share) {
+        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+            let item = Item::HeldBack(self.ledger.split(&mut share));
+            self.channels.with(bank).push(Lane::Credit, &item);
+        }
+        self.epochs.hold_back([share]);
     }
 
     /// If the account stood for a lost bank's borrowed tables, lets their copies be deleted.
@@ -302,7 +312,7 @@ impl Bank {
         for (lane, item) in items {
             match item {
                 // The successor has had its own.
-                Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) | Item::Crowded(_) => {}
+                Item::Cancel(_) | Item::Forget(_) | Item::Crowded(_) => {}
                 Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}

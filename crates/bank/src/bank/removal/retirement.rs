@@ -179,8 +179,7 @@ impl Bank {
             && (departure.is_transferring() || self.is_done_with_third_banks())
     }
 
-    /// Once accounts leave, no credit moves. All that those banks may miss then is news of its epochs,
-    /// which they stop waiting for when it has retired.
+    /// Once accounts leave, no credit moves, so those banks can miss nothing after this.
     fn is_done_with_third_banks(&self) -> bool {
         self.channels.are_empty_for(|bank| bank != BankId::FIRST)
     }
@@ -222,16 +221,12 @@ impl Bank {
         false
     }
 
-    /// The shares that are held back go too.
     fn send_tasks_away(&mut self, budget: &mut Budget) {
         let mut successor = self.channels.with(BankId::FIRST);
         while !budget.is_spent() {
             if let Some(task) = self.queues.staying().find_map(|it| it.pop_next(&mut self.parts)) {
                 budget.spend(1, task.memory_size().1);
                 successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
-            } else if let Some(share) = self.epochs.take_share() {
-                budget.spend(1, 0);
-                successor.push(Lane::Credit, &Item::HeldBack(share));
             } else {
                 return;
             }

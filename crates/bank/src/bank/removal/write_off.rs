@@ -102,8 +102,8 @@ impl Bank {
     }
 
     /// At an account's home: makes sure that nothing takes its closing for a success, and only then
-    /// takes the lost credit off the books. A table is held back first: the lost shares may have
-    /// covered loans to workers that are live.
+    /// takes the lost credit off the books. A table is held back first: a lost share may have been
+    /// inside a table, out of which a live worker has taken a reference.
     pub(super) fn bear(&mut self, loss: Loss, banks: &[BankId]) {
         let account = loss.account();
         let banks = banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(" or ");
@@ -114,7 +114,7 @@ impl Bank {
             let failure = self.scopes.fail(account, reason, &mut self.ledger);
             failure.into_iter().for_each(|report| self.send_home(report));
         } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
-            self.epochs.hold_back_for_another(self.ledger.issue(account));
+            self.ledger.issue(account).into_iter().for_each(|it| self.hold_back_everywhere(it));
         } else {
             self.events.push(EventKind::CleanupFailed { error: reason });
         }

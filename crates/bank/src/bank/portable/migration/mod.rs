@@ -4,6 +4,7 @@
 //! must be deterministic. None is ever removed.
 
 mod job_parts;
+mod local_epochs;
 mod tree;
 
 use std::io::{self, Read};
@@ -19,6 +20,7 @@ type Step = fn(&mut Tree) -> io::Result<()>;
 /// The first list brings a state of format 1 to format 2, and so on.
 pub(super) const STEPS: &[&[Step]] = &[&[
     // Each step has a file of its own.
+    local_epochs::forget_other_banks,
     job_parts::gather,
 ]];
 
@@ -45,7 +47,6 @@ fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut impl Read) -> i
 
 /// Shows `edit` the name and the contents of each `Item` that is on its way to another bank, and drops those for
 /// which it says no. They must hold no credit. Call it before a step that reshapes the channels.
-#[allow(dead_code, reason = "only a format that changes an item needs it")]
 fn edit_items(
     bank: &mut Tree,
     mut edit: impl FnMut(&str, &mut Tree) -> io::Result<bool>,
