@@ -57,7 +57,7 @@ A datagram of 12 KB is nine fragments, so at 1% loss one in twelve was lost, and
 | option | |
 |---|---|
 | Acknowledge every datagram. | Twice the datagrams, a timer for each, and a round trip to estimate for millions of pairs. Not built. |
-| Send parity fragments. | We would have to fragment for ourselves, and to know each path's MTU. Not built. |
+| Send parity fragments. | We would have to fragment for ourselves, and to know each path's MTU. Not built, though we [split datagrams since](bugs/fragments-dropped.md). |
 | **Follow a large datagram with a tiny [trailer](../crates/net/src/datagram.rs).** A reader that gets only that asks again. | Chosen: no timer, and no cost for small datagrams. |
 
 Larger tables go over TCP, where a lost request or last packet costs 200 ms. Those connections now ask for 20 ms, which Linux allows since 6.15. On a busy machine that took a hop from 33 and 46 ms to 28 and 25.

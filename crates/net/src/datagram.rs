@@ -1,13 +1,14 @@
 //! Authenticated, encrypted datagrams between workers.
 //!
-//! Thousands of workers make millions of pairs, which is too many for connections. So each has one
+//! Hundreds of workers make too many pairs for connections. So each has one
 //! UDP socket and one secret, and whoever has been told that secret by a bank can write to it without a
-//! handshake. A datagram is a nonce, and then the message sealed with AES-128-GCM. It may be lost,
+//! handshake. A datagram may be lost,
 //! late or repeated, by the network or by an eavesdropper, and its reader must cope with that.
 //!
-//! A large datagram crosses most networks in fragments, and is lost if any one of them is. So it is
-//! followed by a **trailer**: an empty message with the next nonce. A reader that gets the trailer without
-//! the datagram sends that nonce back, and gets both again. That takes one round trip and no timer.
+//! Some firewalls and clouds drop IP fragments, so a datagram travels in **packets** that no network has to
+//! split. Each is a nonce, and then its part of the message sealed with AES-128-GCM. A datagram of several
+//! is lost if any of them is, so it is followed by an empty **trailer**. A reader that gets the trailer and
+//! lacks a packet sends that nonce back, and gets them all again. That takes one round trip and no timer.
 
 use std::collections::VecDeque;
 use std::io;
@@ -28,13 +29,18 @@ use crate::{NetError, Security};
 
 /// A burst of returns must not overflow the socket. The kernel may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
-/// A datagram of this size crosses any usual network in one piece.
-const PACKET_BYTES: usize = 1400;
-/// How many large datagrams a sender keeps, and a reader remembers.
-const RECENT: usize = 32;
+/// This crosses any network in one piece, as QUIC assumes too.
+const PACKET_BYTES: usize = 1200;
+const PART_BYTES: usize = PACKET_BYTES - NONCE_LEN - MAX_TAG_LEN;
+/// A nonce has so many bits for the index of its packet, and as many for their count.
+const INDEX_BITS: u32 = 6;
+const _: () = assert!(MAX_DATAGRAM_BYTES.div_ceil(PART_BYTES) < 1 << INDEX_BITS);
+/// How many datagrams of several packets a sender keeps.
+const KEPT: usize = 32;
+/// How many a reader keeps track of. Those of many senders may come interleaved.
+const TRACKED: usize = 128;
 /// An eavesdropper can ask for a datagram too, so it is sent again only so often.
 const MAX_RESENDS: u8 = 3;
-const TRAILER_BYTES: usize = NONCE_LEN + MAX_TAG_LEN;
 
 /// A worker's UDP socket. Any thread may use it, and none of its calls waits.
 ///
@@ -44,8 +50,8 @@ pub struct Datagrams {
     socket: UdpSocket,
     local: SocketAddr,
     security: Security,
-    /// Nonces count on from a random start, so no two senders' meet.
-    first_nonce: u128,
+    /// Datagrams are numbered on from a random start, so that no two senders' nonces meet.
+    first_number: u128,
     sent: AtomicU64,
     /// The last large datagrams that it has sent.
     recent: Mutex<VecDeque<SentDatagram>>,
@@ -53,17 +59,32 @@ pub struct Datagrams {
 
 struct SentDatagram {
     to: SocketAddr,
-    datagram: Vec<u8>,
-    trailer: Vec<u8>,
+    /// The last is the trailer.
+    packets: Vec<Vec<u8>>,
     resends: u8,
+}
+
+/// What a packet's nonce says. The seal covers the nonce, so none of this can be forged.
+#[derive(Clone, Copy)]
+struct Header {
+    datagram: u128,
+    parts: usize,
+    /// That of a trailer is `parts`.
+    index: usize,
+}
+
+/// The parts of a datagram that have come. Once it has been read there are none, and none is missing.
+struct Assembly {
+    datagram: u128,
+    parts: Vec<Option<Bytes>>,
 }
 
 /// Opens the datagrams that were sealed for one [`Inbox`].
 pub struct DatagramReader {
     key: LessSafeKey,
     buffer: Box<[u8]>,
-    /// The nonces of the last large datagrams that it has read.
-    recent: VecDeque<u128>,
+    /// The last large datagrams, newest first.
+    recent: VecDeque<Assembly>,
 }
 
 impl Datagrams {
@@ -78,8 +99,8 @@ impl Datagrams {
         };
         let (local, socket) =
             bind.await.map_err(|cause| NetError::Listen { address: address.into(), cause })?;
-        let (first_nonce, (sent, recent)) = (u128::from_le_bytes(random()), Default::default());
-        Ok(Arc::new(Datagrams { socket, local, security, first_nonce, sent, recent }))
+        let (first_number, (sent, recent)) = (u128::from_le_bytes(random()), Default::default());
+        Ok(Arc::new(Datagrams { socket, local, security, first_number, sent, recent }))
     }
 
     /// Where it listens.
@@ -90,21 +111,27 @@ impl Datagrams {
     /// Sends a message if it can do so at once, and otherwise loses it.
     pub fn send(&self, to: &Inbox, message: &[u8]) {
         let (Ok(to), key) = (to.address.parse(), key(to)) else { return };
-        // Even, so that its trailer's differs only in the last bit.
-        let nonce = self.first_nonce.wrapping_add(self.sent.fetch_add(1, Relaxed).into()) << 1;
-        let datagram = seal(&key, nonce, message);
-        self.transmit(to, &datagram);
-        if datagram.len() > PACKET_BYTES
+        let datagram = self.first_number.wrapping_add(self.sent.fetch_add(1, Relaxed).into());
+        let parts = message.len().div_ceil(PART_BYTES);
+        let send = |(index, part)| {
+            let packet = seal(&key, Header { datagram, parts, index }, part);
+            self.transmit(to, &packet);
+            packet
+        };
+        if parts == 1 {
+            send((0, message));
+        } else if message.len() <= MAX_DATAGRAM_BYTES
+            // The lock comes first, or a quick reader could ask for a datagram that is not kept yet.
             && let Ok(mut recent) = self.recent.lock()
         {
-            let trailer = seal(&key, nonce | 1, &[]);
-            self.transmit(to, &trailer);
-            recent.truncate(RECENT - 1);
-            recent.push_front(SentDatagram { to, datagram, trailer, resends: 0 });
+            let packets = message.chunks(PART_BYTES).chain([&[][..]]).enumerate().map(send).collect();
+            recent.truncate(KEPT - 1);
+            recent.push_front(SentDatagram { to, packets, resends: 0 });
         }
     }
 
-    /// Reads up to `most` datagrams into `messages`, and says whether that was all. Forgeries are dropped.
+    /// Reads up to `most` packets, adds the `messages` that they complete, and says whether that was all.
+    /// Forgeries are dropped.
     pub fn receive(
         &self,
         reader: &mut DatagramReader,
@@ -114,12 +141,16 @@ impl Datagrams {
         for _ in 0..most {
             match self.socket.recv_from(&mut reader.buffer) {
                 Ok((NONCE_LEN, _)) => _ = self.resend(&reader.buffer[..NONCE_LEN]),
-                Ok((TRAILER_BYTES, from)) => {
-                    if reader.open(TRAILER_BYTES).is_some() && reader.has_missed() {
-                        self.transmit(from, &reader.buffer[..NONCE_LEN]);
+                Ok((len, from)) => match reader.open(len) {
+                    Some((Header { parts: 1, .. }, message)) => messages.push(message),
+                    Some((header, part)) if header.index < header.parts => {
+                        messages.extend(reader.assembly(header).add(header.index, part))
                     }
-                }
-                Ok((len, _)) => messages.extend(reader.open(len)),
+                    Some((trailer, _)) if !reader.assembly(trailer).parts.is_empty() => {
+                        self.transmit(from, &trailer.nonce());
+                    }
+                    _ => {}
+                },
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return true,
                 // Such as the news that an earlier datagram found nobody.
                 Err(_) => {}
@@ -130,7 +161,7 @@ impl Datagrams {
 
     /// The address, in numbers, that others should send to. `advertised` may have a name instead, and
     /// `peers` are some other nodes. A worker looks its own name up once for each identity, so that none of
-    /// the thousands who lend to it ever has to.
+    /// the hundreds who lend to it ever has to.
     pub async fn locate(&self, advertised: &str, peers: &[Address]) -> Option<SocketAddr> {
         if let Ok(address) = advertised.parse() {
             return Some(address);
@@ -157,15 +188,14 @@ impl Datagrams {
     /// Sends again the datagram whose trailer has this `nonce`.
     fn resend(&self, nonce: &[u8]) -> Option<()> {
         let mut recent = self.recent.lock().ok()?;
-        let sent = recent.iter_mut().find(|sent| sent.trailer.starts_with(nonce))?;
+        let sent = recent.iter_mut().find(|sent| sent.packets.last().is_some_and(|it| it.starts_with(nonce)))?;
         (sent.resends < MAX_RESENDS).then(|| sent.resends += 1)?;
-        self.transmit(sent.to, &sent.datagram)?;
-        self.transmit(sent.to, &sent.trailer)
+        sent.packets.iter().try_for_each(|packet| self.transmit(sent.to, packet))
     }
 
-    fn transmit(&self, to: SocketAddr, datagram: &[u8]) -> Option<()> {
+    fn transmit(&self, to: SocketAddr, packet: &[u8]) -> Option<()> {
         (self.security.has_credentials() || to.ip().is_loopback()).then_some(())?;
-        self.socket.send_to(datagram, to).ok().map(drop)
+        self.socket.send_to(packet, to).ok().map(drop)
     }
 }
 
@@ -179,26 +209,50 @@ impl DatagramReader {
     /// A new secret for whoever listens at `address`, and a reader that has it.
     pub fn new(address: Address) -> (Inbox, DatagramReader) {
         let inbox = Inbox { address, secret: random() };
-        let buffer = vec![0; NONCE_LEN + MAX_DATAGRAM_BYTES + AES_128_GCM.tag_len()].into();
+        let buffer = vec![0; PACKET_BYTES].into();
         let reader = DatagramReader { key: key(&inbox), buffer, recent: VecDeque::new() };
         (inbox, reader)
     }
 
-    /// Whether the datagram has not come whose trailer is in the buffer.
-    fn has_missed(&self) -> bool {
-        !self.recent.contains(&(nonce_of(&self.buffer) ^ 1))
+    fn open(&mut self, len: usize) -> Option<(Header, Bytes)> {
+        let (nonce, sealed) = self.buffer[..len].split_first_chunk_mut()?;
+        let part = self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed);
+        Some((Header::of(nonce), Bytes::copy_from_slice(part.ok()?)))
     }
 
-    fn open(&mut self, len: usize) -> Option<Bytes> {
-        let (nonce, sealed) = self.buffer[..len].split_at_mut_checked(NONCE_LEN)?;
-        let nonce = Nonce::try_assume_unique_for_key(nonce).ok()?;
-        let message = self.key.open_in_place(nonce, Aad::empty(), sealed).ok()?;
-        let message = Bytes::copy_from_slice(message);
-        if len > PACKET_BYTES {
-            self.recent.truncate(RECENT - 1);
-            self.recent.push_front(nonce_of(&self.buffer));
+    fn assembly(&mut self, Header { datagram, parts, .. }: Header) -> &mut Assembly {
+        let known = self.recent.iter().position(|it| it.datagram == datagram);
+        if known.is_none() {
+            self.recent.truncate(TRACKED - 1);
+            self.recent.push_front(Assembly { datagram, parts: vec![None; parts] });
         }
-        Some(message)
+        &mut self.recent[known.unwrap_or(0)]
+    }
+}
+
+impl Assembly {
+    /// Gives the message, if this part was the last to be missing.
+    fn add(&mut self, index: usize, part: Bytes) -> Option<Bytes> {
+        *self.parts.get_mut(index)? = Some(part);
+        let parts: Vec<_> = self.parts.iter().map(Option::as_deref).collect::<Option<_>>()?;
+        let message = parts.concat();
+        self.parts = Vec::new();
+        Some(message.into())
+    }
+}
+
+impl Header {
+    fn of(nonce: &[u8; NONCE_LEN]) -> Header {
+        let mut bytes = [0; 16];
+        bytes[..NONCE_LEN].copy_from_slice(nonce);
+        let (bits, mask) = (u128::from_le_bytes(bytes), (1 << INDEX_BITS) - 1);
+        let [index, parts] = [bits, bits >> INDEX_BITS].map(|it| it as usize & mask);
+        Header { datagram: bits >> (2 * INDEX_BITS), parts, index }
+    }
+
+    fn nonce(self) -> [u8; NONCE_LEN] {
+        let bits = (self.datagram << INDEX_BITS | self.parts as u128) << INDEX_BITS | self.index as u128;
+        *bits.to_le_bytes().first_chunk().expect("a nonce has 96 bits")
     }
 }
 
@@ -217,22 +271,16 @@ fn source_toward(peer: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.as_socket()?.ip())
 }
 
-fn seal(key: &LessSafeKey, nonce: u128, message: &[u8]) -> Vec<u8> {
-    let nonce = *nonce.to_le_bytes().first_chunk().expect("a nonce has 96 bits");
-    let mut datagram = Vec::with_capacity(NONCE_LEN + message.len() + MAX_TAG_LEN);
-    datagram.extend_from_slice(&nonce);
-    datagram.extend_from_slice(message);
-    let (nonce, body) = (Nonce::assume_unique_for_key(nonce), &mut datagram[NONCE_LEN..]);
+fn seal(key: &LessSafeKey, header: Header, part: &[u8]) -> Vec<u8> {
+    let mut packet = Vec::with_capacity(NONCE_LEN + part.len() + MAX_TAG_LEN);
+    packet.extend_from_slice(&header.nonce());
+    packet.extend_from_slice(part);
+    let (nonce, body) = (Nonce::assume_unique_for_key(header.nonce()), &mut packet[NONCE_LEN..]);
     let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), body);
-    datagram.extend_from_slice(tag.expect("it is far below AES-GCM's limit").as_ref());
-    datagram
+    packet.extend_from_slice(tag.expect("it is far below AES-GCM's limit").as_ref());
+    packet
 }
 
-fn nonce_of(datagram: &[u8]) -> u128 {
-    let mut nonce = [0; 16];
-    nonce[..NONCE_LEN].copy_from_slice(&datagram[..NONCE_LEN]);
-    u128::from_le_bytes(nonce)
-}
 
 fn key(inbox: &Inbox) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &inbox.secret).expect("a secret has 128 bits"))
@@ -293,4 +341,29 @@ async fn a_large_datagram_that_is_lost_is_sent_again_and_one_that_came_is_not() 
     assert_eq!(messages, [&[2; 12_000][..], &[1; 12_000]]);
     let resends = Vec::from_iter(sender.recent.lock().unwrap().iter().map(|it| it.resends));
     assert_eq!(resends, [0, 1]);
+}
+
+/// The least MTU that IPv6 allows leaves 1,232 bytes, and the network here drops all that is longer.
+#[tokio::test]
+async fn datagrams_of_any_size_cross_a_network_that_reorders_and_repeats_and_splits_nothing() {
+    let bind = || Datagrams::bind("127.0.0.1:0", Security::default());
+    let [sender, network, receiver] = [bind().await, bind().await, bind().await].map(Result::unwrap);
+    let (inbox, mut reader) = DatagramReader::new(network.local_addr().to_string());
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(10);
+
+    for len in [1, PART_BYTES, PART_BYTES + 1, 2 * PART_BYTES, 3000, MAX_DATAGRAM_BYTES] {
+        let message = Vec::from_iter((0..len).map(|n| (n % 251) as u8));
+        sender.send(&inbox, &message);
+        let (mut buffer, mut messages) = (vec![0; 1 << 16], Vec::new());
+        while messages.is_empty() {
+            let next = || network.socket.recv(&mut buffer).ok().map(|len| buffer[..len].to_vec());
+            let packets = Vec::from_iter(std::iter::from_fn(next).filter(|it| it.len() <= 1232));
+            for packet in packets.iter().rev().chain(packets.get(1)) {
+                network.transmit(receiver.local, packet);
+            }
+            receiver.receive(&mut reader, &mut messages, 100);
+            assert!(std::time::Instant::now() < deadline, "{len} bytes did not arrive");
+        }
+        assert_eq!(messages, [message]);
+    }
 }

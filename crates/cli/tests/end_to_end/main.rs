@@ -19,6 +19,7 @@ mod estate;
 mod explain;
 mod failures;
 mod forged_records;
+mod fragments;
 mod full_log;
 mod goals;
 mod golden;
