@@ -40,3 +40,5 @@ A tester of the fix found that this is 1.5 s while its bank or a needed worker i
 **What is left** is [a disk that turns slow](../../known/tables/disk_turns_slow.sh) after it was quick: only a put that always waits would help.
 
 **Cost.** After a save that was slow for any reason, a worker's next puts may wait for theirs.
+
+The timing of saves and the trial are [gone since](../flat-unsaved-tables.md).

@@ -12,7 +12,7 @@ the disks that only those frees would make. And with one bank down, a stub that 
 tables. Otherwise its task is not lent, and a loan that would have to return it is claimed. Gone with them are the epochs that stubs held, the rule that a worker leaves 5 s after such a stub's saver, and
 the circle's guess at what a stub might hide.
 
-**Tests:** `nothing_is_freed_inside_a_table_that_comes_home_by_two_ways` in `sim/tests/stubs.rs` frees a table early without the fix. [A new model](../../models/src/nested.rs) has nested tables, and frees one early
+**Tests:** `nothing_is_freed_inside_a_table_that_comes_home_by_two_ways` in `sim/tests/stubs.rs` frees a table early without the fix. A new model has nested tables, and frees one early
 when lists are cut short.
 
 The circle could also hold late for another reason. A hold that waited for the bank that was down renewed the claims below it for 5 s, in their old epoch, and each claim that was confirmed began that anew.
@@ -34,3 +34,5 @@ to a commit for each link, and would stop it while the home of any table inside 
 
 Two narrower ways were ruled out on paper. To list no event for a table that was never saved would only hide the late one, and the check times each table's free by its event. To have each worker keep
 what is inside until it hears that the outer id has closed needs a new message from that id's home, and makes those frees wait for a bank that they do not need now. It would still fail when that worker dies.
+
+We have paid it since: [no unsaved table is nested](../flat-unsaved-tables.md) any more, and that model and script are gone.

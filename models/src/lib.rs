@@ -5,7 +5,6 @@
 pub mod credit;
 pub mod loans;
 pub mod needs;
-pub mod nested;
 pub mod once;
 pub mod restart;
 pub mod shared;

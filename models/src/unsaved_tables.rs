@@ -3,8 +3,7 @@
 //!
 //! The job is one chain, as in [the model of loans](crate::loans), with the same network and faults. One
 //! of its runs puts a table in a reserved id. Each run may pass the table on or drop it, leave a
-//! reference on its worker, or take up one that was left there. The table contains nothing, and all
-//! banks are one: [the model of nested tables](crate::nested) and the simulator have the rest.
+//! reference on its worker, or take up one that was left there.
 //!
 //! A worker's own speculation that cannot be committed yet is a hold (journal/one-put.md). It may last
 //! for any number of epochs, renew the claims below it, and be given up, which runs the logged task

@@ -26,25 +26,15 @@ fn a_borrower_reads_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() 
 }
 
 #[test]
-fn nothing_deep_inside_a_kept_table_is_freed_though_it_died_with_its_putter() {
-    // The tables' sizes are drawn, and decide how many levels a datagram lists.
-    for seed in 0..40 {
-        let mut world = cluster_of(seed);
-        let child = world.task([KEEP]);
-        let nest = [Step::PutWith; 3];
-        let root = world.task([WARM_UP, PUT].into_iter().chain(nest).chain([away(child)]));
-        let putter = begin(&mut world, root);
-        // While the bank is frozen, it cannot be told what the tables contain.
-        world.run(ms(950));
-        let leader = world.leader(0).expect("the job has begun");
-        world.inject(Fault::Pause(leader));
-        world.run(ms(100));
-        world.inject(Fault::Kill(putter));
-        world.inject(Fault::Kill(leader));
-        world.inject(Fault::Start(leader));
-        world.run(ms(15_000));
-        assert_eq!(world.settle().done, 1);
-    }
+fn no_table_is_put_inside_another_before_it_is_saved() {
+    let mut world = cluster();
+    let child = world.task([KEEP]);
+    let root = world.task([WARM_UP, PUT, Step::PutWith, away(child)]);
+    let putter = begin(&mut world, root);
+    world.run(ms(3000));
+    assert_eq!((world.report().runs, world.report().loans), (1, 0));
+    world.inject(Fault::Kill(putter));
+    assert_eq!(world.settle().done, 1);
 }
 
 #[test]
@@ -110,7 +100,7 @@ fn a_hold_whose_table_died_with_its_borrower_is_given_up() {
 }
 
 /// A line goes through three workers and back to the first, and each wraps the last one's table in a new one.
-/// So the first hears of the second's table from deep inside the third's, before the second's return comes.
+/// Meanwhile another task takes them apart again.
 #[test]
 fn nothing_is_freed_inside_a_table_that_comes_home_by_two_ways() {
     // The tables' sizes are drawn, and so is the worker of each key.
@@ -209,12 +199,8 @@ fn lose_the_putter(world: &mut World, root: TaskNo) {
 
 /// A table needs all three disks, so none is saved until the world is healed.
 fn cluster() -> World {
-    cluster_of(Shape::default().seed)
-}
-
-fn cluster_of(seed: u64) -> World {
     let shape = Shape { workers: vec![None; 3], keepers: 3, copies: 3, ..Shape::default() };
-    let mut world = World::new(Shape { seed, unsaved_bytes: 6_000_000, ..shape });
+    let mut world = World::new(Shape { unsaved_bytes: 6_000_000, ..shape });
     (1..3).for_each(|n| world.inject(Fault::PowerOff(world.worker(n))));
     world
 }

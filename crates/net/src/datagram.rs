@@ -124,7 +124,8 @@ impl Datagrams {
             // The lock comes first, or a quick reader could ask for a datagram that is not kept yet.
             && let Ok(mut recent) = self.recent.lock()
         {
-            let packets = message.chunks(PART_BYTES).chain([&[][..]]).enumerate().map(send).collect();
+            let packets =
+                message.chunks(PART_BYTES).chain([&[][..]]).enumerate().map(send).collect();
             recent.truncate(KEPT - 1);
             recent.push_front(SentDatagram { to, packets, resends: 0 });
         }
@@ -188,7 +189,9 @@ impl Datagrams {
     /// Sends again the datagram whose trailer has this `nonce`.
     fn resend(&self, nonce: &[u8]) -> Option<()> {
         let mut recent = self.recent.lock().ok()?;
-        let sent = recent.iter_mut().find(|sent| sent.packets.last().is_some_and(|it| it.starts_with(nonce)))?;
+        let sent = recent
+            .iter_mut()
+            .find(|sent| sent.packets.last().is_some_and(|it| it.starts_with(nonce)))?;
         (sent.resends < MAX_RESENDS).then(|| sent.resends += 1)?;
         sent.packets.iter().try_for_each(|packet| self.transmit(sent.to, packet))
     }
@@ -216,7 +219,8 @@ impl DatagramReader {
 
     fn open(&mut self, len: usize) -> Option<(Header, Bytes)> {
         let (nonce, sealed) = self.buffer[..len].split_first_chunk_mut()?;
-        let part = self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed);
+        let part =
+            self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed);
         Some((Header::of(nonce), Bytes::copy_from_slice(part.ok()?)))
     }
 
@@ -251,7 +255,8 @@ impl Header {
     }
 
     fn nonce(self) -> [u8; NONCE_LEN] {
-        let bits = (self.datagram << INDEX_BITS | self.parts as u128) << INDEX_BITS | self.index as u128;
+        let bits =
+            (self.datagram << INDEX_BITS | self.parts as u128) << INDEX_BITS | self.index as u128;
         *bits.to_le_bytes().first_chunk().expect("a nonce has 96 bits")
     }
 }
@@ -280,7 +285,6 @@ fn seal(key: &LessSafeKey, header: Header, part: &[u8]) -> Vec<u8> {
     packet.extend_from_slice(tag.expect("it is far below AES-GCM's limit").as_ref());
     packet
 }
-
 
 fn key(inbox: &Inbox) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &inbox.secret).expect("a secret has 128 bits"))
@@ -347,7 +351,8 @@ async fn a_large_datagram_that_is_lost_is_sent_again_and_one_that_came_is_not() 
 #[tokio::test]
 async fn datagrams_of_any_size_cross_a_network_that_reorders_and_repeats_and_splits_nothing() {
     let bind = || Datagrams::bind("127.0.0.1:0", Security::default());
-    let [sender, network, receiver] = [bind().await, bind().await, bind().await].map(Result::unwrap);
+    let [sender, network, receiver] =
+        [bind().await, bind().await, bind().await].map(Result::unwrap);
     let (inbox, mut reader) = DatagramReader::new(network.local_addr().to_string());
     let deadline = std::time::Instant::now() + std::time::Duration::from_secs(10);
 

@@ -186,7 +186,7 @@ pub enum Request {
         /// How many, up to [`MAX_RESERVED_IDS`](crate::limits::MAX_RESERVED_IDS).
         count: u32,
     },
-    /// Tells a reserved id's home what it contains. Any holder may, and only the first to do so counts.
+    /// Tells a reserved id's home what it contains. Only the first such request for it counts.
     Fill {
         /// The reserved id, whose account some share must keep open meanwhile.
         table: TableId,

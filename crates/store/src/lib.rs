@@ -50,7 +50,6 @@ mod proof;
 mod put;
 mod rent;
 mod runs;
-mod save_pace;
 mod serve;
 mod source;
 mod standing;

@@ -17,7 +17,6 @@ use crate::outline::Outlines;
 use crate::peers::Peers;
 use crate::precedence::Precedence;
 use crate::rent::Rentals;
-use crate::save_pace::SavePace;
 use crate::serve::Turns;
 use crate::unsaved::Offers;
 use crate::uplink::Uplink;
@@ -32,7 +31,6 @@ pub(crate) struct StoreState {
     pub temp_dir: PathBuf,
     pub arrivals: Arrivals,
     pub precedence: Precedence,
-    pub save_pace: SavePace,
     pub cache: Cache,
     pub watch: Arc<Watch>,
     pub gates: Gates,

@@ -73,9 +73,7 @@ pub(crate) async fn save(
         stall: Stall::default(),
         node: node.clone(),
     };
-    let began = Instant::now();
     let disks = put.run().await?;
-    node.save_pace.note(digest.len, began.elapsed());
     // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
     if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
         folder.confirm(table, digest);

@@ -134,8 +134,7 @@ impl Borrower {
         }
         self.recent.insert(id, LoanFate::Running);
         let Spawn { label, mark, place, tables, payload } = task;
-        let reached = tasks.tables.unpack(unsaved_tables, &tables, &[], now);
-        let borrowed = tasks.tables.borrow_unpacked(&tables);
+        let borrowed = tasks.tables.unpack(unsaved_tables, &tables, now);
         let call = Call {
             label,
             mark,
@@ -150,7 +149,6 @@ impl Borrower {
             borrowed,
             epoch.min(epochs.current),
         );
-        speculation.reached = reached;
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (speculation.ends_at, speculation.halts_at) = (after(term_us), after(lead_us));
         Some(tasks.borrow(speculation, call, keyed))

@@ -5,12 +5,12 @@
 //! a handle touch nothing but a counter.
 //!
 //! A table that came with a loan is kept by another worker's shares, for as long as the loan lasts.
-//! Its handles are not **backed**: this worker's bank has no share of it. One is fetched from the
+//! Its handles are not **backed**: the bank has no share of it for this worker. One is fetched from the
 //! table's home if a handle outlives the loan, or if a commit is to name the table.
 //!
 //! The same goes for a table that was reached through another, or that came with a return. Outside a
 //! loan or claim such a handle is **loose**: until it has a share, the worker keeps the tables that it
-//! may be inside, and does not clear the epoch in which another bank may hold it back.
+//! may be inside, and does not clear the epoch in which its bank may hold it back.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -21,11 +21,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, SentContents, SentTable};
-use rustc_hash::{FxHashMap, FxHashSet};
+use allback_protocol::loan::{Epoch, SentTable};
+use allback_protocol::nesting::Extent;
+use rustc_hash::FxHashMap;
 
 use crate::Handles;
-use crate::unsaved_tables::{Packing, UnsavedTables};
+use crate::unsaved_tables::UnsavedTables;
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
@@ -38,6 +39,9 @@ const MAX_PASSED: usize = 2 << 10;
 /// id, or one whose unsaved table was dropped unused. No task or run has a handle to such a table.
 const UNKNOWN: u64 = 0;
 const SAVED: u64 = u64::MAX;
+
+/// The references in a table, as a worker holds them.
+pub type References = Vec<(Handle, Extent)>;
 
 /// A reference to a table. The table stays while any clone lives and the worker's identity stands.
 #[derive(Clone, Debug)]
@@ -57,9 +61,6 @@ struct Reach {
     is_asked_for: AtomicBool,
     /// Whether it is new, and its home does not know yet where its bytes are.
     is_unrecorded: AtomicBool,
-    /// Whether it is in an unsaved table that this worker has promised to save. Others count on it to keep
-    /// the table.
-    is_promised: AtomicBool,
     /// [`SAVED`], which is for good, or [`UNKNOWN`], or the serial number of its unsaved table.
     standing: AtomicU64,
 }
@@ -82,7 +83,7 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let (is_promised, standing) = (AtomicBool::new(false), AtomicU64::new(UNKNOWN));
+        let standing = AtomicU64::new(UNKNOWN);
         let reach = Reach {
             table,
             nonce,
@@ -91,7 +92,6 @@ impl Handle {
             is_backed,
             is_asked_for,
             is_unrecorded,
-            is_promised,
             standing,
         };
         Handle(Arc::new(reach))
@@ -183,7 +183,7 @@ struct Loose {
     handle: Handle,
     /// Backed tables that it may be inside.
     cover: Arc<[Handle]>,
-    /// The oldest epoch in which another bank may hold it back. Without one, it is inside its cover.
+    /// The oldest epoch in which its bank may hold it back. Without one, it is inside its cover.
     epoch: Option<Epoch>,
 }
 
@@ -231,66 +231,23 @@ impl Tables {
         handles
     }
 
-    /// The same for tables that have just been [unpacked](Tables::unpack), and so may be unsaved.
-    pub fn borrow_unpacked(&mut self, tables: &[TableId]) -> Handles {
+    /// The same for `tables` that a datagram names. Those that it has `sent` along are not saved yet.
+    pub fn unpack(&mut self, sent: Vec<SentTable>, tables: &[TableId], now: Time) -> Handles {
         let handles: Handles = tables.iter().map(|&table| self.reach(table)).collect();
+        for handle in &handles {
+            match sent.iter().find(|it| it.table == handle.table()) {
+                None => self.unsaved_tables.note_saved(handle),
+                Some(sent) if handle.is_unknown() => {
+                    self.unsaved_tables.insert(handle.clone(), sent.contents.clone(), now)
+                }
+                Some(_) => {}
+            }
+        }
         borrow_again(&handles);
         handles
     }
 
-    /// The unsaved tables for a datagram. Of the tables in one that it promises to save, it needs shares of
-    /// its own.
-    pub fn pack(&mut self, packing: &Packing, now: Time) -> Vec<SentTable> {
-        let (sent, promised) = self.unsaved_tables.pack(packing, now);
-        for handle in self.unsaved_tables.kept_by(&promised) {
-            handle.0.is_promised.store(true, Relaxed);
-            self.want(&handle);
-        }
-        sent
-    }
-
-    /// Takes the unsaved tables in a datagram, and borrows all that they name, and `tables`. The others among
-    /// those are saved, but for the `known`, of which the datagram says nothing.
-    pub fn unpack(
-        &mut self,
-        unsaved_tables: Vec<SentTable>,
-        tables: &[TableId],
-        known: &[Handle],
-        now: Time,
-    ) -> Handles {
-        let mut in_doubt: FxHashSet<_> = known.iter().map(Handle::table).collect();
-        let reach =
-            |this: &mut Self, in_doubt: &FxHashSet<_>, table| match in_doubt.contains(&table) {
-                true => this.reach(table),
-                false => this.reach_saved(table),
-            };
-        let mut reached = Handles::new();
-        for SentTable { table, contents } in unsaved_tables {
-            let (SentContents::Whole(_, listing) | SentContents::Stub(_, listing)) = &contents;
-            let inner = listing.iter().map(|&(id, extent)| (reach(self, &in_doubt, id), extent));
-            let (inner, handle) = (Vec::from_iter(inner), self.reach(table));
-            reached.extend(inner.iter().map(|(inner, _)| inner.clone()));
-            reached.push(handle.clone());
-            in_doubt.insert(table);
-            match contents {
-                // Its unsaved table has the same references, or it is saved and its home has them.
-                _ if !handle.is_unknown() => {}
-                SentContents::Whole(bytes, _) => {
-                    self.unsaved_tables.insert(handle, bytes, inner, now)
-                }
-                SentContents::Stub(saver, _) => {
-                    self.unsaved_tables.insert_stub(handle, saver, inner, now)
-                }
-            }
-        }
-        reached.extend(tables.iter().map(|&table| reach(self, &in_doubt, table)));
-        reached.sort_unstable_by_key(Handle::table);
-        reached.dedup_by_key(|handle| handle.table());
-        borrow_again(&reached);
-        reached
-    }
-
-    /// Takes over `borrowed` tables, each of which is inside one of `outer`, or held back by some bank
+    /// Takes over `borrowed` tables, each of which is inside one of `outer`, or held back by the bank
     /// until `epoch` is cleared.
     pub fn loosen<'a>(
         &mut self,
@@ -379,9 +336,7 @@ impl Tables {
     pub fn give_back(&mut self, borrowed: &mut Handles) -> bool {
         for handle in std::mem::take(borrowed) {
             let others = handle.0.borrowers.load(Relaxed) - 1;
-            // Any other speculation's cover may rest on this worker's promise.
-            let is_promised = handle.0.is_promised.load(Relaxed) && !self.is_inside_own(&handle);
-            if !handle.is_backed() && (others == 0 || is_promised && handle.users() > 0) {
+            if !handle.is_backed() && others == 0 {
                 // One clone is this, and one is in the map. A third is in a user's hands.
                 if Arc::strong_count(&handle.0) > 2 {
                     self.want(&handle);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return, SentTable};
+use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return};
 use allback_protocol::status::TakeBacks;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use crate::call::Call;
 use crate::fleet::Fleet;
 use crate::speculation::{Cover, MAX_LEAD, Speculation};
 use crate::tasks::{State, Tasks};
+use crate::unsaved_tables::{MAX_SENT_TABLES, count_unsaved};
 
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
@@ -92,7 +93,8 @@ impl Lender {
         tasks[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && speculation.is_none_or(|speculation| now < speculation.halts_at)
-            && tasks.can_travel(&call.tables, |table| tasks.can_pass_on(speculation, table))
+            && count_unsaved(&call.tables) <= MAX_SENT_TABLES
+            && call.tables.iter().all(|table| tasks.can_pass_on(speculation, table))
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -116,7 +118,7 @@ impl Lender {
             tasks.claim(at, now);
         }
         let breadth = tasks.speculation_of(at).map_or(BREADTH, breadth_left);
-        let unsaved_tables = unsaved_tables_of(tasks, at, now).expect("it can be lent");
+        let unsaved_tables = tasks.pack_tables_of(at, now);
         if !unsaved_tables.is_empty() {
             terms.term = (UNSAVED_TERMS * terms.term).min(MAX_LEAD / 4);
         }
@@ -294,7 +296,10 @@ impl Lender {
             }
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             // The worker that lent it on may have known of saves that this one has yet to hear of.
-            let Some(unsaved_tables) = unsaved_tables_of(tasks, at, now) else { return true };
+            if count_unsaved(&tasks[at].call.tables) > MAX_SENT_TABLES {
+                return true;
+            }
+            let unsaved_tables = tasks.pack_tables_of(at, now);
             let (task, lead_us) = (tasks[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
@@ -357,16 +362,6 @@ impl Lender {
 /// dropped.
 fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
     tasks.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
-}
-
-/// The unsaved tables that must travel with the task in `tasks[at]`, if they fit.
-fn unsaved_tables_of(tasks: &mut Tasks, at: usize, now: Time) -> Option<Vec<SentTable>> {
-    let tables = &tasks[at].call.tables;
-    if !tables.iter().any(|table| table.may_be_unsaved()) {
-        return Some(Vec::new());
-    }
-    let packing = tasks.tables.unsaved_tables.plan(tables, &[])?;
-    Some(tasks.tables.pack(&packing, now))
 }
 
 /// Whether something still keeps all that the return of `task` names. The shares of the task do for its

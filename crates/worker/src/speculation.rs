@@ -51,8 +51,8 @@ pub(crate) struct Speculation {
     pub reached: Handles,
     /// The tables that its changes name.
     pub named: Vec<Handle>,
-    /// At most what the unsaved tables that its return names add up to, as stubs.
-    pub total_unsaved_bytes: usize,
+    /// At most how many unsaved tables its return has to carry.
+    pub unsaved_tables: usize,
     pub changes: Changes,
     /// What a hold waits for, once it is sealed.
     pub awaited: Option<Awaited>,
@@ -134,7 +134,7 @@ impl Awaited {
 impl Speculation {
     pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Speculation {
         let (halts_at, ends_at, first, live, changes, awaited, lent) = Default::default();
-        let (reached, named, total_unsaved_bytes) = Default::default();
+        let (reached, named, unsaved_tables) = Default::default();
         Speculation {
             cover,
             label,
@@ -146,7 +146,7 @@ impl Speculation {
             borrowed,
             reached,
             named,
-            total_unsaved_bytes,
+            unsaved_tables,
             changes,
             awaited,
             lent,
@@ -161,6 +161,11 @@ impl Speculation {
         matches!(self.cover, Cover::Hold { .. })
     }
 
+    /// Whether its first task came with the table.
+    pub fn was_lent(&self, handle: &Handle) -> bool {
+        self.borrowed.iter().any(|borrowed| borrowed.table() == handle.table())
+    }
+
     pub fn has_borrowed(&self, handle: &Handle) -> bool {
         self.borrowed.iter().chain(&self.reached).any(|borrowed| borrowed.table() == handle.table())
     }
@@ -168,8 +173,7 @@ impl Speculation {
     /// Whether its cover or a share keeps all that it has reached, so that its epoch can be renewed. Only the epoch
     /// keeps a table that came in a return, or one that is inside a table whose home is written off.
     pub fn is_renewable(&self) -> bool {
-        let is_covered = |it: &Handle| self.borrowed.iter().any(|own| own.table() == it.table());
-        self.reached.iter().all(|table| table.is_backed() || is_covered(table))
+        self.reached.iter().all(|table| table.is_backed() || self.was_lent(table))
     }
 
     /// Keeps the tables that one of its changes names.

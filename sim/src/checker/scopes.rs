@@ -1,7 +1,5 @@
 //! The promises of scopes, and of tables that hold references or a clean-up task.
 
-use std::collections::BTreeSet;
-
 use allback_protocol::scope::Continuation;
 use allback_protocol::{BankId, JobId, TableId, codec};
 use rustc_hash::FxHashMap;
@@ -14,13 +12,6 @@ use crate::program::ResultName;
 pub(super) struct Contents {
     /// What each open table contains. The holds last until it is freed.
     references: FxHashMap<TableId, Vec<(TableId, Hold)>>,
-    /// The same for tables that were put as unsaved tables. Their homes may never hear what they
-    /// contain, so they keep it only for as long as somebody holds them.
-    put_unsaved: FxHashMap<TableId, Vec<TableId>>,
-    /// The unsaved tables that each table was put in.
-    put_in: FxHashMap<TableId, Vec<TableId>>,
-    /// For each of those in which a table has been freed, that table.
-    pub hollow: FxHashMap<TableId, TableId>,
     objects: Vec<Object>,
 }
 
@@ -83,37 +74,13 @@ impl Checker {
         }
     }
 
-    /// A task has put `table`, which contains `references`, without waiting.
-    pub fn put_unsaved(&mut self, table: TableId, references: &[TableId]) {
-        self.contents.put_unsaved.insert(table, references.into());
-        for &inner in references {
-            self.contents.put_in.entry(inner).or_default().push(table);
-        }
-    }
-
     pub fn is_nested(&self, table: TableId) -> bool {
         !self.put_in(table).is_empty()
     }
 
     fn put_in(&self, table: TableId) -> Vec<TableId> {
         let opened = self.contents.references.get(&table).into_iter().flatten();
-        let put_unsaved = self.contents.put_unsaved.get(&table).into_iter().flatten();
-        opened.map(|(inner, _)| inner).chain(put_unsaved).copied().collect()
-    }
-
-    /// The tables that were put as unsaved tables and lead to `table`, unless their contents were lost.
-    pub(super) fn unsaved_tables_around(&self, table: TableId) -> BTreeSet<TableId> {
-        let (mut around, mut next) = (BTreeSet::new(), vec![table]);
-        while let Some(inner) = next.pop() {
-            let outer = self.contents.put_in.get(&inner).into_iter().flatten().copied();
-            next.extend(outer.filter(|&outer| !self.is_lost(outer.home()) && around.insert(outer)));
-        }
-        around
-    }
-
-    /// A table that has been freed, though `table` leads to it.
-    pub(super) fn freed_inside(&self, table: TableId) -> Option<TableId> {
-        self.contents.hollow.get(&table).copied().filter(|_| !self.is_lost(table.home()))
+        opened.map(|&(inner, _)| inner).collect()
     }
 
     pub fn took_references(&mut self, table: TableId, got: &[TableId]) {

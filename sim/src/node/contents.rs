@@ -15,25 +15,21 @@ use crate::ms;
 pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
-    pub(super) async fn unsaved_table_with(&self, inner: &[Table]) -> Option<Table> {
-        let unsaved_table = self.unsaved_table(self.draw_len(), inner).await?;
-        self.shared.checker().put_unsaved(unsaved_table.handle.table(), &ids(inner));
-        Some(unsaved_table)
-    }
-
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
         let references =
             inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
-        let table = match inner.first().filter(|_| self.shared.rng().bool()) {
-            Some(beside) => {
-                self.fill_reserved_id(beside.handle.table().home(), references, inner).await?
-            }
-            None => {
-                let contents = Contents { references, cleanup: None, job: None };
-                self.open_with(Request::OpenTableWith(contents), inner).await?
-            }
-        };
+        let table =
+            match inner.first().filter(|_| self.shared.has_deep_tables && self.shared.rng().bool())
+            {
+                Some(beside) => {
+                    self.fill_reserved_id(beside.handle.table().home(), references, inner).await?
+                }
+                None => {
+                    let contents = Contents { references, cleanup: None, job: None };
+                    self.open_with(Request::OpenTableWith(contents), inner).await?
+                }
+            };
         self.shared.checker().contains(table.handle.table(), &ids(inner));
         self.save(table.handle.table()).await.ok()?;
         Some(table)
@@ -57,9 +53,9 @@ impl Identity {
     /// Takes a task's references out of `outer`, with no request if it can.
     pub(super) async fn follow(&self, slot: usize, outer: Table) -> Result<Vec<Table>, Lost> {
         let id = outer.handle.table();
-        let mut inner = self.state().worker.unsaved_references(&outer.handle);
+        let mut inner = None;
         // A real reference says whether its table contains anything.
-        if inner.is_none() && self.shared.checker().is_nested(id) {
+        if self.shared.checker().is_nested(id) {
             let listing = loop {
                 if let Answer::References(listing) =
                     self.ask_catalog(id, ToCatalog::References(id)).await?

@@ -33,7 +33,7 @@ pub(super) enum TableWork {
     /// Issue a share of it. The cover of the worker's loan keeps the table open meanwhile.
     Issue(TableId),
     ReserveIds(BankId, u32),
-    /// Keep these in it. If a client has sent them and there is no room, the references come back.
+    /// Keep these in it. If there is no room, the references come back.
     Fill(TableId, Box<Contents>),
 }
 

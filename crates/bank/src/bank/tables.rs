@@ -56,9 +56,6 @@ impl Bank {
     }
 
     /// Has the home of the reserved id `table` keep `references` in it.
-    ///
-    /// A worker's are kept even if they are refused for a limit, since their put may have returned already. One that
-    /// has not drops its table.
     pub(super) fn fill(
         &mut self,
         worker: WorkerId,
@@ -234,10 +231,6 @@ impl Bank {
 
     /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
     fn keep_contents(&mut self, table: TableId, contents: Contents) {
-        if self.catalog.is_orphan(table) {
-            // A lost table keeps nothing, but whoever was lent it as an unsaved table counts on that.
-            return contents.references.into_iter().for_each(|it| self.hold_back_everywhere(it.0));
-        }
         match self.catalog.contains(table) {
             true => self.contents.fill(table, contents, &mut self.ledger),
             false => contents.discard(&mut self.ledger),
@@ -279,18 +272,17 @@ impl Bank {
                 (Purpose::ReservedIds(home), self.reserve_ids(count))
             }
             TableWork::Fill(table, contents) => {
-                let is_full = self.contents.of_clients() >= self.rules.clients_references;
+                let is_full = contents.is_a_clients
+                    && self.contents.of_clients() >= self.rules.clients_references
+                    || self.contents.is_too_much_for_tasks(&contents, self.rules.tasks_references);
                 let adds_nothing =
                     contents.references.is_empty() || self.contents.get(table).is_some();
-                if contents.is_a_clients && is_full && !adds_nothing {
+                if is_full && !adds_nothing {
+                    // Shares that come back are what tells of a limit.
                     return (Purpose::Fill(table), contents.references);
                 }
-                let is_over = !adds_nothing
-                    && self.contents.is_too_much_for_tasks(&contents, self.rules.tasks_references);
                 self.keep_contents(table, *contents);
-                // Shares that come back are what tells of a limit.
-                let sign = is_over.then(|| self.contents.split(table, &mut self.ledger));
-                (Purpose::Fill(table), sign.unwrap_or_default())
+                (Purpose::Fill(table), Vec::new())
             }
         }
     }
@@ -299,17 +291,4 @@ impl Bank {
         let keep = |(share, extent)| (self.hand_out(worker, share), extent);
         Reply::Tables(shares.into_iter().map(keep).collect())
     }
-}
-
-#[test]
-fn what_is_put_in_an_unsaved_table_whose_home_was_written_off_is_held_back() {
-    let (mut bank, outer) = (Bank::new(BankId::FIRST), TableId::new(BankId(1), 0));
-    bank.catalog.adopt(outer, None);
-    let (inner, born) = (bank.open_table(None), WorkerId { bank: BankId::FIRST, serial: 0 });
-    let (references, since) = (vec![(inner, Extent::default())], bank.events.now());
-    bank.keep_contents(
-        outer,
-        Contents { references, cleanup: None, born, since, is_a_clients: false, job: None },
-    );
-    assert_eq!(bank.epochs.shares().count(), 1);
 }

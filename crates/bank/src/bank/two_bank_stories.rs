@@ -324,7 +324,7 @@ fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
     let Reply::Table(inner, extent) = ask(&mut second, Request::OpenTable) else { panic!() };
     let references = |count| vec![(inner, extent); count];
 
-    // At another bank, for puts that have returned already.
+    // At another bank, for deep tables.
     let mut call = |request: Request| {
         assert_eq!(ask(&mut second, request.clone()), Reply::Later);
         hop(&mut second, &mut first);
@@ -337,7 +337,7 @@ fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
     let fill = |&(table, _): &_| Request::Fill { table, references: references(80_000), job: None };
     let replies = Vec::from_iter(ids.iter().map(fill).map(call));
     assert_eq!(replies, [Reply::Ok, Reply::Ok, over.clone()]);
-    assert!(first.contents.get(ids[2].0).is_some());
+    assert!(first.contents.get(ids[2].0).is_none());
 
     // At its own, where a job that has many is refused, however short its lists, until it lets go of some.
     let open = |job, count| {

@@ -32,6 +32,11 @@ pub enum Link {
         last: Option<TableRef>,
         towers: Vec<TableRef>,
     },
+    /// Grows so many braids side by side.
+    Braids {
+        count: u32,
+        links: u32,
+    },
     /// Like `Grow`, but each link contains the last so often that its bank has to issue notes.
     Thicken {
         links: u32,
@@ -84,6 +89,10 @@ impl Task for Link {
                     towers.push(raise(cx, ground, 70 + 2 * towers.len() as u32)?);
                 }
                 cx.spawn_at(elsewhere, &Link::Braid { links, last, towers })?;
+            }
+            Link::Braids { count, links } => {
+                let braid = Link::Braid { links, last: None, towers: Vec::new() };
+                (0..count).try_for_each(|_| cx.spawn(&braid))?
             }
             Link::Thicken { links, last } => {
                 let inner = last.map(|last| vec![last; 40]).unwrap_or_default();
@@ -199,13 +208,14 @@ fn deeper_tables_of_two_banks_do_not_pull_a_chain_to_and_fro() {
 }
 
 #[test]
-fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
+fn braids_of_25_000_links_are_freed_within_thirty_seconds() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2 --slots 64");
     let client = up.client();
-    let braid = Link::Braid { links: 25_000, last: None, towers: Vec::new() };
-    let job = client.submit("chain", &braid).unwrap();
+    // Each link waits for five saves, so a single braid of that length would take half an hour to make.
+    let job = client.submit("braids", &Link::Braids { count: 50, links: 500 }).unwrap();
     job.wait().unwrap();
+    assert!(live_tables(&client) >= 125_000);
     let (tables, files, began) = (live_tables(&client), up.table_files(), Instant::now());
     job.delete().unwrap();
     within(30, "all are freed", || live_tables(&client) == 0);

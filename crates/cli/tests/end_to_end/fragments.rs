@@ -27,7 +27,8 @@ fn tasks_of_several_kilobytes_are_lent_without_an_ip_fragment() {
     let report = ran.stdout.lines().rfind(|line| line.starts_with('{')).unwrap();
     let report: Value = serde_json::from_str(report).unwrap();
     assert!(report["tasks_logged"].as_u64().unwrap() < 900, "few hops were lent: {report}");
-    let mut rows = ran.stdout.lines().filter(|line| line.starts_with("Ip:")).map(|it| it.split(' '));
+    let mut rows =
+        ran.stdout.lines().filter(|line| line.starts_with("Ip:")).map(|it| it.split(' '));
     let mut counters = rows.next().unwrap().zip(rows.next().unwrap());
     assert_eq!(counters.find(|(name, _)| *name == "FragCreates"), Some(("FragCreates", "0")));
 }

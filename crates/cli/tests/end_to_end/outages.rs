@@ -269,7 +269,6 @@ impl Task for Tower {
             }
             Tower::Roofer(tower, gate) => {
                 gate.pass();
-                let _unsaved = cx.put_with(vec![0; 2_320_000], std::slice::from_ref(&tower))?;
                 Ok(cx.put_with("roof", &[tower]).map(drop)?)
             }
             Tower::Use { tower, opens, gates: [before, cancelled] } => {

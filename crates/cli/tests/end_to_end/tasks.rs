@@ -25,7 +25,7 @@ use crate::shared::Share;
 use crate::spill::Breadth;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
-use crate::unsaved_tables::{FirstPut, Handover, Small};
+use crate::unsaved_tables::{Courier, Handover, Small, Wrapper};
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
@@ -38,7 +38,8 @@ fn worker_program() {
             .task::<Share>()
             .task::<Small>()
             .task::<Handover>()
-            .task::<FirstPut>()
+            .task::<Wrapper>()
+            .task::<Courier>()
             .task::<Search>()
             .task::<Greed>()
             .task::<crate::odd_uses::Odd>()

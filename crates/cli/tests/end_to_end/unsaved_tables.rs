@@ -1,4 +1,4 @@
-//! Small tables, which a task puts and follows without waiting for a bank or a disk.
+//! Small tables, which a task puts and reads without waiting for a bank or a disk.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};
 
-/// Between two gates, puts a table inside another, takes it out again and reads it. Emits the outer.
+/// Between two gates, puts two tables and reads them. Emits both.
 #[derive(Serialize, Deserialize)]
 pub struct Small(Gate, Gate);
 
@@ -18,12 +18,11 @@ impl Task for Small {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         self.0.pass();
-        let inner = cx.put(pattern(256 << 10))?;
-        let outer = cx.put_with("outer", &[inner])?;
-        let inner = cx.references(&outer)?.remove(0);
-        assert!(*cx.map(&inner)? == pattern(256 << 10) && cx.read(&outer, 1..3)? == "ut");
+        let (large, small) = (cx.put(pattern(256 << 10))?, cx.put("small")?);
+        assert!(cx.references(&small)?.is_empty());
+        assert!(*cx.map(&large)? == pattern(256 << 10) && cx.read(&small, 1..3)? == "ma");
         self.1.pass();
-        Ok(cx.emit(&outer)?)
+        Ok(cx.emit(&[large, small])?)
     }
 }
 
@@ -56,44 +55,79 @@ impl Task for Handover {
     }
 }
 
-/// Puts a table that could be left unsaved on quick disks, and goes to the gate.
+/// A line in which a borrowed task wraps a saved table in a small one, and drops both. The number says how often.
 #[derive(Serialize, Deserialize)]
-pub struct FirstPut(Gate);
+pub struct Wrapper(u64, Option<TableRef>);
 
-impl Task for FirstPut {
-    const NAME: &'static str = "first-put";
+impl Task for Wrapper {
+    const NAME: &'static str = "wrapper";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let _table = cx.put(pattern(2_000_000))?;
-        self.0.pass();
-        Ok(())
+        let next = match self {
+            Wrapper(0, _) => return Ok(()),
+            Wrapper(left, None) => {
+                let pending = cx.start_put("inner")?;
+                let inner = cx.finish_put(pending)?;
+                // It can be lent once its copies are on record.
+                std::thread::sleep(Duration::from_millis(50));
+                Wrapper(left, Some(inner))
+            }
+            Wrapper(left, Some(inner)) => {
+                let outer = cx.put_with("outer", std::slice::from_ref(&inner))?;
+                cx.emit(&[outer, inner].map(|table| table.id().to_string()))?;
+                Wrapper(left - 1, None)
+            }
+        };
+        Ok(cx.spawn_at(Place::Away(cx.depth().into()), &next)?)
     }
 }
 
 #[test]
-fn a_put_of_more_than_the_disks_have_been_seen_to_take_waits_for_its_save() {
+fn a_table_is_listed_as_freed_before_those_inside_it() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
-    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
-    // The bank places copies on a new disk only from its next tick on, and a put that lacks a disk does not wait.
-    let _on_every_disk = client.put(pattern(1)).unwrap();
-    assert_eq!(up.table_files(), 3);
-    let job = client.submit("job", &FirstPut(gate.clone())).unwrap();
-    gate.first_arrival();
-    assert_eq!(up.table_files(), 6);
-    gate.open();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3 --slots 4");
+    let client = up.client();
+    let job = client.submit("job", &Wrapper(120, None)).unwrap();
     done(&job);
+    up.expect_no_tables(&client);
+    let events = up.run("events --json").json_lines(0);
+    let freed_at = |table: String| {
+        events.iter().position(|it| it["event"] == "table_freed" && it["table"] == *table).unwrap()
+    };
+    let pairs =
+        Vec::from_iter(job.results::<[String; 2]>().map(|pair| pair.unwrap().map(freed_at)));
+    assert!(pairs.len() == 120 && pairs.iter().all(|[outer, inner]| outer < inner), "{pairs:?}");
+}
+
+/// A line of so many steps. Each reads the last one's table, and puts 4 KB for the next, on another worker.
+#[derive(Serialize, Deserialize)]
+pub struct Courier(u64, Option<TableRef>);
+
+impl Task for Courier {
+    const NAME: &'static str = "courier";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let Courier(steps, last) = self;
+        if let Some(last) = last {
+            assert!(*cx.map(&last)? == pattern(4000));
+        }
+        if steps > 0 {
+            let next = Courier(steps - 1, Some(cx.put(pattern(4000))?));
+            cx.spawn_at(Place::Away(steps), &next)?;
+        }
+        Ok(())
+    }
 }
 
 fn expect_saved(up: &Up, job: &allback::Job) {
     done(job);
     assert_eq!(up.table_files(), 6);
-    let (client, outer) = (up.client(), job.results::<TableRef>().count());
-    assert_eq!((outer, total(&client, |bank| bank.tables_live)), (1, 2));
+    let (client, results) = (up.client(), job.results::<[TableRef; 2]>().count());
+    assert_eq!((results, total(&client, |bank| bank.tables_live)), (1, 2));
 }
 
 #[test]
-fn a_task_puts_follows_and_reads_while_its_bank_and_the_other_disks_stand_still() {
+fn a_task_puts_and_reads_while_its_bank_and_the_other_disks_stand_still() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
     let (client, before, after) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
@@ -114,8 +148,8 @@ fn a_task_puts_follows_and_reads_while_its_bank_and_the_other_disks_stand_still(
     after.open();
     expect_saved(&up, &job);
 
-    let outer = job.results::<TableRef>().next().unwrap().unwrap();
-    assert_eq!(*client.map(&client.references(&outer).unwrap()[0]).unwrap(), pattern(256 << 10));
+    let [large, _] = job.results::<[TableRef; 2]>().next().unwrap().unwrap();
+    assert_eq!(*client.map(&large).unwrap(), pattern(256 << 10));
 }
 
 #[test]
@@ -169,4 +203,17 @@ fn hand_over() -> bool {
     gate.open();
     done(&job);
     has_run
+}
+
+#[test]
+fn a_small_table_travels_with_its_task() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 4");
+    let client = up.client();
+    let status = done(&client.submit("job", &Courier(500, None)).unwrap());
+    assert!(status.tally.moved >= 500);
+    up.expect_no_tables(&client);
+    // A table counts as created only once it is saved, which any that stays behind must be.
+    let saved = total(&client, |bank| bank.totals.tables_created);
+    assert!(saved < 250, "{saved} of 500 were saved");
 }

@@ -254,7 +254,6 @@ impl Worker {
         let due = flushes.into_iter().filter(|&ticket| !self.waits.keeps_back(ticket));
         self.events.extend(due.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         for (asked, reply) in answered {
-            self.note_room_for_references(&asked.request, &reply);
             if asked.ticket == Ticket::OWN {
                 self.handle_own_reply(asked.request, reply);
                 continue;

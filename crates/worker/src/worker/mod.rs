@@ -16,7 +16,7 @@ mod waiting;
 
 pub use waiting::WaitsFor;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use allback_protocol::commit::{Refusal, Request, WorkerDemand};
@@ -81,14 +81,10 @@ pub struct Worker {
     outgrowths: Vec<Outgrowth>,
     last_outgrowth: Option<Outgrowth>,
     crowding: Crowding,
-    /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
-    overdue_homes: BTreeSet<BankId>,
-    /// These have too many references inside tables. A put of more waits for their answer, which may be no.
-    full_homes: BTreeSet<BankId>,
+    /// Puts had then better wait for their own saves, and see what is wrong.
+    has_overdue_save: bool,
     /// As in [`WorkerConfig::unsaved_bytes`].
     unsaved_bytes: usize,
-    /// How many bytes its disks have lately been seen to save while a verdict can wait.
-    save_pace: u64,
     /// Until when it makes no unsaved tables, because the disks had no room for one.
     short_of_room_until: Time,
     /// Sends each task that is given up somewhere else.
@@ -215,10 +211,8 @@ impl Worker {
             outgrowths: Vec::new(),
             last_outgrowth: None,
             crowding: Crowding::default(),
-            overdue_homes: BTreeSet::new(),
-            full_homes: BTreeSet::new(),
+            has_overdue_save: false,
             unsaved_bytes,
-            save_pace: u64::MAX,
             short_of_room_until: Time::ZERO,
             keep: None,
             told: Told {

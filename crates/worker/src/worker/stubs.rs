@@ -16,7 +16,8 @@ use crate::unsaved_tables::Fate;
 use crate::{Handle, Handles, Run};
 
 impl Worker {
-    /// Whether `table` can be read neither here nor, as far as is known, from a disk.
+    /// Whether `table` can be read neither here nor, as far as is known, from a disk. A run must [await](Worker::await_save)
+    /// such a table before it makes a request that names it, or it might wait for ever.
     pub fn is_stub(&self, table: &Handle) -> bool {
         self.tasks.tables.unsaved_tables.saver(table).is_some()
     }
@@ -25,13 +26,6 @@ impl Worker {
     pub fn source_of(&self, table: &Handle) -> Option<Disk> {
         let saver = self.tasks.tables.unsaved_tables.saver(table)?;
         saver.disk.clone().filter(|_| self.fleet.knows(saver.worker))
-    }
-
-    /// The stubs that `tables` reach. A run must [await](Worker::await_save) them before it makes a
-    /// request that names those tables, or it might wait for ever.
-    pub fn stubs_in(&self, tables: &[Handle]) -> Vec<Handle> {
-        let reached = self.tasks.tables.unsaved_tables.closure(tables);
-        reached.into_iter().filter(|table| self.is_stub(table)).collect()
     }
 
     /// Answers once a stub is saved, and soon in any case. If it is still a stub then, ask again.
@@ -88,31 +82,25 @@ impl Worker {
         self.tend_tables(now);
     }
 
-    /// Home knows only of a table's own copies, so its word settles a stub only if that contains nothing.
-    /// A table that is written off is settled like its home's others.
+    /// Home's word settles a stub too. A table that is written off is settled like its home's others.
     pub(super) fn handle_answer(&mut self, table: TableId, answer: &Answer) {
-        let Some(stub) = self.tasks.tables.get(table) else { return };
-        let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
-        if matches!(answer, Answer::Sources { .. } | Answer::Lost)
-            && unsaved_tables.get(&stub).is_some_and(|it| it.is_leaf())
+        if let (Some(stub), Answer::Sources { .. } | Answer::Lost) =
+            (self.tasks.tables.get(table), answer)
         {
-            unsaved_tables.handle_fate(&stub, Fate::Saved);
+            self.tasks.tables.unsaved_tables.handle_fate(&stub, Fate::Saved);
         }
     }
 
-    /// Passes on what has become of unsaved tables, to other workers and to the runs that wait here.
+    /// Wakes the runs whose stubs are saved.
     pub(super) fn tend_stubs(&mut self) {
-        for (askers, table, fate) in self.tasks.tables.unsaved_tables.take_answers() {
-            askers.into_iter().for_each(|asker| self.tell(asker, table.table(), fate));
-        }
         let saved = self.saves.wake(|table| !table.may_be_unsaved());
         self.events.extend(saved.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
     }
 
     /// Asks again about stubs, and ends the holds that wait for lost ones.
     pub(super) fn review_stubs(&mut self, now: Time) {
-        for leaf in self.tasks.tables.unsaved_tables.review(|saver| !self.fleet.knows(saver), now) {
-            self.send_to_catalog(leaf.table().home(), ToCatalog::Find(leaf.table()), now);
+        for stub in self.tasks.tables.unsaved_tables.review(|saver| !self.fleet.knows(saver), now) {
+            self.send_to_catalog(stub.home(), ToCatalog::Find(stub), now);
         }
         if self.tasks.tables.unsaved_tables.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
             self.tasks.alert_waiting_runs();
@@ -126,9 +114,8 @@ impl Worker {
         self.events.extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
 
         let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
-        let mut lost: Handles =
-            unsaved_tables.closure(awaited.filter(|table| unsaved_tables.is_lost(table)));
-        lost.retain(|table| unsaved_tables.is_lost(table) && unsaved_tables.saver(table).is_some());
+        let lost: Handles =
+            awaited.filter(|table| unsaved_tables.is_lost(table)).cloned().collect();
         if lost.is_empty() {
         } else if lost.iter().any(|stub| unsaved_tables.is_returned(stub)) {
             self.give_up_holds(|tables, it| {
@@ -140,7 +127,7 @@ impl Worker {
         }
     }
 
-    fn tell(&mut self, asker: WorkerId, table: TableId, fate: Fate) {
+    pub(super) fn tell(&mut self, asker: WorkerId, table: TableId, fate: Fate) {
         let answer = match fate {
             Fate::Saved => Datagram::Saved(table),
             Fate::Lost => Datagram::Lost(table),
