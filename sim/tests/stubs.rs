@@ -99,6 +99,35 @@ fn a_hold_whose_table_died_with_its_borrower_is_given_up() {
     assert_eq!((report.done, report.runs, report.departures), (1, 3, 0));
 }
 
+/// The putter's save ends for good, so it gives its hold up. No worker is lost, and no loan is overdue.
+#[test]
+fn the_loans_of_a_hold_that_is_given_up_count_as_taken_back() {
+    let mut orphans = 0;
+    for seed in 0..60 {
+        let mut world = World::new(Shape { seed, ..Shape::default() });
+        // Saves fail only once there has been a fault.
+        world.inject(Fault::Tap(world.client(0)));
+        let child = world.task([Step::Work(ms(100))]);
+        let root = world.task([WARM_UP, Step::UnsavedTable(300_000), away(child)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().loans == 1);
+        let workers = [0, 1].map(|n| world.worker(n));
+        for (from, to) in [(workers[0], workers[1]), (workers[1], workers[0])] {
+            world.inject(Fault::Tap(to));
+            world.inject(Fault::Cut(from, to));
+        }
+        world.run(ms(30));
+        if world.report().unreadable_tables == 1 {
+            world.inject(Fault::Reconnect);
+            world.run_until(|world| world.is_done(root));
+            assert!(world.loans_gone(0) > 0);
+            workers.into_iter().for_each(|worker| world.inject(Fault::Replay(worker)));
+            orphans += world.settle().orphan_runs;
+        }
+    }
+    assert!(orphans > 0, "no save failed");
+}
+
 /// A line goes through three workers and back to the first, and each wraps the last one's table in a new one.
 /// Meanwhile another task takes them apart again.
 #[test]

@@ -45,8 +45,8 @@ pub(crate) struct Changes {
     pub held_back: Vec<TableId>,
     /// More of those, for later commits. Until then their handles keep this worker's shares.
     pub to_hold_back: VecDeque<Handle>,
-    /// For the status: the claimed tasks that were not delivered in time, and whose runs so became orphans.
-    pub lapsed_claims: u64,
+    /// For the status: the claims and loans that were dropped though their jobs go on, and whose runs so became orphans.
+    pub loans_given_up: u64,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
     /// How much of that is results for jobs.

@@ -31,8 +31,6 @@ pub(super) struct Job {
     announced_at: Time,
     /// The cluster's [`Checker::orphanings`] when the first of its tasks started.
     orphanings_before: Option<u64>,
-    /// Whether its own tally had a task that was run again, by its verdict.
-    has_requeued: bool,
     /// Whether the premise of its search's race may have failed before a task cancelled that scope.
     pub may_be_refuted: bool,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
@@ -128,7 +126,7 @@ impl Checker {
         task: TaskNo,
     ) {
         self.busy_for(job, Duration::ZERO);
-        let Job { verdict, optional, orphanings_before, has_requeued, .. } = &self.jobs[&job];
+        let Job { verdict, optional, orphanings_before, .. } = &self.jobs[&job];
         let is_late =
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
         // Like a fenced worker's run, one on a loan that was lost may go on. Exact counts show that
@@ -136,7 +134,7 @@ impl Checker {
         let is_orphan = is_late
             && is_speculative
             && self.may_have_lost_a_loan()
-            && (*has_requeued || Some(self.orphanings()) > *orphanings_before);
+            && Some(self.orphanings()) > *orphanings_before;
         self.report.orphan_runs += u64::from(is_orphan);
         self.demand(
             !is_late || is_orphan,
@@ -245,9 +243,8 @@ impl Checker {
         self.check_marks(id, &verdict);
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
-        let has_requeued = self.state.bank(id.home()).requeued(id) > 0;
         let job = self.job(id);
-        (job.announced_at, job.has_requeued) = (now, has_requeued);
+        job.announced_at = now;
         assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
         match verdict {
             Verdict::Done => {

@@ -82,11 +82,6 @@ impl Bank {
         self.jobs.get(job).is_some_and(|it| it.status(job, 0).counters.contains_key(name))
     }
 
-    /// How many tasks of a job whose home this is have been put back to run again.
-    pub fn requeued(&self, job: JobId) -> u64 {
-        self.jobs.get(job).map_or(0, |it| it.status(job, 0).tally.requeued)
-    }
-
     /// The live workers that can run tasks.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
         super::queues::workers(&self.identities).map(|(&worker, _)| worker)

@@ -211,7 +211,7 @@ impl Tasks {
             let Some((mut at, _)) = hopeless else { return flushes };
             flushes.extend(self.drop_postponed(|_, of| of == at));
             match self.held[at].state {
-                State::Held(no) => flushes.extend(self.drop_speculations(vec![no])),
+                State::Held(no) => flushes.extend(self.give_up_speculations(vec![no])),
                 State::Running { .. } => at = self.part_from_run(at),
                 _ => {}
             }

@@ -228,7 +228,7 @@ impl Worker {
             if let Some(serial) = task.claim {
                 // The speculation that ran it is lost, but what that lent to others may be running still.
                 let lost = self.tasks.speculations().claimed_as(serial);
-                let flushes = self.tasks.drop_speculations(lost.into_iter().collect());
+                let flushes = self.tasks.give_up_speculations(lost.into_iter().collect());
                 self.refuse_flushes(flushes);
                 self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
