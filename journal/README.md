@@ -57,6 +57,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
 - [Loans within a bank](local-loans.md): what that costs, and why it replaced [circles](circles.md).
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
+- [Unsaved tables that are never nested](flat-unsaved-tables.md): much less to go wrong, and slower chains.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
@@ -354,6 +355,7 @@ Each says what happened, what found it, and what fixed it.
 - [A lost bank's workers never joined another, if the first bank had moved since](bugs/stranded-after-write-off.md).
 - [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
+- [A network that dropped IP fragments was far worse than one without UDP](bugs/fragments-dropped.md).
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
 - [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
 - [The members of many small scopes were read from disk only to be dropped](bugs/small-scopes-on-disk.md).
