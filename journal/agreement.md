@@ -32,9 +32,22 @@ Under `bench scatter`, in the test profile, the summary takes 8 µs of an entry'
 The three multiplications for each task were not measured. In the simulator, an order that depends on something outside the log
 halts a replica in 5 of the first 9 seeds that fail. The checker's own comparisons come first in the others.
 
-It has two limits. A leader answers before anyone has compared, and the followers then exit, so a fault of the leader stops the bank a few
-entries late. And if a leader dies, its last three entries are never compared with its own state. To close these, a leader would have to wait for a follower to apply each
-entry, and followers let entries gather for 20 ms. A task that is lost in that gap still leaves its mark, and fails its job.
+## A leader that differs
+
+That left a gap. A leader answered before anyone had compared, so a fault of its own stopped the bank a few entries late, and its last three entries were never compared if it died.
+
+| | |
+|---|---|
+| Hold an answer until the next entry is committed | It costs a sync, and proves nothing: a follower acknowledges an entry before it applies the last. |
+| Hold only verdicts, results and frees | A wrong batch makes another bank give the verdict, and a wrong delivery outlives its leader. Each new message would need a ruling. And followers could lag by seconds, which the verdict would then wait for. |
+| **Hold every frame** but hellos and signs of life | chosen |
+
+The leader tells its followers of each commit at once, on the lane that carries no entries. They apply it while the leader does, and send their checksums.
+One queue between the server and the network lets a frame go once a majority has the state from which it was made. The server knows nothing of it, and a bank of one seat never waits.
+Followers used to let entries gather for 20 ms, and now wake for each. The bank answers no sooner than its quickest follower applies.
+
+What remains: the checksum is of a summary, so it sees the number and size of a job's results and not their bytes. A follower that is sent a snapshot by a leader that differs agrees with it.
+And the followers of such a leader exit, though they are the sound ones.
 
 ## Encodings
 

@@ -116,7 +116,7 @@ impl Replica {
         while let Some(command) = self.consensus.poll_link() {
             network.execute(machine, Port::Consensus, command, outside);
         }
-        while let Some(command) = self.server.poll_link() {
+        while let Some(command) = self.bridge.poll_link(&mut self.server) {
             network.execute(machine, Port::Server, command, outside);
         }
 
@@ -180,7 +180,7 @@ impl Replica {
                     }
                     continue;
                 }
-                Output::Snapshot(_) => continue,
+                Output::Snapshot(_) | Output::Agreed(_) => continue,
                 Output::Restore(..) => {
                     shared.checker().report.restores += 1;
                     continue;

@@ -44,6 +44,22 @@ fn after_a_blackout_a_spare_takes_the_seat_whose_disk_is_declared_gone() {
     }
 }
 
+#[test]
+fn a_leader_tells_nothing_that_no_follower_has_applied() {
+    let mut world = World::new(Shape::default());
+    world.run(ms(2000));
+    let leader = world.leader(0).unwrap();
+    world.inject(Fault::Stall((leader + 1) % 3, ms(1000)));
+    world.inject(Fault::Stall((leader + 2) % 3, ms(3000)));
+    let task = world.task([Step::Work(ms(1))]);
+    world.submit(Mission::new(task));
+    world.run(ms(990));
+    assert_eq!(world.report().runs, 0);
+    world.run(ms(500));
+    assert_eq!(world.report().done, 1);
+    world.settle();
+}
+
 /// A task is running, and the second replica's backup is out of date.
 fn without_its_first_replica(seed: u64, spares: usize) -> World {
     let mut world = World::new(Shape { seed, spares, keeps_tokens: true, ..Shape::default() });

@@ -98,6 +98,9 @@ pub enum Output {
     },
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),
+    /// A majority has the [checksum](Consensus::handle_applied) that this leader had after so many entries.
+    /// If it has the only seat, that is said at once of all entries to come.
+    Agreed(u64),
     /// The replicas, as the leader sees them now. One with a seat is healthy if it answers, has
     /// caught up since it last started, and keeps up.
     Replicas(Vec<ReplicaStatus>),
@@ -107,6 +110,15 @@ pub enum Output {
     Need(Option<Need>),
     /// The log has ended, and no output follows. Save the state, and start anew with [`Barrier::resume`].
     Barrier(Barrier),
+}
+
+/// Stands for a state machine's state, and for all its earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Checksum {
+    /// How many entries have made that state.
+    pub entries: u64,
+    /// The same wherever the states were.
+    pub value: u32,
 }
 
 /// A Raft term.

@@ -12,7 +12,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Id};
-use crate::{Entry, Position, Snapshot, Term};
+use crate::{Checksum, Entry, Position, Snapshot, Term};
 
 /// A frame from the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
@@ -142,6 +142,10 @@ pub enum Message {
     },
     /// The sender lacks what comes before a chunk that it was sent.
     LacksStart,
+    /// The leader has committed its log up to here.
+    Committed(Position),
+    /// To the leader: the sender's state.
+    Applied(Checksum),
 }
 
 /// A snapshot is sent in parts: each of its blobs, and last its data. This is a piece of one.
@@ -247,7 +251,8 @@ impl Message {
             Message::RollCall { term, .. }
             | Message::Present { term }
             | Message::Resigned { term, .. } => is_number(*term),
-            Message::LacksBlob | Message::LacksStart => true,
+            Message::LacksBlob | Message::LacksStart | Message::Applied(_) => true,
+            Message::Committed(at) => is_number(at.term) && is_number(at.index),
             Message::Chunk { term, of, .. } => {
                 is_number(*term)
                     && is_number(of.position.index)

@@ -20,6 +20,33 @@ fn a_killed_leader_is_succeeded_at_once_and_rejoins_on_its_own_log() {
 }
 
 #[test]
+fn a_leader_whose_state_differs_is_never_told_that_a_majority_agrees() {
+    for_many_banks(|mut cluster, _| {
+        let (leader, sound) = (cluster.leader().unwrap(), cluster.history.len() + 5);
+        cluster.machines[leader].process.as_mut().unwrap().differs_from = Some(sound + 1);
+        cluster.run(ms(1000));
+        assert!(cluster.process(leader).state.len() > sound);
+        assert!((1..=sound as u64).contains(&cluster.process(leader).agreed));
+    });
+}
+
+#[test]
+fn a_majority_agrees_in_one_round_trip_and_a_minority_is_not_enough() {
+    for_many_banks(|mut cluster, seats| {
+        let leader = cluster.leader().unwrap();
+        for others in 1..seats {
+            let next = cluster.history.len() + 1;
+            let other = &mut cluster.machines[(leader + others) % seats];
+            other.process.as_mut().unwrap().differs_from = Some(next);
+            cluster.run_until(ms(1000), |c| c.process(leader).state.len() >= next).unwrap();
+            let took = cluster.run_until(ms(500), |c| c.process(leader).agreed >= next as u64);
+            assert_eq!(took.is_some(), others <= seats / 2);
+            assert!(took.is_none_or(|took| took <= 3 * cluster.max_delay), "{took:?}");
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_falls_silent_is_succeeded_within_a_second() {
     for_many_banks(|mut cluster, _| {
         cluster.isolate(cluster.leader().unwrap());

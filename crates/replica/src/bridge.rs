@@ -1,13 +1,15 @@
 //! What the server and consensus say to each other.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_bank::{Role, Server};
-use allback_consensus::{Barrier, Consensus, Output, Term, Ticket};
-use allback_protocol::link::{Address, Time};
+use allback_consensus::{Barrier, Checksum, Consensus, Output, Term, Ticket};
+use allback_protocol::link::{Address, LinkCommand, Time};
 use bytes::Bytes;
 
 use crate::Error;
+use crate::gate::Gate;
 
 /// Freeing so much of the disk is worth a snapshot.
 const SHED_BYTES: u64 = 256 << 20;
@@ -21,6 +23,11 @@ const KEYS_LINGER: Duration = Duration::from_secs(10);
 pub struct Bridge {
     /// The term in which the server believes that it leads.
     term: Option<Term>,
+    gate: Gate,
+    /// What need not wait at the gate.
+    commands: VecDeque<LinkCommand>,
+    /// Those that consensus has not been given yet.
+    checksums: Vec<Checksum>,
     /// The most that the blobs have taken since a snapshot was last hastened.
     most_blob_bytes: u64,
     /// How much of them had ever been made when they last called for one, or the state was restored.
@@ -43,12 +50,14 @@ impl Bridge {
             Output::Apply(entry) => {
                 server.bank().verify(&entry)?;
                 server.apply(&entry, now);
+                self.note_checksum(server);
                 self.note_forgotten_keys(server, now);
                 let is_due = self.has_shed_blobs(server) | self.has_gained_blobs(server);
                 return Ok(is_due.then_some(Request::HastenSnapshot));
             }
             Output::Restore(snapshot, blobs) => {
                 server.restore(&snapshot, blobs)?;
+                self.note_checksum(server);
                 self.keys_forgotten = server.bank().seen_keys_forgotten();
                 self.made_bytes = server.bank().blob_bytes_made();
             }
@@ -61,14 +70,19 @@ impl Bridge {
                 server.handle_role(Role::Leader { roll_call, lineage }, now);
             }
             Output::Follow(leader) => {
-                self.term = None;
+                let closings = self.end_term(server);
+                self.commands.extend(closings);
                 server.handle_role(Role::Follower { leader }, now);
             }
             Output::Barrier(barrier) => {
                 self.barrier = Some(barrier);
+                let closings = self.end_term(server);
                 server.handle_barrier();
+                self.take_commands(server);
+                self.commands.extend(closings);
                 return self.tell(server, Output::Follow(None), now);
             }
+            Output::Agreed(entries) => self.gate.open_up_to(entries),
             Output::Need(need) => server.handle_need(need),
             Output::Replicas(replicas) => server.handle_replicas(replicas),
             Output::Checked => server.handle_checked(now),
@@ -93,6 +107,9 @@ impl Bridge {
 
     /// The server's next request.
     pub fn poll(&mut self, server: &mut Server, now: Time) -> Option<Request> {
+        if !self.checksums.is_empty() {
+            return Some(Request::Applied(std::mem::take(&mut self.checksums)));
+        }
         if self.forget_keys_at.take_if(|at| *at <= now).is_some() {
             return Some(Request::HastenSnapshot);
         }
@@ -101,6 +118,37 @@ impl Bridge {
         proposal
             .or_else(|| server.poll_check().then_some(Request::CheckReplicas(term)))
             .or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
+    }
+
+    /// What the server asks of the network. A leader's frames come only once a majority has its state.
+    pub fn poll_link(&mut self, server: &mut Server) -> Option<LinkCommand> {
+        self.commands.pop_front().or_else(|| self.gate.poll()).or_else(|| {
+            self.take_commands(server);
+            self.commands.pop_front().or_else(|| self.gate.poll())
+        })
+    }
+
+    fn take_commands(&mut self, server: &mut Server) {
+        while let Some(command) = server.poll_link() {
+            self.commands.extend(match self.term {
+                Some(_) => self.gate.hold(server.bank().position(), command),
+                None => Some(command),
+            });
+        }
+    }
+
+    /// Gives the commands that close the links whose frames were still held.
+    fn end_term(&mut self, server: &mut Server) -> impl Iterator<Item = LinkCommand> + use<> {
+        // Otherwise what the server said as leader would leave as a follower's, past the gate.
+        self.take_commands(server);
+        self.commands.extend(std::iter::from_fn(|| self.gate.poll()));
+        self.term = None;
+        std::mem::take(&mut self.gate).abandon()
+    }
+
+    fn note_checksum(&mut self, server: &Server) {
+        let (entries, value) = (server.bank().position(), server.bank().last_checksum());
+        self.checksums.push(Checksum { entries, value: value.unwrap_or(0) });
     }
 
     fn note_forgotten_keys(&mut self, server: &Server, now: Time) {
@@ -134,6 +182,8 @@ impl Bridge {
 pub enum Request {
     /// Add an entry to the log, if this replica still leads in that term.
     Propose(Term, Bytes),
+    /// The state has been so, after each entry since the last of these.
+    Applied(Vec<Checksum>),
     /// Have the replica at this address lead instead, if this one still leads in that term.
     HandOver(Term, Address),
     /// Find out which replicas are healthy now, if this one still leads in that term.
@@ -158,6 +208,7 @@ impl Request {
     pub fn give_to(self, consensus: &mut Consensus) {
         match self {
             Request::Propose(term, entry) => consensus.propose(term, entry),
+            Request::Applied(checksums) => consensus.handle_applied(checksums),
             Request::HandOver(term, address) => consensus.hand_over(term, &address),
             Request::CheckReplicas(term) => consensus.check_replicas(term),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),

@@ -18,6 +18,7 @@ mod bridge;
 mod error;
 mod folder;
 mod fork;
+mod gate;
 mod gone;
 mod options;
 mod pace;

@@ -70,7 +70,6 @@ struct Driver {
     pace: Pace,
     /// The thread that takes those, which may be [napping](turns::nap).
     server: thread::Thread,
-    leads: bool,
     unapplied_bytes: Arc<AtomicUsize>,
     callers: UnboundedSender<Connection>,
     calls: UnboundedSender<Call>,
@@ -160,7 +159,6 @@ impl Replication {
                 outputs: outputs_out,
                 pace: Pace::new(Instant::now()),
                 server,
-                leads: false,
                 unapplied_bytes,
                 callers: callers_out,
                 calls: calls_out,
@@ -315,16 +313,10 @@ impl Driver {
                 Output::Need(need) => {
                     self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))
                 }
-                Output::Lead { .. } => self.leads = true,
-                Output::Follow(_) => self.leads = false,
                 _ => {}
             }
-            // Nobody waits for a follower to apply an entry.
-            let is_awaited = self.leads || !matches!(output, Output::Apply(_));
             let _ = self.outputs.send(Queued::Output(Ok(output)));
-            if is_awaited {
-                self.server.unpark();
-            }
+            self.server.unpark();
         }
         if let Some(mark) = self.pace.poll(Instant::now()) {
             let _ = self.outputs.send(Queued::Mark(mark));

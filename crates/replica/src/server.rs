@@ -20,8 +20,6 @@ use crate::{Bridge, Ending, Error, Options, Replication, Request, random, revoca
 
 /// How long the server may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
-/// A follower that has caught up lets new entries gather for this long.
-const FOLLOWERS_NAP: Duration = Duration::from_millis(20);
 /// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.
 const LEADERS_NAP: Duration = Duration::from_millis(2);
 /// A dial that keeps being turned away must not fill the log.
@@ -79,7 +77,6 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
                 }
             }
         }
-        let position = server.bank().position();
         let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
             let output = next_output.take().or_else(|| replication.outputs.try_next());
@@ -107,7 +104,8 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
             security.revoke(server.bank().revoked().iter().copied());
         }
         if let Some(barrier) = bridge.take_barrier() {
-            std::iter::from_fn(|| server.poll_link()).for_each(|command| hub.execute(command));
+            std::iter::from_fn(|| bridge.poll_link(&mut server))
+                .for_each(|command| hub.execute(command));
             let (dir, report) = (options.dir.clone(), report(options, &server, Stage::Saving));
             return at_barrier::wait(server, barrier, dir, report, held_until, &mut replication)
                 .await;
@@ -124,7 +122,7 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
         while let Some(proposal) = bridge.poll(&mut server, started.elapsed()) {
             replication.request(proposal);
         }
-        while let Some(command) = server.poll_link() {
+        while let Some(command) = bridge.poll_link(&mut server) {
             hub.execute(command);
         }
         room.poll(&server, now).into_iter().for_each(|news| replication.request(news));
@@ -149,11 +147,8 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
         let took = turn.elapsed();
         server.handle_reading(took, took > MAX_APPLY_TIME && faults.have_risen());
         turns::end(turn).await;
-        let quiet_until = match server.lingers_until() {
-            Some(time) => time.min(server.poll_timeout()).min(now + LEADERS_NAP),
-            None if server.bank().position() > position => now + FOLLOWERS_NAP,
-            None => now,
-        };
+        let lingers_until = server.lingers_until().unwrap_or(now);
+        let quiet_until = lingers_until.min(server.poll_timeout()).min(now + LEADERS_NAP);
         if let Some(time) = quiet_until.checked_sub(started.elapsed())
             && replication.outputs.is_empty()
         {

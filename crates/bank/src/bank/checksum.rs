@@ -3,6 +3,7 @@
 //! Worker and bank name a task only by counting. A replica that has handed out other tasks than its leader
 //! would, once it leads, count the wrong ones as finished. So each entry begins with the leader's checksum, and
 //! a replica that differs stops before it applies that entry. It thus never leads, and never answers.
+//! Nor does a leader that differs: its frames wait until a majority has its checksum.
 //!
 //! To hash the whole state would take seconds. The checksum covers what others come to rely on: which task
 //! each worker has under which number, every batch for another bank, and the sizes and totals of the rest.
@@ -47,7 +48,12 @@ impl Bank {
 
     /// What a leader's next entry begins with, unless it is the first that has a checksum.
     pub(crate) fn checksum(&self) -> Option<Command<'static>> {
-        Some(Command::Checksum { position: self.position, checksum: *self.checksums.0.front()? })
+        Some(Command::Checksum { position: self.position, checksum: self.last_checksum()? })
+    }
+
+    /// It covers the state after every entry so far.
+    pub fn last_checksum(&self) -> Option<u32> {
+        self.checksums.0.front().copied()
     }
 
     /// Ends an entry.

@@ -19,6 +19,8 @@ impl Consensus {
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
             Message::LacksBlob => self.send_in_full(from.id),
             Message::LacksStart => self.send_from_start(from.id),
+            Message::Committed(at) => self.agreement.hear_of_commit(at),
+            Message::Applied(checksum) => self.agreement.hear_from(from.id, checksum),
             // Its next start goes back to the barrier, and would forget whatever it had vouched for since.
             Message::Chunk { .. } if self.has_ended => {}
             Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),

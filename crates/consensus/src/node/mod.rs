@@ -1,5 +1,6 @@
 //! The replica: its state, and the calls that drive it.
 
+mod agreement;
 mod clock;
 mod divergence;
 mod election;
@@ -44,6 +45,7 @@ pub struct Consensus {
     configuration: Configuration,
     /// The last [`Output::Lead`] or [`Output::Follow`].
     role: RaftRole,
+    agreement: agreement::Agreement,
     election: election::Election,
     complaint: election::Complaint,
     hand_over: Option<hand_over::HandOver>,
@@ -149,6 +151,7 @@ impl Consensus {
             applied,
             configuration: Configuration::default(),
             role: RaftRole::Follower(None),
+            agreement: Default::default(),
             election: Default::default(),
             complaint: Default::default(),
             hand_over: None,
@@ -209,6 +212,7 @@ impl Consensus {
             self.node.tick();
             self.peers.tick(self.clock.now);
             self.seats.tick(self.node.raft.raft_log.committed, self.clock.now);
+            self.agreement.tick();
             self.repeat_roll_call();
             self.outputs.extend(self.complaint.update(self.need(), self.clock.now));
         }
@@ -308,6 +312,7 @@ impl Consensus {
         if !std::mem::take(&mut self.is_dirty) || self.diverged.is_some() {
             return;
         }
+        self.follow_commit();
         self.drain_raft();
         // In calm times this runs once a tick, and not for every entry.
         while std::mem::take(&mut self.is_stirred) || self.is_unsettled() {
@@ -324,6 +329,7 @@ impl Consensus {
                 break;
             }
         }
+        self.tend_agreement();
         self.tend_check();
         self.tend_snapshots();
     }

@@ -76,6 +76,7 @@ impl Consensus {
                     self.outputs.push_back(Output::Follow(None));
                 }
                 self.seats.take_office(self.applied.index, self.clock.now);
+                self.agreement.take_office();
                 self.report_replicas();
                 let Configuration { roll_call, lineage, .. } = self.configuration;
                 self.outputs.push_back(Output::Lead { term: *term, roll_call, lineage });

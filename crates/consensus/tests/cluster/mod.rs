@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use allback_consensus::{
-    Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Settings, Term,
+    Checksum, Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Settings, Term,
 };
 use allback_protocol::blob::Blob;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
@@ -71,6 +71,10 @@ pub struct Process {
     pub healthy_voters: Vec<String>,
     /// The same, when the replicas were last checked.
     pub checked: Option<Vec<String>>,
+    /// From so many entries on, its checksums are like no other's.
+    pub differs_from: Option<usize>,
+    /// The most entries on which it has been told that a majority agrees.
+    pub agreed: u64,
     proposals: VecDeque<u64>,
 }
 
@@ -154,6 +158,8 @@ impl Cluster {
             leads: None,
             healthy_voters: Vec::new(),
             checked: None,
+            differs_from: None,
+            agreed: 0,
             proposals: VecDeque::new(),
         });
         self.drain(n);
@@ -368,10 +374,12 @@ impl Cluster {
                     let agrees = self.history[process.state.len()] == number;
                     assert!(agrees || self.may_halt, "m{n} applied another entry than the rest");
                     process.state.push(number);
+                    process.report_checksum(n);
                 }
                 Output::Restore(state, _) if self.tamper.is_none() => {
                     process.state = codec::decode(&state).unwrap();
                     assert!(self.history.starts_with(&process.state) || self.may_halt);
+                    process.report_checksum(n);
                     self.restores += 1;
                 }
                 Output::Apply(_) | Output::Restore(..) => process.proposals.clear(),
@@ -384,6 +392,7 @@ impl Cluster {
                     self.leads += 1;
                 }
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
+                Output::Agreed(entries) => process.agreed = process.agreed.max(entries),
                 Output::Need(_) => {}
                 Output::Barrier(_) => unreachable!("none is proposed"),
                 Output::Checked => process.checked = Some(process.healthy_voters.clone()),
@@ -453,6 +462,14 @@ impl Cluster {
                 end.arriving = [(self.now, None)].into();
             }
         }
+    }
+}
+
+impl Process {
+    fn report_checksum(&mut self, machine: usize) {
+        let differs = self.differs_from.is_some_and(|entries| self.state.len() >= entries);
+        let value = if differs { 1 + machine as u32 } else { 0 };
+        self.consensus.handle_applied([Checksum { entries: self.state.len() as u64, value }]);
     }
 }
 
