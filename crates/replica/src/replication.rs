@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::RecvTimeoutError;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -75,6 +75,8 @@ struct Driver {
     calls: UnboundedSender<Call>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
+    /// For the disk thread.
+    has_other_seats: Arc<AtomicBool>,
     bank: BankId,
     /// Why the bank has no leader.
     wait: Option<Wait>,
@@ -139,6 +141,8 @@ impl Replication {
         let (listen, servers_runtime) = (options.listen.clone(), Handle::current());
         let server = thread::current();
         let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
+        let has_other_seats = Arc::new(AtomicBool::new(false));
+        let other_seats = has_other_seats.clone();
         let drive = async move {
             let mut listener = match Listener::bind(&listen, security.clone()).await {
                 Ok(listener) => listener,
@@ -164,6 +168,7 @@ impl Replication {
                 calls: calls_out,
                 writes,
                 written,
+                has_other_seats,
                 bank,
                 wait: None,
                 complain_at: Instant::now(),
@@ -183,7 +188,9 @@ impl Replication {
                 Err(outdated) => replace_outdated(&dir, bank, outdated, &writes_in),
             };
             match opened {
-                Ok((folder, first)) => write_all(folder, first, &writes_in, &written_out),
+                Ok((folder, first)) => {
+                    write_all(folder, first, &writes_in, &written_out, &other_seats)
+                }
                 Err(error) => _ = written_out.send(Err(error)),
             }
         };
@@ -304,6 +311,7 @@ impl Driver {
         // replace the entry that the old token names.
         self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
         if !writes.is_empty() {
+            self.has_other_seats.store(self.consensus.seat_count() > 1, Relaxed);
             // If the disk thread has stopped, its error is on its way here.
             let _ = self.writes.send(writes);
         }
@@ -366,11 +374,13 @@ fn write_all(
     mut writes: Vec<Write>,
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
+    has_other_seats: &AtomicBool,
 ) {
     let dir = folder.dir().to_owned();
     loop {
         writes.extend(queue.try_iter().flatten());
         let count = writes.len();
+        folder.set_other_seats(has_other_seats.load(Relaxed));
         let outcome = reading_blobs(&dir, || folder.write(writes)).map(|()| count);
         let failed = outcome.is_err();
         let is_news = count > 0 || failed;

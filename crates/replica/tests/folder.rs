@@ -204,7 +204,26 @@ fn a_flipped_bit_in_a_confirmed_record_is_never_skipped() {
 fn no_write_is_confirmed_before_the_note_of_its_end_is_synced() {
     let dir = tempdir().unwrap();
     let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
-    let note = dir.path().join(END).canonicalize().unwrap();
+    fail_syncs_of_the_note(dir.path());
+    let error = folder.write([append(1, 10)]).unwrap_err();
+    assert!(error.to_string().contains(END), "{error}");
+}
+
+#[test]
+fn with_other_seats_a_write_waits_for_no_sync_of_the_note_and_one_that_fails_is_an_error_later() {
+    let dir = tempdir().unwrap();
+    let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
+    folder.set_other_seats(true);
+    fail_syncs_of_the_note(dir.path());
+    let failed = (1..3000).find_map(|index| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        Some((index, folder.write([append(index, 10)]).err()?.to_string()))
+    });
+    assert!(matches!(&failed, Some((2.., error)) if error.contains(END)), "{failed:?}");
+}
+
+fn fail_syncs_of_the_note(dir: &Path) {
+    let note = dir.join(END).canonicalize().unwrap();
     let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
     let found = descriptors.find(|it| fs::read_link(it.path()).is_ok_and(|to| to == note));
     let descriptor = found.unwrap().file_name().to_str().unwrap().parse().unwrap();
@@ -212,8 +231,6 @@ fn no_write_is_confirmed_before_the_note_of_its_end_is_synced() {
     let null = open_file("/dev/null".as_ref());
     // SAFETY: the descriptor stays open, and stays the folder's.
     assert_eq!(unsafe { libc::dup2(null.as_raw_fd(), descriptor) }, descriptor);
-    let error = folder.write([append(1, 10)]).unwrap_err();
-    assert!(error.to_string().contains(END), "{error}");
 }
 
 #[test]
@@ -335,6 +352,7 @@ fn assert_refused(dir: &Path) {
 /// Starts a segment, and gives each entry a record.
 fn fill(dir: &Path, indices: impl Iterator<Item = u64>, bytes: usize) {
     let (mut folder, found) = Folder::open(dir, BANK).unwrap();
+    folder.set_other_seats(true);
     if !found.is_blank() {
         folder.start_segment().unwrap();
     }

@@ -179,7 +179,7 @@ impl Consensus {
             is_other(seat) && behind_at.get(&seat.id).is_none_or(has_saved_more)
         };
         // Where the others are as slow, one of them finishes first by chance, and would lead no better.
-        // Each of a write's two syncs may then take as long as all of it otherwise may. This disk's own
+        // A write may then take twice as long as it otherwise may. This disk's own
         // pace is no excuse once they have saved a later entry without falling behind.
         let patience = if self.configuration.has_quorum(is_sound) {
             DISK_PATIENCE

@@ -45,6 +45,7 @@ pub struct Folder {
     stored: Stored,
     segment: Segment,
     end: EndFile,
+    has_other_seats: bool,
     /// The number of each segment, and the highest index in it. The last is being written.
     segments: VecDeque<(u64, u64)>,
     /// Saves a snapshot or deletes files, which must not hold up the log. It returns the
@@ -129,6 +130,7 @@ impl Folder {
             stored: saved.snapshot.as_ref().map(Stored::of).unwrap_or_default(),
             segment: Segment::open(&file(dir, LOG, number), number, end.bytes)?,
             end: end_file,
+            has_other_seats: false,
             segments,
             chore: None,
             unsaved: None,
@@ -198,6 +200,11 @@ impl Folder {
         self.start_chore()
     }
 
+    /// Says whether the bank has other seats, and so bears an old disk. A write then takes one sync and not two.
+    pub fn set_other_seats(&mut self, has_other_seats: bool) {
+        self.has_other_seats = has_other_seats;
+    }
+
     /// Goes on in a new file, as happens by itself whenever one is full.
     pub fn start_segment(&mut self) -> Result<(), Error> {
         let number = self.segment.number() + 1;
@@ -258,7 +265,8 @@ impl Folder {
             return self.start_segment();
         }
         self.segment.append(&self.record)?;
-        self.end.note(End { segment: self.segment.number(), bytes: self.segment.bytes() })?;
+        let end = End { segment: self.segment.number(), bytes: self.segment.bytes() };
+        if self.has_other_seats { self.end.note_lazily(end) } else { self.end.note(end) }?;
         note_last_index(&mut self.segments, &self.record.append);
         self.record.append.entries.clear();
         self.record.starts_afresh = false;

@@ -120,6 +120,9 @@ pub fn read(path: &Path, number: u64) -> Result<(Vec<Bytes>, u64), ReadError> {
     if (end + BLOCK..file.len()).step_by(BLOCK).any(|offset| header_at(offset).is_some()) {
         return Err(ReadError::Damaged(path.into()));
     }
+    if file.iter().skip(end).any(|&byte| byte != 0) {
+        tracing::warn!("the last record of {} is torn or damaged, and is not used", path.display());
+    }
     Ok((records, end as u64))
 }
 
