@@ -1,8 +1,8 @@
 //! Parts of a bank's state that never change, and so need be neither in memory nor in every snapshot.
 
-use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -22,7 +22,7 @@ pub struct BlobId([u8; 16]);
 
 /// Up to a few megabytes that never change. Clones share them.
 ///
-/// They begin in memory. A replica that saves them [puts](Blob::move_to_file) a mapping of the file
+/// They begin in memory. A replica that saves them [puts](Blob::move_to_file) the file
 /// in their place, and no holder can tell. The kernel may fetch any page of that anew at any time,
 /// so every read copies what it needs, and checks the copy. If that fails, it unwinds with
 /// [`DamagedBlob`]: a replica that went on without those bytes would differ from the others.
@@ -38,7 +38,15 @@ struct BlobInner {
 
 enum Place {
     Memory(Bytes),
-    File { mapping: Bytes, read_ahead: fn(&[u8]), is_scratch: bool },
+    File { file: Arc<dyn Source>, is_scratch: bool },
+}
+
+/// A file that has what [`Blob::to_file`] gave.
+pub trait Source: Send + Sync {
+    /// Fills `into` with the bytes from `offset` on.
+    fn read(&self, offset: usize, into: &mut [u8]) -> io::Result<()>;
+    /// Has the system fetch a part in large pieces.
+    fn read_ahead(&self, part: Range<usize>);
 }
 
 /// What a read unwinds with if the blob's file is not as it was written.
@@ -55,15 +63,15 @@ impl Blob {
 
     /// Reads what [`Blob::to_file`] made into memory, if it is whole and has that name.
     pub fn from_file(id: BlobId, file: &[u8]) -> Option<Blob> {
-        let blob = Blob::new(checked(id, file, 0..file.len().div_ceil(BLOCK))?.into());
+        let blob = Blob::new(checked(id, 0, file.to_vec())?.into());
         (blob.id() == id).then_some(blob)
     }
 
     /// One that is [in a file](Blob::move_to_file) from the start, if that is as long as `size` bytes need.
     /// None of it is read.
-    pub fn in_file(id: BlobId, size: usize, mapping: Bytes, read_ahead: fn(&[u8])) -> Option<Blob> {
-        let fits = mapping.len() == size + size.div_ceil(DATA) * CHECKSUM;
-        let place = ArcSwap::from_pointee(Place::File { mapping, read_ahead, is_scratch: false });
+    pub fn in_file(id: BlobId, size: usize, file: Arc<dyn Source>, len: u64) -> Option<Blob> {
+        let fits = len == file_bytes(size) as u64;
+        let place = ArcSwap::from_pointee(Place::File { file, is_scratch: false });
         fits.then(|| Blob(Arc::new(BlobInner { id, size, place })))
     }
 
@@ -91,9 +99,12 @@ impl Blob {
     pub fn read(&self, part: Range<usize>) -> Bytes {
         match &**self.0.place.load() {
             Place::Memory(bytes) => bytes.slice(part),
-            Place::File { mapping, .. } => {
-                let blocks = part.start / DATA..part.end.div_ceil(DATA);
-                let bytes = checked(self.id(), mapping, blocks).unwrap_or_else(|| self.give_up());
+            Place::File { file, .. } => {
+                let blocks = self.blocks_around(part.clone());
+                let mut copy = vec![0; blocks.len()];
+                let bytes = (file.read(blocks.start, &mut copy).ok())
+                    .and_then(|()| checked(self.id(), part.start / DATA, copy))
+                    .unwrap_or_else(|| self.give_up());
                 Bytes::from(bytes).slice(part.start % DATA..part.start % DATA + part.len())
             }
         }
@@ -110,11 +121,14 @@ impl Blob {
         let mut array = [0; N];
         match &**self.0.place.load() {
             Place::Memory(bytes) => array.copy_from_slice(&bytes[start..start + N]),
-            Place::File { mapping, .. } => {
+            Place::File { file, .. } => {
                 let (mut copy, mut filled) = ([0; BLOCK], 0);
                 while filled < N {
                     let at = start + filled;
-                    let data = checked_block(self.id(), mapping, at / DATA, &mut copy);
+                    let block = self.blocks_around(at..at + 1);
+                    let copy = &mut copy[..block.len()];
+                    let was_read = file.read(block.start, copy).ok();
+                    let data = was_read.and_then(|()| checked_block(self.id(), at / DATA, copy));
                     let data = &data.unwrap_or_else(|| self.give_up())[at % DATA..];
                     assert!(!data.is_empty(), "a read beyond the end of a blob");
                     let len = data.len().min(N - filled);
@@ -150,10 +164,8 @@ impl Blob {
 
     /// Says that a part of it is about to be read. Otherwise a file is read a page at a time.
     pub fn read_ahead(&self, part: Range<usize>) {
-        if let Place::File { mapping, read_ahead, .. } = &**self.0.place.load() {
-            let [start, end] = [part.start / DATA, part.end.div_ceil(DATA)]
-                .map(|block| mapping.len().min(block * BLOCK));
-            read_ahead(&mapping[start..end]);
+        if let Place::File { file, .. } = &**self.0.place.load() {
+            file.read_ahead(self.blocks_around(part));
         }
     }
 
@@ -162,19 +174,24 @@ impl Blob {
         matches!(**self.0.place.load(), Place::File { .. })
     }
 
-    /// Replaces its bytes by the mapping of a file that has what [`Blob::to_file`] gave, and which
-    /// `read_ahead` has the system fetch in large pieces.
-    pub fn move_to_file(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
-        self.0.place.store(Arc::new(Place::File { mapping, read_ahead, is_scratch: false }));
+    /// Replaces its bytes by a file.
+    pub fn move_to_file(&self, file: Arc<dyn Source>) {
+        self.0.place.store(Arc::new(Place::File { file, is_scratch: false }));
     }
 
     /// The same for a file that no snapshot can name. If it has left memory meanwhile, it stays where it is.
-    pub fn move_to_scratch(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
+    pub fn move_to_scratch(&self, file: Arc<dyn Source>) {
         let place = self.0.place.load_full();
         if let Place::Memory(_) = *place {
-            let scratch = Arc::new(Place::File { mapping, read_ahead, is_scratch: true });
+            let scratch = Arc::new(Place::File { file, is_scratch: true });
             self.0.place.compare_and_swap(&place, scratch);
         }
+    }
+
+    /// Where in its file the blocks are that have this part.
+    fn blocks_around(&self, part: Range<usize>) -> Range<usize> {
+        let place = |block| file_bytes(self.size()).min(block * BLOCK);
+        place(part.start / DATA)..place(part.end.div_ceil(DATA))
     }
 
     fn give_up(&self) -> ! {
@@ -182,23 +199,24 @@ impl Blob {
     }
 }
 
-fn checked(id: BlobId, file: &[u8], blocks: Range<usize>) -> Option<Vec<u8>> {
-    let (mut bytes, mut copy) = (Vec::with_capacity(blocks.len() * DATA), [0; BLOCK]);
-    for number in blocks {
-        bytes.extend_from_slice(checked_block(id, file, number, &mut copy)?);
-    }
-    Some(bytes)
+fn file_bytes(size: usize) -> usize {
+    size + size.div_ceil(DATA) * CHECKSUM
 }
 
-fn checked_block<'a>(
-    id: BlobId,
-    file: &[u8],
-    number: usize,
-    copy: &'a mut [u8; BLOCK],
-) -> Option<&'a [u8]> {
-    let block = file.chunks(BLOCK).nth(number)?;
-    let copy = &mut copy[..block.len()];
-    copy.copy_from_slice(block);
+/// Takes the checksums out of a copy of the blocks from number `first` on, if they are all right.
+fn checked(id: BlobId, first: usize, mut copy: Vec<u8>) -> Option<Vec<u8>> {
+    let mut kept = 0;
+    for start in (0..copy.len()).step_by(BLOCK) {
+        let block = &copy[start..copy.len().min(start + BLOCK)];
+        let len = checked_block(id, first + start / BLOCK, block)?.len();
+        copy.copy_within(start..start + len, kept);
+        kept += len;
+    }
+    copy.truncate(kept);
+    Some(copy)
+}
+
+fn checked_block(id: BlobId, number: usize, copy: &[u8]) -> Option<&[u8]> {
     // Or the compiler might read the file again, in the belief that it cannot have changed.
     let (data, found) = std::hint::black_box(copy).split_last_chunk()?;
     (checksum(id, number, data) == *found).then_some(data)
@@ -243,6 +261,14 @@ mod tests {
 
     use super::*;
 
+    impl Source for Vec<u8> {
+        fn read(&self, offset: usize, into: &mut [u8]) -> io::Result<()> {
+            io::Read::read_exact(&mut &self[offset..], into)
+        }
+
+        fn read_ahead(&self, _: Range<usize>) {}
+    }
+
     #[test]
     fn no_read_of_a_file_gives_other_bytes_than_were_written() {
         let values = [0, 3, 500, 1, 1200, 40].map(|len| vec![len as u8 | 1; len]);
@@ -256,7 +282,7 @@ mod tests {
             let (blob, mut file) = (Blob::new(bytes.clone().into()), sound.clone());
             flipped.inspect(|&at| file[at] ^= 1 << (at % 8));
             assert_eq!(Blob::from_file(blob.id(), &file).is_some(), flipped.is_none());
-            blob.move_to_file(file.into(), |_| {});
+            blob.move_to_file(Arc::new(file));
             let reads: [&dyn Fn() -> bool; 3] = [
                 &|| blob.read_all() == bytes && blob.read(507..1020) == bytes[507..1020],
                 &|| (0..=bytes.len() - 16).all(|at| blob.read_array::<16>(at) == bytes[at..][..16]),

@@ -7,9 +7,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use allback_protocol::blob::{Blob, BlobId};
-use bytes::Bytes;
-use memmap2::{Advice, Mmap};
 
+use super::blob_file::{self, BlobFile};
 use super::files::{BLOBS, ReadError, sync_dir};
 use crate::error::{At, Error};
 
@@ -22,13 +21,13 @@ pub fn write(dir: &Path, blob: &Blob) -> Result<(), Error> {
             fs::write(&path, blob.to_file())?;
         } else if blob.unsaved_bytes() == 0 {
             return Ok(());
-        } else if Blob::from_file(blob.id(), &map(&path)?).is_none() {
+        } else if Blob::from_file(blob.id(), &fs::read(&path)?).is_none() {
             // Others may have the damaged file mapped, and a saved snapshot may name it.
-            fs::remove_file(&path)?;
+            blob_file::remove(&path)?;
             fs::write(&path, blob.to_file())?;
             File::open(&path)?.sync_data()?;
         }
-        blob.move_to_file(for_lookups(map(&path)?)?, read_ahead);
+        blob.move_to_file(BlobFile::at(&path));
         Ok(())
     };
     write().at(&path)
@@ -46,8 +45,7 @@ pub fn free_memory(dir: &Path, blobs: &[Blob], most_bytes: usize) -> io::Result<
             let mut file =
                 options.read(true).write(true).custom_flags(libc::O_TMPFILE).open(dir)?;
             file.write_all(&blob.to_file())?;
-            // SAFETY: nothing else can open the file.
-            blob.move_to_scratch(for_lookups(unsafe { Mmap::map(&file) }?)?, read_ahead);
+            blob.move_to_scratch(BlobFile::nameless(&file)?);
         }
     }
     Ok(())
@@ -67,21 +65,21 @@ pub fn save(dir: &Path, blobs: &[Blob], saved: &BTreeSet<BlobId>) -> Result<(), 
 /// Reads a blob once, to check it, and leaves it on the disk.
 pub fn load(dir: &Path, id: BlobId) -> Result<Blob, ReadError> {
     let path = file(dir, id);
-    let blob = match map(&path) {
+    let blob = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        mapping => Blob::from_file(id, &mapping.at(&path)?),
+        bytes => Blob::from_file(id, &bytes.at(&path)?),
     };
     let blob = blob.ok_or(ReadError::Damaged(path.clone()))?;
-    blob.move_to_file(map(&path).and_then(for_lookups).at(&path)?, read_ahead);
+    blob.move_to_file(BlobFile::at(&path));
     Ok(blob)
 }
 
 /// The same without reading it. That its file is missing, or of another size, shows all the same.
 pub fn open(dir: &Path, id: BlobId, size: usize) -> Result<Blob, ReadError> {
     let path = file(dir, id);
-    let blob = match map(&path).and_then(for_lookups) {
+    let blob = match fs::metadata(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        mapping => Blob::in_file(id, size, mapping.at(&path)?, read_ahead),
+        found => Blob::in_file(id, size, BlobFile::at(&path), found.at(&path)?.len()),
     };
     blob.ok_or(ReadError::Damaged(path))
 }
@@ -106,28 +104,6 @@ pub fn others(dir: &Path, kept: &BTreeSet<BlobId>) -> Result<Vec<PathBuf>, Error
 
 pub fn file(dir: &Path, id: BlobId) -> PathBuf {
     dir.join(BLOBS).join(id.to_string())
-}
-
-fn map(path: &Path) -> io::Result<Mmap> {
-    // SAFETY: the folder is locked, and a blob's file is never changed once it is written.
-    unsafe { Mmap::map(&File::open(path)?) }
-}
-
-/// Reading ahead of a lookup would push out what other lookups need.
-fn for_lookups(mapping: Mmap) -> io::Result<Bytes> {
-    mapping.advise(Advice::Random)?;
-    Ok(Bytes::from_owner(mapping))
-}
-
-fn read_ahead(mapping: &[u8]) {
-    // The kernel may do no more than this for one call.
-    for piece in mapping.chunks(128 << 10) {
-        // A mapping begins on a page, and so must the advice.
-        let before = piece.as_ptr().addr() % rustix::param::page_size();
-        let start = piece.as_ptr().wrapping_sub(before).cast_mut().cast();
-        // SAFETY: this advice changes no memory.
-        unsafe { libc::madvise(start, before + piece.len(), libc::MADV_WILLNEED) };
-    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! The log alone says which snapshot counts, so a file that it does not name yet, or any more, is
 //! only litter. Every record repeats all that is not an entry, so old segments can simply go.
 
+mod blob_file;
 mod blobs;
 mod end;
 mod files;
@@ -140,7 +141,7 @@ impl Folder {
         };
         sync_dir(dir)?;
         // On a full disk, sweeping first may be what lets the replica start.
-        folder.litter()?.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
+        folder.litter()?.iter().try_for_each(|path| blob_file::remove(path).at(path))?;
         if end.bytes == 0 {
             folder.sync_record()?;
         }
@@ -291,7 +292,7 @@ impl Folder {
         let (dir, litter, last) = (self.dir.clone(), self.litter()?, self.stored.clone());
         let snapshot = self.unsaved.take().filter(|s| s.position.index > self.record.snapshot);
         let chore = move || {
-            litter.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
+            litter.iter().try_for_each(|path| blob_file::remove(path).at(path))?;
             let Some(snapshot) = snapshot else { return Ok(None) };
             // The log needs room meanwhile, and can do without this snapshot. A later one may be smaller.
             let size = snapshot.data.len() as u64;
