@@ -20,5 +20,5 @@ Such a job now took 0.1 to 6 s in 11 tries of 12, and 11 s in one. Where all dis
 
 **Cost.** A disk that has been slow twice and then hangs is given up later, by its own pace. So if all were slow, and one stays so in the middle of an election, the others may wait for it: 12 s in one try of five, after syncs of 4 s. One whose writes steadily take over 20 s is named as unhealthy, but loses its seat to a spare only at its first two. A new voter may be far behind, and a bank that needs it waits for that.
 
-**Still open.** [That election](../../known/banks/slow_disk_holds_up_an_election.sh) has a test. So has [a verdict on disks whose syncs all take 3 s](../../known/banks/slow_syncs.sh), which nothing can bring within 5 s: it must not be announced before the last finish is durable,
+**Below [P5's floor](../one-sync.md#the-floor).** [That election](../../crates/cli/tests/end_to_end/slow_disks.rs) has a test. So has [a verdict on disks whose syncs all take 3 s](../../crates/cli/tests/end_to_end/slow_disks.rs), which nothing can bring within 5 s: it must not be announced before the last finish is durable,
 that takes a write of 6 s, and the task has ended by then. A whole job takes 114 to 143 s there, with three seats or five, and no leader is lost. Its client's joining, its submit, its task and its question each wait for writes, behind those of others.

@@ -60,6 +60,25 @@ fn a_leader_tells_nothing_that_no_follower_has_applied() {
     world.settle();
 }
 
+#[test]
+fn with_syncs_of_up_to_250_ms_a_leader_and_a_worker_may_die_and_the_verdict_is_in_time() {
+    for seed in 0..50 {
+        let mut world = World::new(Shape { seed, ..Shape::default() });
+        world.run(ms(1000));
+        world.replicas(0).for_each(|replica| world.inject(Fault::SlowDisk(replica, ms(250))));
+        let task = world.task([Step::Work(ms(10))]);
+        world.submit(Mission::new(task));
+        world.run_until(|world| world.report().runs == 1);
+        world.inject(Fault::PowerOff(world.leader(0).unwrap()));
+        world.inject(Fault::PowerOff(world.worker(seed as usize % 2)));
+        let healed_at = world.now();
+        world.run_until(|world| world.report().done == 1);
+        let took = world.now() - healed_at;
+        assert!(took <= ms(5000), "seed {seed}: {took:?}");
+        world.settle();
+    }
+}
+
 /// A task is running, and the second replica's backup is out of date.
 fn without_its_first_replica(seed: u64, spares: usize) -> World {
     let mut world = World::new(Shape { seed, spares, keeps_tokens: true, ..Shape::default() });

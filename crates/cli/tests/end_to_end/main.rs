@@ -50,6 +50,7 @@ mod scopes;
 mod shapes;
 mod shared;
 mod slots;
+mod slow_disks;
 mod slow_links;
 mod slurm;
 mod spill;

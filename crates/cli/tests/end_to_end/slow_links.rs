@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback::status::{Event, EventKind};
 
@@ -23,28 +23,69 @@ while read -r _ id type _; do
 done
 "#;
 
-/// Carries 320 KB a second.
-fn trickle(mut from: TcpStream, mut to: TcpStream) {
+/// What a slow link carries in a second.
+const SLOW_BYTES: u32 = 320_000;
+
+fn trickle(mut from: TcpStream, mut to: TcpStream, bytes_per_s: u32) {
     let mut bytes = [0; 8000];
     while let Ok(read @ 1..) = from.read(&mut bytes)
         && to.write_all(&bytes[..read]).is_ok()
     {
-        thread::sleep(Duration::from_millis(25) * read as u32 / bytes.len() as u32);
+        thread::sleep(Duration::from_secs(read as u64) / bytes_per_s);
     }
     let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
 }
 
 /// Passes connections on to `real`, slowly. Once it `is_shut`, it takes no new ones.
 fn relay(proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
+    relay_at(SLOW_BYTES, proxy, real, is_shut);
+}
+
+fn relay_at(bytes_per_s: u32, proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
     thread::spawn(move || {
         for near in proxy.incoming().flatten().filter(|_| !is_shut.load(Relaxed)) {
             let Ok(far) = TcpStream::connect(&real) else { continue };
             for (from, to) in [(&near, &far), (&far, &near)] {
                 let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                thread::spawn(|| trickle(from, to));
+                thread::spawn(move || trickle(from, to, bytes_per_s));
             }
         }
     });
+}
+
+#[test]
+fn on_links_of_just_over_2_mb_a_second_a_large_task_has_its_verdict_in_time() {
+    assert!(time_of_a_large_task_at(2_100_000) < Duration::from_secs(5));
+}
+
+#[test]
+fn on_links_of_250_kb_a_second_a_large_task_runs_once() {
+    time_of_a_large_task_at(250_000);
+}
+
+/// Every link to each of three replicas is so slow, those between them too.
+fn time_of_a_large_task_at(bytes_per_s: u32) -> Duration {
+    let turn = Turn::take();
+    let known = [(); 3].map(|()| free_address());
+    let (join, dir) = (known.join(","), |n| turn.path(&format!("bank-{n}")));
+    assert_eq!(
+        run(allback(&format!("bank create --peers {join} --dir")).arg(dir(0))).code,
+        Some(0)
+    );
+    let _replicas = [0, 1, 2].map(|n| {
+        let (real, proxy) = (free_address(), TcpListener::bind(&known[n]).unwrap());
+        relay_at(bytes_per_s, proxy, real.clone(), Arc::default());
+        let mut replica = allback(&format!("bank --listen {real} --advertise {} --dir", known[n]));
+        Process::start(replica.arg(dir(n)))
+    });
+    let _worker =
+        Process::start(allback(&format!("worker --join {join} --slots 1 -- sh -c")).arg(PROVER));
+    let client = connect(&join);
+    done(&client.submit_json("warm", "leaf", "0").unwrap());
+    let (job, began) = (client.submit_json("job", "root", "0").unwrap(), Instant::now());
+    let status = done(&job);
+    assert_eq!((status.counters["leaves"], status.tally.finished), (1, 2));
+    began.elapsed()
 }
 
 #[test]
@@ -99,7 +140,7 @@ fn a_submit_that_is_fenced_once_it_has_put_its_program_puts_that_anew() {
             let Ok(mut far) = TcpStream::connect(&real) else { continue };
             let has_paused = shared.clone();
             let (from, to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
-            thread::spawn(|| trickle(from, to));
+            thread::spawn(|| trickle(from, to, SLOW_BYTES));
             thread::spawn(move || {
                 let mut bytes = [0; 8000];
                 while let Ok(read @ 1..) = near.read(&mut bytes) {

@@ -1,0 +1,159 @@
+//! Replicas whose syncs are slow. Up to 250 ms a verdict is in time, and beyond that it is still right.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use allback::Client;
+
+use crate::harness::*;
+
+/// While the file `$SLOW` exists, a sync takes as many milliseconds as that says.
+const SLOW_SYNC: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+    FILE *file;
+    for (int waited = 0, ms = 1; waited < ms && (file = fopen(getenv("SLOW"), "re")); waited += 40) {
+        if (fscanf(file, "%d", &ms) != 1) ms = 0;
+        fclose(file);
+        usleep(40000);
+    }
+    return syscall(SYS_fdatasync, fd);
+}
+"#;
+
+/// `root` opens a scope, whose steps go on until there is a file `enough`. `gated` waits for that too.
+const PROVER: &str = r#"echo allback 2 root step gated last
+while read -r _ id type _; do
+    touch "$type"
+    case $type in
+    root) printf "$id scope last : 0\n$id spawn step : 0\n$id end\n" ;;
+    step) sleep 0.1 && [ ! -e enough ] && echo "$id spawn step : 0" || echo "$id add ends 1" ;;
+    gated) until [ -e enough ]; do sleep 0.05; done; echo "$id once tag last : 0" ;;
+    last) echo "$id add lasts 1" ;;
+    esac
+    echo $id done
+done
+"#;
+
+#[test]
+fn with_syncs_just_under_250_ms_a_verdict_is_in_time() {
+    assert!(time_to_end_with_syncs_of(240) < Duration::from_secs(5));
+}
+
+#[test]
+fn with_syncs_of_three_seconds_a_job_goes_on_and_is_right() {
+    time_to_end_with_syncs_of(3000);
+}
+
+fn time_to_end_with_syncs_of(ms: u32) -> Duration {
+    let rig = Rig::new(&[5]);
+    let _worker = rig.worker(0);
+    let job = rig.client.submit_json("job", "gated", "0").unwrap();
+    rig.await_a_run_of("gated");
+    (0..5).for_each(|n| rig.slow(0, n, ms));
+    let began = Instant::now();
+    fs::write(rig.turn.path("enough"), "").unwrap();
+    let status = done(&job);
+    assert_eq!((status.counters["lasts"], status.tally.finished), (1, 2));
+    assert!(began.elapsed().as_millis() >= ms.into(), "the disks were not slow");
+    began.elapsed()
+}
+
+#[test]
+fn an_election_among_slow_disks_of_which_one_stays_slow_ends_and_loses_nothing() {
+    let mut rig = Rig::new(&[5]);
+    let _worker = rig.worker(0);
+    let leader = rig.client.status().unwrap().banks[0].leader.clone().unwrap();
+    let leader = rig.replicas.iter().position(|(address, _)| *address == leader).unwrap();
+    (0..5).for_each(|n| rig.slow(0, n, 3000));
+    // After two such writes, a replica takes that for the pace of its disk.
+    let jobs = ["one", "two"].map(|name| rig.client.submit_json(name, "gated", "0").unwrap());
+    rig.replicas.remove(leader);
+    std::thread::sleep(Duration::from_secs(2));
+    (0..5).filter(|&n| n != usize::from(leader == 0)).for_each(|n| rig.slow(0, n, 0));
+    fs::write(rig.turn.path("enough"), "").unwrap();
+    for status in jobs.iter().map(done) {
+        assert_eq!((status.counters["lasts"], status.tally.finished), (1, 2));
+    }
+}
+
+#[test]
+fn a_scope_goes_on_and_is_right_while_a_slow_bank_holds_up_the_retirement_of_its_own() {
+    let rig = Rig::new(&[1, 1, 1]);
+    let first = rig.worker(1);
+    let job = rig.client.submit_json("job", "root", "0").unwrap();
+    rig.await_a_run_of("step");
+    eventually("the scope is open", || job.status().unwrap().tally.finished > 0);
+    let _second = rig.worker(0);
+    signal(first.pid(), libc::SIGTERM);
+    rig.slow(2, 0, 2000);
+    rig.client.retire_bank(allback::BankId(1)).unwrap();
+    let is_there =
+        |status: allback::status::ClusterStatus| status.banks.len() + status.unreachable.len() == 3;
+    eventually("the bank is retired", || !is_there(rig.client.status().unwrap()));
+    fs::write(rig.turn.path("enough"), "").unwrap();
+    let status = done(&job);
+    assert_eq!((status.counters["ends"], status.counters["lasts"]), (1, 1));
+}
+
+struct Rig {
+    client: Client,
+    replicas: Vec<(String, Process)>,
+    turn: Turn,
+}
+
+impl Rig {
+    /// Starts banks with so many seats each.
+    fn new(seats: &[usize]) -> Rig {
+        let turn = Turn::take();
+        let (source, library) = (turn.path("slow.c"), turn.path("slow.so"));
+        fs::write(&source, SLOW_SYNC).unwrap();
+        let built =
+            run(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source));
+        assert_eq!(built.code, Some(0), "{built:?}");
+        let addresses = |&seats: &usize| Vec::from_iter((0..seats).map(|_| free_address()));
+        let banks = Vec::from_iter(seats.iter().map(addresses));
+        let (join, mut replicas) = (banks[0].join(","), Vec::new());
+        for (bank, peers) in banks.into_iter().enumerate() {
+            let dir = |n| turn.path(&format!("bank-{bank}-{n}"));
+            let create = format!("bank create --bank {bank} --peers {} --dir", peers.join(","));
+            assert_eq!(run(allback(&create).arg(dir(0))).code, Some(0));
+            for (n, address) in peers.into_iter().enumerate() {
+                let args = format!("bank --bank {bank} --listen {address} --join {join} --dir");
+                let mut replica = allback(&args);
+                replica.arg(dir(n)).env("LD_PRELOAD", &library).env("ALLBACK_ONE_HOME", "true");
+                replica.env("SLOW", turn.path(&format!("slow-{bank}-{n}")));
+                replicas.push((address, Process::start(&mut replica)));
+            }
+        }
+        let client = connect(&join);
+        eventually("every replica is ready", || {
+            let ready = total(&client, |bank| {
+                bank.replicas.iter().filter(|it| it.healthy && bank.trades).count() as u64
+            });
+            ready == replicas.len() as u64
+        });
+        Rig { client, replicas, turn }
+    }
+
+    fn worker(&self, bank: u16) -> Process {
+        let args = format!("worker --bank {bank} --slots 2 --join {} -- sh -c", self.replicas[0].0);
+        let worker = Process::start(allback(&args).arg(PROVER).current_dir(self.turn.path("")));
+        eventually("the worker joins", || {
+            total(&self.client, |it| (it.id.0 == bank && !it.workers.is_empty()).into()) == 1
+        });
+        worker
+    }
+
+    fn slow(&self, bank: u16, replica: usize, ms: u32) {
+        fs::write(self.turn.path(&format!("slow-{bank}-{replica}")), ms.to_string()).unwrap();
+    }
+
+    fn await_a_run_of(&self, task: &str) {
+        eventually("the task runs", || self.turn.path(task).exists());
+    }
+}
