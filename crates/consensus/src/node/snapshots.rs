@@ -22,6 +22,8 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const MAX_ENTRIES: usize = 16 << 10;
 /// The most log that is kept in memory for a replica that is behind, however large the state is.
 const MAX_KEPT_BYTES: usize = 1 << 30;
+/// So much is kept even of what every seat has, since one may lose its last writes with its power.
+const LEAST_KEPT_BYTES: usize = 1 << 20;
 /// How long a snapshot waits in memory for the replicas that need it.
 const OFFER_FOR: Duration = Duration::from_secs(1);
 /// How long one that was being sent waits in memory for a new link.
@@ -176,6 +178,8 @@ impl Consensus {
         let to_send = 2 * snapshots.last_bytes + snapshots.blob_bytes / 4;
         let most_bytes = (4 * base_bytes).max(to_send).min(MAX_KEPT_BYTES);
         let unneeded = self.oldest_needed().min(applied);
+        let everywhere = self.committed_everywhere().min(unneeded);
+        self.node.mut_store().trim(everywhere, LEAST_KEPT_BYTES);
         self.node.mut_store().trim(unneeded, base_bytes / 2);
         self.node.mut_store().trim(applied, most_bytes);
     }
@@ -361,6 +365,12 @@ impl Consensus {
         };
         self.node.report_snapshot(to, status);
         None
+    }
+
+    /// The last entry that every seat is known to have seen committed.
+    fn committed_everywhere(&self) -> u64 {
+        let seats = self.configuration.all_voters().map(|seat| self.peers.at(&seat.address));
+        seats.map(|there| there.map_or(0, |it| it.committed.index)).min().unwrap_or(0)
     }
 
     /// The last entry that no other replica is known to need.
