@@ -22,6 +22,8 @@ use crate::{Bridge, Ending, Error, Options, Replication, Request, random, revoca
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
 /// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.
 const LEADERS_NAP: Duration = Duration::from_millis(2);
+/// Waiting tasks go to disk beyond this, whatever memory there is: a start must read those that do not.
+const MAX_WAITING_BYTES: usize = 64 << 20;
 /// A dial that keeps being turned away must not fill the log.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -173,7 +175,8 @@ fn new_server(options: &Options) -> Result<Server, Error> {
         frontier_mb: options.frontier_mb,
         frontier_disk_mb: options.frontier_disk_mb,
         // The rest is for what cannot go to disk, and for what arrives faster than it can.
-        spill_above: (options.frontier_disk_mb > 0).then_some((options.frontier_mb as usize) << 18),
+        spill_above: (options.frontier_disk_mb > 0)
+            .then_some(MAX_WAITING_BYTES.min((options.frontier_mb as usize) << 18)),
         unix_time_at_start: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         ..Settings::default()
     };

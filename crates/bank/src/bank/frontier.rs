@@ -7,6 +7,7 @@ use allback_credit::Share;
 use allback_protocol::JobId;
 use allback_protocol::blob::Blob;
 use allback_protocol::limits::MIN_BLOB_BYTES;
+use allback_protocol::status::Verdict;
 
 use super::Bank;
 use super::blobs::{Blobs, MissingBlob};
@@ -127,11 +128,12 @@ impl Bank {
         Frontier { identities, parts, unplaced, scopes, goals, cancelled }
     }
 
-    /// The job that has the most on disk, as tasks, seen keys and lemmas, unless that is next to nothing.
+    /// The job that has the most on disk, as tasks, seen keys, lemmas and results, unless that is next to nothing.
     pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
         let frontier = self.frontier();
-        let lemmas = self.lemmas.disk_sizes().filter(|&(job, _)| self.jobs.is_open(job));
-        let all = frontier.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
+        let kept = self.lemmas.disk_sizes().chain(self.jobs.files.disk_sizes());
+        let kept = kept.filter(|&(job, _)| self.jobs.is_open(job));
+        let all = frontier.disk_sizes().chain(self.goals.disk_sizes()).chain(kept);
         Some(frontier.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
     }
 
@@ -166,8 +168,6 @@ impl Bank {
         if self.cancelled.contains(&job) || self.removals.is_transferring() {
             return;
         }
-        // The failure holds a share, so the dropped tasks cannot make the job look done.
-        let Some(share) = self.share_of_job(job) else { return };
         let advice = "search deepest first, put large arguments in tables, add banks, or";
         let error = match shortage {
             Shortage::Memory { limit_mb } => format!(
@@ -186,21 +186,29 @@ impl Bank {
                 self.id
             ),
         };
+        // The failure holds a share, so the dropped tasks cannot make the job look done.
+        let Some(share) = self.share_of_job(job) else {
+            // A job's home may have its results and none of its tasks.
+            return self.end_early(job, Verdict::Failed { reason: error });
+        };
         let (failure, ending) = (Some(Failure { errors: 0, error }), Some(Ending::Abandoned));
         self.send_home(TaskReport { failure, ending, ..TaskReport::empty(share) });
         self.handle_cancel(job);
     }
 
     fn blob_stores(&self) -> impl Iterator<Item = &Blobs> {
-        self.parts
-            .spills()
-            .map(|(_, spill)| &spill.blobs)
-            .chain([self.goals.blobs(), self.lemmas.blobs()])
+        self.parts.spills().map(|(_, spill)| &spill.blobs).chain([
+            self.goals.blobs(),
+            self.lemmas.blobs(),
+            self.jobs.files.blobs(),
+        ])
     }
 
     fn visit_blob_stores(&mut self, mut visit: impl FnMut(&mut Blobs)) {
         self.parts.visit_spills(|spill| visit(&mut spill.blobs));
-        [self.goals.blobs_mut(), self.lemmas.blobs_mut()].into_iter().for_each(visit);
+        [self.goals.blobs_mut(), self.lemmas.blobs_mut(), self.jobs.files.blobs_mut()]
+            .into_iter()
+            .for_each(visit);
     }
 
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.

@@ -13,13 +13,13 @@ use allback_protocol::limits::{
 use allback_protocol::mark::Mark;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::tables::Likeness;
-use allback_protocol::task::{Counters, Kind, Tally};
+use allback_protocol::task::{Counters, Kind, Output, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::marks;
 use super::offers::Offers;
-use super::outputs::Outputs;
+use super::outputs::{OutputFiles, Outputs};
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -35,7 +35,9 @@ pub(crate) struct Jobs {
     by_name: BTreeMap<String, JobId>,
     /// The latest that were deleted, each with the call that had started it.
     deleted: VecDeque<(u64, JobId)>,
-    /// Roughly the memory that they and their results take.
+    #[serde(default)]
+    pub(super) files: OutputFiles,
+    /// What they and their results count for toward the limit.
     bytes: usize,
     /// How many have no verdict.
     running: usize,
@@ -237,9 +239,30 @@ impl Jobs {
         first.map_or(self.by_id.range(..), |id| self.by_id.range(id..)).map(|(&id, job)| (id, job))
     }
 
-    /// Roughly the memory that they and their results take.
+    /// Roughly the memory that they and their latest results take.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.saturating_sub(self.files.counted_bytes())
+    }
+
+    /// A job's results from number `from` on.
+    pub fn outputs_since(&self, id: JobId, from: u64) -> impl Iterator<Item = Output> {
+        self.get(id).into_iter().flat_map(move |job| self.files.since(id, &job.outputs, from))
+    }
+
+    /// Moves results to files, if the job's latest have made those in memory too many.
+    fn make_room(&mut self, id: JobId, rules: &Rules) {
+        self.by_id.entry(id).and_modify(|job| self.files.note(id, &mut job.outputs, rules));
+        while let Some(id) = self.files.due(rules) {
+            let job = self.by_id.get_mut(&id).expect("a job that is deleted is forgotten there");
+            self.files.take(id, &mut job.outputs, rules);
+        }
+    }
+
+    /// The same for every job, since an older release kept all results in memory.
+    pub(super) fn make_room_for_all(&mut self, rules: &Rules) {
+        for id in Vec::from_iter(self.by_id.keys().copied()) {
+            self.make_room(id, rules);
+        }
     }
 
     /// How many jobs, tables and bounds there are to look through.
@@ -334,9 +357,11 @@ impl Jobs {
         self.news.extend(offers.has_improved.then_some(id));
         report.tables.extend(offers.spare);
         let failure = report.failure.take().map(Failure::into_reason).or(offers.failure);
-        failure
+        let failure = failure
             .or_else(|| Some(format!("the job went {}", limit?)))
-            .or_else(|| job.counters.failure())
+            .or_else(|| job.counters.failure());
+        self.make_room(id, rules);
+        failure
     }
 
     pub(super) fn count_shared(&mut self, id: JobId, more: SharedTally) {
@@ -387,6 +412,7 @@ impl Jobs {
         let job = self.by_id.remove(&id).inspect(|job| {
             self.by_name.remove(&job.name);
             self.bytes -= job.bytes();
+            self.files.forget(id, &job.outputs);
             self.deleted.extend(job.first_task.call.map(|call| (call, id)));
             self.deleted.drain(..self.deleted.len().saturating_sub(DELETED_KEPT));
         });

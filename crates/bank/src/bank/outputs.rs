@@ -1,21 +1,69 @@
-//! A job's results, packed in pages.
+//! A job's results, packed in pages, of which all but the latest are in files.
 //!
-//! Tens of millions of small allocations would take seconds to free, and one vector of them would
-//! take as long to grow.
+//! Tens of millions of small allocations would take seconds to free. And gigabytes in memory would be in
+//! every snapshot, which a replica must read before it serves.
 
-use allback_protocol::codec;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use allback_protocol::encoded::Encoded;
 use allback_protocol::task::Output;
+use allback_protocol::{JobId, codec};
 use serde::{Deserialize, Serialize};
+
+use super::blobs::Blobs;
+use super::largest::Largest;
+use super::parts::{MOST_SMALL, PartId, Parts};
+use super::sizes::MemorySize;
+use crate::Rules;
 
 /// A page this large takes no more results. A reader decodes up to one page in vain.
 const PAGE_BYTES: usize = 64 << 10;
+/// A job's pages go to a file once they take this much for each of [`Rules::run_keys`]: by default 4 MB.
+const FILE_BYTES_PER_KEY: usize = 20;
+/// The pages that all jobs have in memory may be as large as so many files.
+const FILES_IN_MEMORY: usize = 4;
+/// With less than this part of a file, a job's results take about as much memory as the note of a file would.
+const LEAST_PART_OF_A_FILE: usize = 4000;
+/// Files with less than this are merged.
+const SMALL_FILE_BYTES: usize = 256 << 10;
+/// About how much more than its encoding a result counts for toward the limits.
+const SURCHARGE_BYTES: usize = 56;
+/// Fewer results than this are not what has filled a disk.
+const MUCH_ON_DISK_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outputs {
-    /// Each with the number of its first result.
+    /// Those that are in memory, each with the number of its first result.
     pages: Vec<(u64, Encoded<Output>)>,
     len: u64,
+    /// What [`OutputFiles::in_memory`] has for this job.
+    #[serde(default)]
+    noted_bytes: usize,
+}
+
+/// The earlier pages of all jobs.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OutputFiles {
+    by_job: BTreeMap<JobId, Filed>,
+    parts: Parts,
+    in_memory: Largest,
+    /// The sum of [`Filed::counted_bytes`].
+    counted_bytes: usize,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Filed {
+    pages: Vec<FiledPage>,
+    /// About what they count for toward the limits.
+    counted_bytes: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct FiledPage {
+    results: Range<u64>,
+    part: PartId,
+    bytes: Range<usize>,
 }
 
 impl Outputs {
@@ -23,6 +71,7 @@ impl Outputs {
         self.len
     }
 
+    /// [`OutputFiles::note`] should follow.
     pub(super) fn extend(&mut self, outputs: Vec<Output>) {
         for output in outputs {
             if self.pages.last().is_none_or(|(_, page)| page.len() >= PAGE_BYTES) {
@@ -36,26 +85,125 @@ impl Outputs {
             self.len += 1;
         }
     }
+}
 
-    /// The results from number `from` on.
-    pub fn since(&self, from: u64) -> impl Iterator<Item = Output> {
-        let earlier = self.pages.partition_point(|(first, _)| *first <= from).saturating_sub(1);
-        let pages = if from < self.len { &self.pages[earlier..] } else { &[] };
-        let skipped = pages.first().map_or(0, |(first, _)| from - first);
-        let outputs = pages.iter().flat_map(|(_, page)| codec::decode_each(page));
-        outputs.skip(skipped as usize).map(|output| output.expect("it was encoded here"))
+impl Default for OutputFiles {
+    fn default() -> Self {
+        let (by_job, in_memory, counted_bytes) = Default::default();
+        let parts = Parts::merged_below(SMALL_FILE_BYTES, MOST_SMALL);
+        OutputFiles { by_job, parts, in_memory, counted_bytes }
     }
 }
 
-#[test]
-fn results_can_be_read_from_any_number_on() {
-    let payloads: Vec<_> = (0..40).map(|n| vec![n as u8; n * n * 50]).collect();
-    let mut outputs = Outputs::default();
-    for payload in payloads.clone() {
-        outputs.extend(vec![Output { tables: Default::default(), payload, bound: None }]);
+impl OutputFiles {
+    /// The results of `job` from number `from` on, of which `latest` has those that are in no file.
+    pub fn since(&self, job: JobId, latest: &Outputs, from: u64) -> impl Iterator<Item = Output> {
+        let decode = move |first: u64, page: &[u8]| {
+            let unread = codec::decode_each(page).skip(from.saturating_sub(first) as usize);
+            Vec::from_iter(unread.map(|output| output.expect("it was encoded here")))
+        };
+        let filed = self.by_job.get(&job).map_or(&[][..], |it| &it.pages);
+        let filed = filed[filed.partition_point(|page| page.results.end <= from)..].iter();
+        let filed = filed.flat_map(move |page| {
+            decode(page.results.start, &self.parts.consult(page.part).read(page.bytes.clone()))
+        });
+        let earlier = latest.pages.partition_point(|(first, _)| *first <= from).saturating_sub(1);
+        filed.chain(
+            latest.pages[earlier..].iter().flat_map(move |(first, page)| decode(*first, page)),
+        )
     }
-    for from in 0..=payloads.len() + 1 {
-        let read = outputs.since(from as u64).map(|output| output.payload);
-        assert!(read.eq(payloads.iter().skip(from).cloned()), "from {from}");
+
+    /// Notes how much a job has in memory now.
+    pub(super) fn note(&mut self, job: JobId, latest: &mut Outputs, rules: &Rules) {
+        let bytes = latest.pages.iter().map(|(_, page)| page.len()).sum();
+        if bytes >= file_bytes(rules) / LEAST_PART_OF_A_FILE {
+            self.in_memory.change(job, std::mem::replace(&mut latest.noted_bytes, bytes), bytes);
+        }
+    }
+
+    /// The job whose pages should go to a file now, if any.
+    pub(super) fn due(&self, rules: &Rules) -> Option<JobId> {
+        self.in_memory.over(file_bytes(rules), FILES_IN_MEMORY)
+    }
+
+    /// Moves a job's pages out of memory.
+    pub(super) fn take(&mut self, job: JobId, latest: &mut Outputs, rules: &Rules) {
+        self.in_memory.change(job, std::mem::take(&mut latest.noted_bytes), 0);
+        let filed = self.by_job.entry(job).or_default();
+        let mut pages = std::mem::take(&mut latest.pages).into_iter().peekable();
+        while pages.peek().is_some() {
+            let (mut file, mut places) = (Vec::new(), Vec::new());
+            while let Some((first, page)) = pages.next_if(|_| file.len() <= 2 * file_bytes(rules)) {
+                let end = pages.peek().map_or(latest.len, |(next, _)| *next);
+                places.push((first..end, file.len()..file.len() + page.len()));
+                file.extend_from_slice(&page);
+                let counted = page.len() + SURCHARGE_BYTES * (end - first) as usize;
+                filed.counted_bytes += counted;
+                self.counted_bytes += counted;
+            }
+            file.shrink_to_fit();
+            let part = self.parts.add(file);
+            filed.pages.extend(places.into_iter().map(|(results, bytes)| FiledPage {
+                results,
+                part,
+                bytes,
+            }));
+        }
+    }
+
+    pub(super) fn forget(&mut self, job: JobId, latest: &Outputs) {
+        self.in_memory.change(job, latest.noted_bytes, 0);
+        let Some(filed) = self.by_job.remove(&job) else { return };
+        self.counted_bytes -= filed.counted_bytes;
+        filed.pages.chunk_by(|a, b| a.part == b.part).for_each(|it| self.parts.remove(it[0].part));
+    }
+
+    /// About how much of what the jobs count for is not in memory.
+    pub(super) fn counted_bytes(&self) -> usize {
+        self.counted_bytes
+    }
+
+    /// About what each job has on disk, unless all together have little.
+    pub(super) fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let jobs = self.by_job.iter().take_while(|_| self.blobs().bytes() >= MUCH_ON_DISK_BYTES);
+        jobs.map(|(&job, filed)| (job, filed.counted_bytes))
+    }
+
+    pub(super) fn blobs(&self) -> &Blobs {
+        &self.parts.blobs
+    }
+
+    pub(super) fn blobs_mut(&mut self) -> &mut Blobs {
+        &mut self.parts.blobs
+    }
+}
+
+fn file_bytes(rules: &Rules) -> usize {
+    rules.run_keys as usize * FILE_BYTES_PER_KEY
+}
+
+#[test]
+fn results_can_be_read_from_any_number_on_wherever_they_are() {
+    let payloads: Vec<_> = (0..40).map(|n| vec![n as u8; n * n * 50]).collect();
+    let job = JobId::new(allback_protocol::BankId::FIRST, 0);
+    for (run_keys, has_files) in [(1, true), (7000, true), (200_000, false)] {
+        let rules = Rules { run_keys, ..Rules::default() };
+        let (mut latest, mut files) = (Outputs::default(), OutputFiles::default());
+        for payload in payloads.clone() {
+            latest.extend(vec![Output { tables: Default::default(), payload, bound: None }]);
+            files.note(job, &mut latest, &rules);
+            files.due(&rules).inspect(|&job| files.take(job, &mut latest, &rules));
+            assert!(codec::encode(&(&latest, &files)).len() < file_bytes(&rules) + 5000);
+        }
+        assert_eq!(files.blobs().bytes() > 0, has_files);
+        for from in 0..=payloads.len() + 1 {
+            let read = files.since(job, &latest, from as u64).map(|output| output.payload);
+            assert!(read.eq(payloads.iter().skip(from).cloned()), "from {from}");
+        }
+        files.forget(job, &latest);
+        assert_eq!(
+            (files.blobs().bytes(), files.counted_bytes, files.in_memory.total()),
+            (0, 0, 0)
+        );
     }
 }

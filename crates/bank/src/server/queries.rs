@@ -179,12 +179,12 @@ impl Leader {
                 return None;
             }
             Query::Job { job, .. } => Answer::Jobs(status(*job).into_iter().collect()),
-            Query::Outputs { job, from } => {
-                let Some(job) = jobs.get(*job) else { return Some(Answer::Jobs(Vec::new())) };
+            Query::Outputs { job: id, from } => {
+                let Some(job) = jobs.get(*id) else { return Some(Answer::Jobs(Vec::new())) };
                 if *from >= job.outputs().len() && job.verdict().is_none() {
                     return None;
                 }
-                let unread = job.outputs().since(*from);
+                let unread = jobs.outputs_since(*id, *from);
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
             }

@@ -27,6 +27,7 @@ mod goodbyes;
 mod harness;
 mod hostile_callers;
 mod hosts;
+mod kept_jobs;
 mod leaving;
 mod limits;
 mod locking;

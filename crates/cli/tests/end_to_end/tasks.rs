@@ -52,6 +52,7 @@ fn worker_program() {
             .task::<Tower>()
             .task::<Unattended>()
             .task::<Breadth>()
+            .task::<crate::kept_jobs::Emitter>()
             .task::<Link>()
             .task::<Timed>()
             .task::<crate::memory::Eat>()

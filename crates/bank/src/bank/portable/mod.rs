@@ -59,6 +59,8 @@ enum Part {
     Keys(Bytes),
     /// A blob of lemmas, and of keys that lead to them.
     Lemmas(Bytes),
+    /// A blob of jobs' results. They are encoded as in lemmas, and frozen under the same number.
+    Results(Bytes),
     End,
 }
 
@@ -86,7 +88,13 @@ pub fn write_state(sink: &mut impl Write, bank: &Bank) -> io::Result<()> {
     let tasks = tasks.map(|(blob, runs)| Part::Tasks { blob, runs });
     let keys = bank.goals.blobs().all().into_iter().map(|blob| Part::Keys(blob.read_all()));
     let lemmas = bank.lemmas.blobs().all().into_iter().map(|blob| Part::Lemmas(blob.read_all()));
-    tasks.chain(keys).chain(lemmas).chain([Part::End]).try_for_each(|part| write(sink, &part))
+    let results = bank.jobs.files.blobs().all().into_iter().map(|it| Part::Results(it.read_all()));
+    tasks
+        .chain(keys)
+        .chain(lemmas)
+        .chain(results)
+        .chain([Part::End])
+        .try_for_each(|part| write(sink, &part))
 }
 
 /// Turns what [`write_state`] wrote, in `format`, into a snapshot and its blobs for this release.
@@ -117,7 +125,7 @@ pub fn read_state(
                     moved.insert((old, run.offset), (new.clone(), part));
                 }
             }
-            Part::Keys(bytes) | Part::Lemmas(bytes) => {
+            Part::Keys(bytes) | Part::Lemmas(bytes) | Part::Results(bytes) => {
                 let blob = Blob::new(bytes);
                 keep(&blob)?;
                 unchanged.push(blob);
@@ -131,6 +139,8 @@ pub fn read_state(
         return Err(invalid(format!("it lacks the tasks of blob {id}")));
     }
     bank.goals.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
+    bank.jobs.files.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
+    bank.jobs.make_room_for_all(&bank.rules);
     bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
     bank.channels.measure();
     Ok((codec::encode(&bank), bank.all_blobs()))
