@@ -51,9 +51,7 @@ impl Consensus {
         let has_all = raft.prs().get(successor).is_some_and(|progress| progress.matched == last);
         if has_all && self.applied.index == last && !self.configuration.is_joint() {
             tracing::info!(term, "handing the lead over");
-            for voter in &self.configuration.voters {
-                self.peers.send(voter.id, Message::Resigned { term, successor });
-            }
+            self.tell_of_resignation(term, successor);
             self.make_way(successor);
         } else if self.clock.now >= hand_over.give_up_at {
             tracing::info!(term, "keeping the lead, since its successor is behind");
@@ -65,8 +63,18 @@ impl Consensus {
 
     /// The leader of `term` has stepped down, and wants `successor` to stand first.
     pub(super) fn handle_resignation(&mut self, term: Term, successor: Id) {
-        if term == self.term() && !self.is_leader() {
+        if term == self.term() && !self.is_leader() && self.election.resigned != term {
+            // Otherwise its plea for votes might come first, and be refused for the old leader's sake.
+            if successor == self.id() {
+                self.tell_of_resignation(term, successor);
+            }
             self.make_way(successor);
+        }
+    }
+
+    fn tell_of_resignation(&mut self, term: Term, successor: Id) {
+        for voter in &self.configuration.voters {
+            self.peers.send(voter.id, Message::Resigned { term, successor });
         }
     }
 }
