@@ -26,6 +26,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.
 - [Sharing a channel](channels.md): jobs take turns, one that fills an outbox is throttled, and large results go home before their run ends.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
+- [One sync for a write](one-sync.md), and the floor under P5.
+- [Results in files](results-in-files.md): quick starts, few mappings, and memory that stays flat.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.

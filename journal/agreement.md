@@ -46,6 +46,11 @@ The leader tells its followers of each commit at once, on the lane that carries 
 One queue between the server and the network lets a frame go once a majority has the state from which it was made. The server knows nothing of it, and a bank of one seat never waits.
 Followers used to let entries gather for 20 ms, and now wake for each. The bank answers no sooner than its quickest follower applies.
 
+With folders in memory, so that syncs cost nothing, `bench latency` had its median verdict after 0.36 to 0.49 ms before, and 0.63 to 0.69 after: three runs each in turn, on 4 cores of a busy machine.
+The first was a release build and the second a test build, so 0.23 ms is an upper bound. On a disk, [the sync that went](one-sync.md) pays for it.
+
+The notices of commits made an old race likelier: in a hand-over, the successor's plea for votes overtook the leader's resignation, and was refused. The successor now passes that on first.
+
 What remains: the checksum is of a summary, so it sees the number and size of a job's results and not their bytes. A follower that is sent a snapshot by a leader that differs agrees with it.
 And the followers of such a leader exit, though they are the sound ones.
 

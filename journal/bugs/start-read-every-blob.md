@@ -11,6 +11,5 @@ No damaged byte can be used meanwhile, since [every read is checked](damaged-blo
 
 **Cost.** A snapshot's file has another encoding. Damage in a large folder takes a second start to mend, and until it is found that replica counts as sound.
 
-**What is left.** The snapshot and the log are [still read whole](../../known/banks/start_reads_the_whole_folder.sh), since they *are* the state that is kept in memory: up to 2 GiB of tasks, 2 GiB of results and the graphs of goals.
-A deterministic bank cannot apply an entry before it has all of that, and a task cannot be made to wait for a restart that has not happened yet. The cure is to keep those in blobs too, and was not built. To spill tasks much sooner
-would cure only the test's case, and a lower limit would refuse jobs that run today. A lower `--frontier-mb` shortens the start.
+**What is left.** The snapshot and the log are [still read whole](../../known/banks/start_reads_the_whole_folder.sh), since they *are* the state that is kept in memory.
+Results and waiting tasks have [since left them](../results-in-files.md). Open scopes and the graphs of goals have not.

@@ -1,10 +1,10 @@
 # A replica reads and checks all of its snapshot and log before it serves, and after a power loss none of that is
-# in memory. Here 160 MB at 20 MB/s stand for gigabytes on a real disk.
+# in memory. Here 160 MB of open scopes at 20 MB/s stand for gigabytes on a real disk.
 . "$(dirname "$0")/../rig.sh"
 cat >"$top/prover" <<'END'
 echo allback 2 root leaf
 while read -r _ id type _; do
-    [ "$type" = leaf ] || printf "$id spawn unknown : %01000000d\n" $(seq 20)
+    [ "$type" = leaf ] || printf "$id scope leaf : %01000000d\n$id spawn unknown : 0\n$id end\n" $(seq 20)
     echo $id done
 done
 END

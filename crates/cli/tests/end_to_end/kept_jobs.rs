@@ -44,6 +44,12 @@ fn result(number: u32) -> String {
     format!("{number:010}").repeat(100_000)
 }
 
+/// The size of the files that are directly in one of the cluster's folders.
+fn bytes_in(turn: &Turn, folder: &str) -> u64 {
+    let files = fs::read_dir(turn.path("cluster").join(folder)).into_iter().flatten().flatten();
+    files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
 fn memory_kb(pid: u32) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
@@ -56,12 +62,8 @@ fn results_take_no_memory_and_outlast_a_kill_of_every_replica_and_a_stop() {
     let up = Up::with_test_tasks(&turn, flags);
     let (client, names) = (up.client(), Vec::from_iter((0..scaled(1)).map(|n| format!("job-{n}"))));
     names.iter().for_each(|name| _ = done(&client.submit(name, &Emitter::of(200)).unwrap()));
-    let bytes_in = |folder: &str| -> u64 {
-        let files = fs::read_dir(turn.path("cluster").join(folder)).unwrap().flatten();
-        files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
-    };
     eventually("the logs and snapshots are short", || {
-        (0..3).all(|n| bytes_in(&format!("bank-0-{n}")) < 80 << 20)
+        (0..3).all(|n| bytes_in(&turn, &format!("bank-0-{n}")) < 80 << 20)
     });
 
     let began = Instant::now();
@@ -80,7 +82,21 @@ fn results_take_no_memory_and_outlast_a_kill_of_every_replica_and_a_stop() {
         assert!(results.into_iter().eq((0..200).map(result)));
         job.delete().unwrap();
     }
-    eventually("the files are gone", || bytes_in("bank-0-0/volumes") == 0);
+    eventually("the files are gone", || bytes_in(&turn, "bank-0-0/volumes") == 0);
+}
+
+#[test]
+fn most_tasks_that_wait_are_in_files_which_no_start_reads_and_which_take_no_mappings() {
+    const PROVER: &str = r#"echo allback 2 root
+        while read -r _ id _; do printf "$id spawn unknown : %01000000d\n" $(seq 20); echo $id done; done"#;
+    let (turn, program) = (Turn::take(), [ALLBACK, "worker", "--", "sh", "-c", PROVER]);
+    let up = Up::with_program(&turn, "--banks 1 --replicas 1 --workers 1 --slots 1", &program);
+    let client = up.client();
+    (0..15).for_each(|n| _ = client.submit_json(&format!("job-{n}"), "root", "0").unwrap());
+    eventually("all wait", || total(&client, |bank| bank.tasks_surplus) == 300);
+    eventually("the log and the snapshot are short", || bytes_in(&turn, "bank-0-0") < 150 << 20);
+    let mappings = fs::read_to_string(format!("/proc/{}/maps", up.pids("bank")[0])).unwrap();
+    assert!(bytes_in(&turn, "bank-0-0/volumes") > 100 << 20 && !mappings.contains("/volumes/"));
 }
 
 #[test]
