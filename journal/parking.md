@@ -8,6 +8,9 @@ At its job's home, where it has gone anyway [to be judged](standing.md), in a re
 needs to know that the job parks, and `retry` and the list are one bank's business. Leaving it where it failed would have needed three more messages between banks.
 The price is that all parked tasks count toward the first bank's limit on disk.
 
+A ready queue spills its worse half. But failed tasks are spread over dozens of queues, so those halves were tiny, and the index of each takes memory too.
+1,500 parked tasks held 143 KB of a bank that spills above 20 KB. Queues that are set aside now spill seven eighths, which makes that 81 KB.
+
 ## When only parked tasks are left
 
 Credit cannot tell. A parked member keeps its scope's continuation waiting, at any bank, and that holds credit too. So the client asks each bank twice whether

@@ -40,6 +40,7 @@ fn many_parked_tasks_go_to_disk_and_can_be_retried_or_cancelled_there() {
         let root = submit(&mut world, steps, cancels_after);
         world.run(ms(34_000));
         assert_eq!(world.parked(root), 1500);
+        assert!(world.bank_bytes(0) < 100_000, "{} bytes", world.bank_bytes(0));
         assert!(world.spilled() > 1450, "{} are on disk", world.spilled());
         world.run(ms(5000));
         let report = world.settle();

@@ -48,9 +48,9 @@ impl Rig {
 
     fn spill(&mut self, units: usize) {
         let (job, queue) = (self.job.account(), self.bank.queues.common());
-        self.bank
-            .parts
-            .change_queue(job, queue, |it, members| it.move_to_disk(Budget::new(units), members));
+        self.bank.parts.change_queue(job, queue, |it, members| {
+            it.move_to_disk(Budget::new(units), 2, members)
+        });
     }
 
     fn recall_worn(&mut self) {

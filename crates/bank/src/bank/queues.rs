@@ -323,7 +323,12 @@ impl Queues {
         turn: u64,
     ) {
         if let Some((job, queue)) = self.next_to_spill(parts, cancelled) {
-            parts.change_queue(job, queue, |tasks, members| tasks.move_to_disk(budget, members));
+            // No worker is about to ask for tasks that are set aside. They are spread over dozens of queues, and
+            // half of one at a time would make many small runs, each of which takes memory too.
+            let keep_one_in = if self.set_aside.iter().any(|it| it == queue) { 8 } else { 2 };
+            parts.change_queue(job, queue, |tasks, members| {
+                tasks.move_to_disk(budget, keep_one_in, members)
+            });
         } else if let Some((job, queue)) = parts.spilled_in_turn(turn)
             && !self.is_displaced(queue)
         {

@@ -111,16 +111,21 @@ impl TaskQueue {
         self.pop_from_memory(End::Next, members)
     }
 
-    /// Moves the worst tasks to disk: as many as `budget` lets it, and half at most.
+    /// Moves the worst tasks to disk: as many as `budget` lets it, but one in `keep_one_in` stays.
     ///
     /// Clean-ups stay, since what is on disk is dropped unread if its job is cancelled.
-    pub(super) fn move_to_disk(&mut self, mut budget: Budget, members: &mut MembersOf) {
+    pub(super) fn move_to_disk(
+        &mut self,
+        mut budget: Budget,
+        keep_one_in: usize,
+        members: &mut MembersOf,
+    ) {
         // Little enough that what was read and is not needed yet does not call for the next spill.
         self.refill = budget.left().div_ceil(64);
-        let half = self.holdings.len() / 2;
+        let most = self.holdings.len() - self.holdings.len().div_ceil(keep_one_in);
         let (mut worst, mut cleanups) = (Vec::new(), Vec::new());
         while !budget.is_spent()
-            && worst.len() < half
+            && worst.len() < most
             && let Some(task) = self.pop_from_memory(End::Worst, members)
         {
             if task.is_cleanup() {
