@@ -24,7 +24,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.
-- [Sharing a channel](channels.md): jobs take turns, one that fills an outbox is throttled, and large results go home before their run ends.
+- [Sharing a channel](channels.md): jobs take turns, and large results go home before their run ends.
+- [One window](window.md) for each worker and job holds producers back, in place of six rules.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [One sync for a write](one-sync.md), and the floor under P5.
 - [Results in files](results-in-files.md): quick starts, few mappings, and memory that stays flat.

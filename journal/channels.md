@@ -20,7 +20,7 @@ The order of a wait and its continuation has a test of its own, in `channel.rs`.
 
 ## The throttle
 
-A commit is never refused, so the only way to have less in an outbox is to run fewer of the tasks that fill it. [Past 32 MiB](../crates/bank/src/bank/throttle.rs), a job that has more than an equal
+A commit is never refused, so the only way to have less in an outbox is to run fewer of the tasks that fill it. [Windows](window.md) now do that. At first, past 32 MiB, a job that has more than an equal
 part is throttled. Its workers hand its waiting tasks to the bank, and its new children too, and the bank hands out none.
 
 - **Why not leave them waiting on the workers?** They would count as held, so the bank would give those workers nothing else to do. In the surplus they can also go to disk.

@@ -44,7 +44,7 @@ replicas (single runs of ply 11, on a busy machine).
 
 - **An owner is down.** With seven moves from each position, the search goes on around it, and a share of all spawns piles up in the other banks' outboxes. At first a bank accepted
   none of the job's goals while 16 MiB waited for one of its owners. Now the job is [throttled](channels.md), like any that fills an outbox.
-- **An owner is slow.** The others accept none of the job's goals while it says that it is swamped.
+- **An owner is slow.** At first the others accepted none of the job's goals meanwhile. Now it has the job's [windows](window.md) shut.
 - **Marks outgrow the page cache.** An entry of 32,000 lookups could then wait for seconds. Replicas must agree on what an entry does, so the leader watches its own major page faults
   and puts a lower limit in the log.
 - Goals wait for their lookup by priority and depth. We first used a plain queue, which would have turned the search breadth-first just when lookups are slow.

@@ -37,7 +37,7 @@ So the disks are trusted with 320 KiB, or with the most that a save has shown. A
 The test is `unsaved_tables::a_put_of_more_than_the_disks_…`. It costs each worker the wait for about one save.
 A tester of the fix found that this is 1.5 s while its bank or a needed worker is paused, and as long as a needed disk hangs, since that looks like a slow one.
 
-**What is left** is [a disk that turns slow](../../known/tables/disk_turns_slow.sh) after it was quick: only a put that always waits would help.
+**What is left** is a disk that turns slow after it was quick: only a put that always waits would help.
 
 **Cost.** After a save that was slow for any reason, a worker's next puts may wait for theirs.
 

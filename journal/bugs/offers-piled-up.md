@@ -8,6 +8,6 @@
 
 **Fix.** Offers for which the channel has no room wait beside it, where only the best to each bound is kept. They join the channel when the first bank next takes work from it.
 
-**Test.** `only_the_best_offer_waits_for_a_first_bank_that_is_down`, in the bank.
+**Test.** `only_offers_that_get_better_wait_for_a_home_that_is_down_…`, in the bank, since [windows](../window.md) have replaced this fix.
 
 **Cost.** One more field in snapshots. On a full link, an offer that cannot overtake joins the queue one batch later.

@@ -16,7 +16,7 @@ That job's verdict now comes after 0.5 to 1.1 s. It came within 0.5 s with 3,000
 
 **Not chosen at first:** a window that shrinks. Where slow disks make the round trip long, it would take a link for slow that is not, and drain the queues later than before.
 
-**Tests.** `a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link` in `sim/tests/channels.rs`, and `a_run_whose_results_get_its_job_throttled_…` in `crates/worker/tests/waits.rs`.
+**Tests.** `a_verdict_does_not_wait_for_a_window_of_results_on_a_slow_link` in `sim/tests/channels.rs`, and `a_run_whose_results_get_its_window_shut_…` in `crates/worker/tests/waits.rs`.
 
 **Cost.** A job that suddenly emits much is throttled for a few round trips, until the link has shown what it carries. At any bank but the first, a run that emits over 4 KiB may wait for a commit, and for as long as its job is throttled.
 Where a round trip between banks takes over a second, as on very slow disks, a job's results go at about 256 KiB a trip. Receipts and snapshots have another encoding.
@@ -43,7 +43,7 @@ there and back, "lately" is as much longer, so slow disks do not pass for a slow
 **Cost.** While the first bank is away, jobs that emit stop after 1 MiB at each bank, where it was 8. An idle channel needs four round trips to reach its full window. Snapshots have another encoding.
 
 **What is left.** A link that suddenly slows has a second's worth at its old pace to carry. One of under 0.3 MB/s needs too long for that 1 MiB.
-And a tester of the fix found that runs which have begun [add their results to it](../../known/banks/slow_link_after_an_outage.sh): with four slots and results of 900 KB, nothing ran for 9.5 s at 0.5 MB/s.
+And a tester of the fix found that runs which have begun added their results to it, before there were [windows](../window.md): with four slots and results of 900 KB, nothing ran for 9.5 s at 0.5 MB/s.
 That script used to time all from the heal to the verdict, which P5 does not bound while tasks run. It now takes the longest pause. With its former results of 50 KB, that fell from 10.5 s to 2.5 s.
 
 ## A link that could not be dialed

@@ -25,5 +25,5 @@ that it has just made included. Behind 2 Mbit/s nothing runs for 9 s, where it w
 **Cost.** A wide task makes up to twice as many commits, though `allback bench fanout --tasks 3000000` took 10 to 12 s both before and after, on a busy machine. One with over 512 KiB of children now waits in `spawn` for the bank, and for the save of their tables, as one with over 8 MiB did.
 
 **What is left** is [the child's way to its worker](../../crates/cli/tests/end_to_end/slow_links.rs), here beside the copy for the third replica. A task cannot start before its bytes have come, and no task can wait for that:
-the child is not placed before its parent has ended, and a job's first task has no parent. So a task of 1 MiB needs a link of over 0.2 MB/s. Each run may also still end with under 512 KiB, and a worker may gather 4 MiB of those for one commit. [Sixteen runs with 400 KB each](../../known/banks/runs_that_end_together.sh) left 11 s idle behind 12 Mbit/s.
+the child is not placed before its parent has ended, and a job's first task has no parent. So a task of 1 MiB needs a link of over 0.2 MB/s. Each run could also still end with under 512 KiB: sixteen with 400 KB each left 11 s idle behind 12 Mbit/s, until they shared [a window](../window.md).
 That part could be cured, and is not. The runs would have to share one allowance for the whole bank, and nothing measures that link before they end. So `spawn` would wait for a commit after a few KiB, on every cluster and while its bank is down.

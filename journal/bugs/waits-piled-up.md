@@ -8,6 +8,6 @@
 
 **Fix.** Once such steps take a sixteenth of the limit, the first bank throttles the jobs that have more than an equal part of that, and has the other banks do the same.
 
-**Test.** `a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lifted`, in the bank.
+**Test.** `a_jobs_window_is_shut_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lifted`, in the bank.
 
-**Cost.** One more message between banks, and new fields in snapshots. Such a job, which could not have ended anyway, starts no tasks until that bank is back. Runs that have begun go on, so those alone can still reach the limit.
+**Cost.** One more message between banks, and new fields in snapshots. Such a job, which could not have ended anyway, starts no tasks until that bank is back. Runs that have begun go on, so those alone could still reach the limit, until [windows](../window.md) replaced this fix.

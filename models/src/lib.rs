@@ -9,3 +9,4 @@ pub mod once;
 pub mod restart;
 pub mod shared;
 pub mod unsaved_tables;
+pub mod window;

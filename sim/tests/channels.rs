@@ -186,7 +186,7 @@ fn results_pile_up_in_an_outage_only_as_far_as_a_slow_link_can_make_up_for() {
     expect_prompt_verdicts(&mut world, healed_at, 3);
 }
 
-/// No throttle holds up the first megabytes of tasks.
+/// The goals of one run all set out as it ends.
 #[test]
 fn a_small_job_does_not_wait_for_a_window_of_another_on_a_slow_link() {
     let mut world = slow_world();

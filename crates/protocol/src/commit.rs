@@ -143,6 +143,8 @@ pub struct Part<'a> {
     /// Whether its run sends what it makes ahead. That counts only if the run flushes it or is
     /// [confirmed](Commit::confirmed), and results for the job go on to their home at once.
     pub goes_ahead: bool,
+    /// Whether its run has returned.
+    pub has_ended: bool,
     /// Whether its run has returned, and cancels its scope if it counts.
     pub cancels: bool,
 }

@@ -158,7 +158,7 @@ pub enum FromBank<'a> {
         pace_us: u32,
         /// How many of every hundred slots in the cluster have no task. It is a hint.
         idle_percent: u8,
-        /// How many bytes of its jobs' results the worker may gather, by what their way home has lately carried.
+        /// The size at which the worker's [windows](crate::window) begin.
         room: u32,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
@@ -219,15 +219,12 @@ pub enum FromBank<'a> {
     MoveTo(BankId),
     /// A revoked node may know the worker's secret: let the running tasks finish, leave, and join anew.
     Rejoin,
-    /// Too much of these jobs waits to go to other banks: hand back their tasks instead of starting
-    /// them. They are in order, and each link begins with none.
-    Throttled(Vec<JobId>),
+    /// The jobs whose windows are not as usual. Each link begins with none.
+    Windows(crate::window::WindowNews),
     /// All the credentials that are revoked. It follows each welcome, and again whenever it grows.
     Revoked(Vec<Credential>),
     /// Where the first bank's replicas are. It follows each welcome, and again whenever they move.
     FirstBank(Vec<Address>),
-    /// Which jobs' runs are to keep their results until they end. Each link begins with none.
-    Crowded(Crowding),
     /// The cluster is being stopped, and this link is about to close. That holds until the next welcome.
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
@@ -241,22 +238,6 @@ pub enum FromBank<'a> {
         /// At most so many.
         runs: u32,
     },
-}
-
-/// The jobs of which the first bank has so many results, from runs that have not ended, that it wants no more.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Crowding {
-    /// Those that have too many by themselves.
-    pub jobs: Vec<JobId>,
-    /// Whether all together have.
-    pub is_of_all: bool,
-}
-
-impl Crowding {
-    /// Whether `job` is one of them.
-    pub fn covers(&self, job: JobId) -> bool {
-        self.is_of_all || self.jobs.contains(&job)
-    }
 }
 
 /// Who is calling, and whom they expect.

@@ -119,6 +119,15 @@ pub enum Place {
     Parked,
 }
 
+impl Place {
+    /// Whether the task must go to a certain bank, and may be dropped there as a duplicate.
+    #[doc(hidden)]
+    #[inline]
+    pub fn is_goal(self) -> bool {
+        matches!(self, Place::Once(_) | Place::Wait(..))
+    }
+}
+
 /// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.
 pub const LARGE_TABLE_BYTES: u64 = 3_000_000;
 

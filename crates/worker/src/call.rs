@@ -159,30 +159,9 @@ impl Effects {
     }
 }
 
-/// Whether a run should send its `unsent` bytes of results ahead, when it has `sent` so many already.
-///
-/// What it keeps until it ends is beyond any flow control, and so must be little. But each sending
-/// takes a round trip to the bank. It keeps less if its worker has less `room` for each run, and asks for
-/// that only now and then, when the bytes of its `last` result have taken it over a step.
-#[inline]
-pub fn should_send_ahead(
-    unsent: usize,
-    last: usize,
-    sent: usize,
-    room: impl FnOnce() -> usize,
-) -> bool {
-    const STEP_BYTES: usize = 4 << 10;
-    unsent >= (sent / 4).clamp(64 << 10, 512 << 10)
-        || unsent / STEP_BYTES > unsent.saturating_sub(last) / STEP_BYTES && unsent > room()
-}
-
 /// A run that flushes or sends something ahead keeps its slot for this long. On a busy worker it takes up to a
 /// second to get one back, which a run that sends hundreds of times cannot afford each time.
 pub const IN_SLOT_PATIENCE: Duration = Duration::from_millis(250);
-
-/// A run sends its children ahead once it has so many bytes of them. None can start until most of the
-/// bank's replicas have all, and their links or disks may be slow. More would be staged in any case.
-pub const CHILDREN_AHEAD_BYTES: usize = 512 << 10;
 
 pub(crate) fn ids(handles: &[Handle]) -> TableIds {
     handles.iter().map(Handle::table).collect()

@@ -49,8 +49,8 @@ pub(crate) struct Changes {
     pub loans_given_up: u64,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
-    /// How much of that is results for jobs.
-    pub results_bytes: usize,
+    /// How much of that takes from each job's [window](crate::windows).
+    pub onward: BTreeMap<JobId, usize>,
     /// How many of those that were born are alive, and how many were sent or claimed.
     pub spawns: usize,
     /// Whether it may let a scope end, or cancels something.
@@ -87,7 +87,21 @@ impl Changes {
     pub fn send(&mut self, task: Sent) {
         self.spawns += 1;
         self.bytes += task.bytes();
+        if task.call.place.is_goal() {
+            self.add_onward(task.call.label.job, task.bytes());
+        }
         self.sent.push(task);
+    }
+
+    #[inline]
+    pub fn add_onward(&mut self, job: JobId, bytes: usize) {
+        if bytes > 0 {
+            *self.onward.entry(job).or_default() += bytes;
+        }
+    }
+
+    pub fn onward_of(&self, job: JobId) -> usize {
+        self.onward.get(&job).copied().unwrap_or(0)
     }
 
     pub fn pass_claimed(&mut self, claim: Claim, task: Sent) {
@@ -163,6 +177,7 @@ impl Changes {
         let next = self.report(job).outputs.len();
         let at = *self.offers.entry((job, new.name.clone())).or_insert(next);
         self.bytes += size(&offer);
+        self.add_onward(job, size(&offer));
         let outputs = &mut self.report(job).outputs;
         let loser = match outputs.get(at).and_then(|old| old.bound.as_ref()) {
             // Home must see both of two that contradict each other.
@@ -173,10 +188,13 @@ impl Changes {
             _ => return outputs.push(offer),
         };
         self.bytes -= size(&loser);
+        self.onward.entry(job).and_modify(|bytes| *bytes -= size(&loser));
     }
 
+    /// Adds a report for `job`, or for one of its scopes.
     pub fn add_report(
         &mut self,
+        job: JobId,
         Report { account, marks, tally, counters, mut outputs, cancels }: Report,
     ) {
         if tally == Tally::default()
@@ -189,7 +207,9 @@ impl Changes {
         self.count(account, marks, tally, &counters);
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
-        self.bytes += sizes.sum::<usize>();
+        let bytes = sizes.sum();
+        self.bytes += bytes;
+        self.add_onward(job, bytes);
         self.is_heeded |= cancels.is_some();
         let report = self.report(account);
         report.cancels =
@@ -198,13 +218,12 @@ impl Changes {
     }
 
     /// Takes over what a speculation has done. Its live tasks are the caller's to move.
-    pub fn absorb(&mut self, mut speculation: Changes) {
+    pub fn absorb(&mut self, job: JobId, mut speculation: Changes) {
         let reports = speculation.take_reports();
-        let Changes { sent, claimed, erred, held_back, results_bytes, .. } = speculation;
-        self.results_bytes += results_bytes;
+        let Changes { sent, claimed, erred, held_back, .. } = speculation;
         sent.into_iter().for_each(|task| self.send(task));
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
-        reports.into_iter().for_each(|report| self.add_report(report));
+        reports.into_iter().for_each(|report| self.add_report(job, report));
         erred.into_iter().for_each(|(at, blame, error)| self.add_error(at, blame, error));
         self.hold_back(held_back);
     }

@@ -7,8 +7,9 @@ use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
 use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
+use allback_protocol::window::WindowNews;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId, codec};
-use allback_worker::{Emitted, Event, Outcome, Run, WaitsFor, Worker, WorkerConfig};
+use allback_worker::{Emitted, Event, Made, Outcome, Run, WaitsFor, Worker, WorkerConfig};
 
 /// A worker with one slot, whose bank does no more than to renew its lease.
 struct Story {
@@ -104,16 +105,16 @@ impl Story {
 }
 
 #[test]
-fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_job_is_throttled() {
+fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_window_is_shut() {
     let mut story = Story::new();
     let run = story.start(false, 0);
-    let result = Emitted { tables: Default::default(), payload: vec![0; 100], bound: None };
+    let result = Emitted { tables: Default::default(), payload: vec![0; 600_000], bound: None };
     // No receipt comes for the first commit, so the result stays here.
     assert!(!story.is_unseated_within(1, &run));
     let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result], story.now);
     let _seat = story.worker.leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
     assert!(!story.is_unseated_within(10, &run));
-    story.tell(&FromBank::Throttled(vec![job()]));
+    story.tell(&FromBank::Windows(WindowNews { shut: vec![job()], full: Vec::new() }));
     assert!(story.is_unseated_within(4, &run));
     let mut events = std::iter::from_fn(|| story.worker.poll_event());
     assert!(events.any(|it| matches!(it, Event::Answered(of, Outcome::Cancelled) if of == ticket)));
@@ -187,7 +188,7 @@ fn one_run_outlasts_a_very_slow_wait_however_many_jobs_want_its_favour() {
 }
 
 #[test]
-fn a_run_whose_results_get_its_job_throttled_waits_on_but_is_not_unseated() {
+fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
     for is_seated in [false, true] {
         let mut story = Story::new();
         let run = story.start(false, 0);
@@ -200,13 +201,13 @@ fn a_run_whose_results_get_its_job_throttled_waits_on_but_is_not_unseated() {
             events.any(|it| matches!(it, Event::Answered(of, Outcome::Ok) if of == ticket))
         };
         assert!(!story.is_unseated_within(1, &run));
-        story.tell(&FromBank::Throttled(vec![job()]));
+        story.tell(&FromBank::Windows(WindowNews { shut: vec![job()], full: Vec::new() }));
         let (position, pace_us, idle_percent, room, replies) = Default::default();
         story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle_percent, room, replies });
         assert!(!goes_on(&mut story));
         assert!(!story.is_unseated_within(4, &run));
         assert_eq!(goes_on(&mut story), is_seated);
-        story.tell(&FromBank::Throttled(Vec::new()));
+        story.tell(&FromBank::Windows(WindowNews::default()));
         assert_eq!(goes_on(&mut story), !is_seated);
     }
 }
@@ -228,4 +229,35 @@ fn a_run_in_a_process_is_handed_back_rather_than_go_on_without_a_slot() {
     }
     assert!(story.worker.return_to_slot(leave, &run, story.now).is_ok());
     assert!(story.worker.is_abandoned(&run));
+}
+
+fn result(bytes: usize) -> Emitted {
+    Emitted { tables: Default::default(), payload: vec![0; bytes], bound: None }
+}
+
+#[test]
+fn runs_keep_one_window_between_them_and_nobody_waits_for_that() {
+    for made in [Made::Children, Made::Goals, Made::Results] {
+        let mut story = Story::new();
+        let first = story.wait_again_in(0);
+        assert!(story.worker.may_keep(&first, made, 500_000));
+        let second = story.start(false, 0);
+        assert!(!story.worker.may_keep(&second, made, 100_000));
+        story.worker.finish(first, &mut Default::default(), story.now);
+        assert!(story.worker.may_keep(&second, made, 100_000));
+    }
+}
+
+#[test]
+fn results_that_have_not_set_out_go_back_to_their_run_when_their_home_becomes_full() {
+    let mut story = Story::new();
+    let run = story.start(false, 0);
+    let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result(600_000)], story.now);
+    story.tell(&FromBank::Windows(WindowNews { shut: Vec::new(), full: vec![job()] }));
+    assert!(!story.is_unseated_within(1, &run));
+    let answer = std::iter::from_fn(|| story.worker.poll_event()).last();
+    assert!(
+        matches!(answer, Some(Event::Answered(of, Outcome::Unwanted(all))) if (of, all.len()) == (ticket, 1))
+    );
+    assert!(story.worker.may_keep(&run, Made::Results, 100 << 20));
 }

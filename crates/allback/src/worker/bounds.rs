@@ -82,6 +82,7 @@ impl Context {
         let bound = Some(Box::new(Bound { name: name.into(), sense, score }));
         let mut offer = Emitted { bound, ..payload::encode_result(result)? };
         self.watch(self.identity.check(&offer.tables))?;
+        let may_have_to_wait = self.spending.offer(&offer);
         while let Err(refused) = self.with_own_run(|worker, run, now| worker.offer(run, offer, now))
         {
             offer = refused;
@@ -90,6 +91,6 @@ impl Context {
             }
             self.off_the_clock(|_| std::thread::sleep(RETRY));
         }
-        Ok(())
+        if may_have_to_wait { super::window::wait_after_offers(self) } else { Ok(()) }
     }
 }

@@ -33,6 +33,7 @@ mod stack;
 mod stubs;
 mod tags;
 mod time_limit;
+mod window;
 
 use std::convert::Infallible;
 use std::process::{Command, ExitCode};

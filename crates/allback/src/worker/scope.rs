@@ -85,10 +85,7 @@ impl Context {
         filled.unwrap_or_else(|panic| resume_unwind(panic))?;
         ended?;
         // The members that have stayed here must not set out only when the run has ended.
-        if self.spending.has_children_to_send(0) {
-            self.send_children()?;
-        }
-        Ok(())
+        Ok(self.fit_children()?)
     }
 
     /// Has all members go ahead as they are spawned, for a caller that relays them from another process. That
@@ -134,7 +131,7 @@ impl Context {
             let run = burst.single_out(worker, now);
             worker.end_scope(run, rest, end, now)
         });
-        self.await_bank(answer)
+        self.await_bank(answer).map(drop)
     }
 
     /// Drops the rest of the scope that this task is in, and of every scope nested in that.

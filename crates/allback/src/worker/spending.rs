@@ -3,7 +3,7 @@
 use allback_protocol::limits::{
     Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
 };
-use allback_worker::{CHILDREN_AHEAD_BYTES, Emitted, should_send_ahead};
+use allback_worker::{Emitted, Made, WINDOW_STEP_BYTES};
 
 use crate::Error;
 
@@ -20,18 +20,23 @@ pub(super) struct Spending {
     sent_children_bytes: u32,
     /// How many children that is.
     pub sent_children: u32,
+    /// The size of its children when it last asked whether it may keep them.
+    asked_children_bytes: u32,
+    /// Whether any child that it has not sent is a unique task or a wait.
+    pub has_goals: bool,
     /// How many scopes it is filling.
     pub open_scopes: u16,
     /// Whether their members go ahead however many they are.
     pub fills_every_scope: bool,
     /// Whether it has a time limit.
     pub has_limit: bool,
-    /// Whether it has found no room for results ahead. It then sends no more, since all that it has
-    /// gathered would go at once when there is a little.
-    pub keeps_results: bool,
+    /// Whether its effects so far are void. Any that went ahead would count again if more followed them.
+    pub is_void: bool,
     results_bytes: u32,
-    /// How many of those it has sent ahead.
-    sent_bytes: u32,
+    /// How many of those it has not sent ahead.
+    unsent_results_bytes: u32,
+    /// The size of its offers, which may wrap.
+    offers_bytes: u32,
     flushes: u32,
     tables: u32,
     /// When it first waited for a put, in nanoseconds since 1970, or else zero.
@@ -39,32 +44,39 @@ pub(super) struct Spending {
 }
 
 impl Spending {
-    pub fn emit(&mut self, result: &Emitted) -> Result<(), Error> {
-        let bytes =
-            self.results_bytes as usize + result_bytes(&result.payload, result.tables.len());
+    /// Counts a result. If it is time to ask whether the run may keep its results, gives their size.
+    pub fn emit(&mut self, result: &Emitted) -> Result<Option<usize>, Error> {
+        let bytes = self.results_bytes as usize + size(result);
         if bytes > MAX_JOB_RESULTS_BYTES {
             return Err(Error::OverLimit(Limit::JobResults));
         }
         self.results_bytes = bytes as u32;
-        Ok(())
+        let is_time = passes_step(&mut self.unsent_results_bytes, size(result)) && !self.is_void;
+        Ok(is_time.then_some(self.unsent_results_bytes as usize))
     }
 
-    /// Whether it is time to send results ahead. If so, they count as sent.
-    pub fn take_results_to_send(&mut self, last: usize, room: impl FnOnce() -> usize) -> bool {
-        let unsent = self.results_bytes.saturating_sub(self.sent_bytes);
-        let is_time = !self.keeps_results
-            && should_send_ahead(unsent as usize, last, self.sent_bytes as usize, room);
-        if is_time {
-            self.sent_bytes = self.results_bytes;
-        }
-        is_time
+    /// It has sent ahead all results but these.
+    pub fn keep_results(&mut self, results: &[Emitted]) {
+        self.unsent_results_bytes = results.iter().map(size).sum::<usize>() as u32;
     }
 
-    /// Whether it is time to send children ahead, once it has so many bytes `more`.
-    pub fn has_children_to_send(&self, more: usize) -> bool {
-        let is_void = self.sent_bytes == u32::MAX;
-        self.children_bytes + more >= self.sent_children_bytes as usize + CHILDREN_AHEAD_BYTES
-            && !is_void
+    /// Counts an offer, and says whether it is time to look at the job's window.
+    pub fn offer(&mut self, offer: &Emitted) -> bool {
+        passes_step(&mut self.offers_bytes, size(offer))
+    }
+
+    /// Whether it is time to ask whether the run may keep its children.
+    #[inline]
+    pub fn must_ask_for_children(&self) -> bool {
+        self.children_bytes >= self.asked_children_bytes as usize + WINDOW_STEP_BYTES
+            && !self.is_void
+    }
+
+    /// Gives the children that it has not sent, and their size, in order to ask that.
+    pub fn ask_for_children(&mut self) -> (Made, usize) {
+        self.asked_children_bytes = self.children_bytes as u32;
+        let made = if self.has_goals { Made::Goals } else { Made::Children };
+        (made, self.children_bytes - self.sent_children_bytes as usize)
     }
 
     /// Whether its children wait for the end of its outermost scope instead.
@@ -77,18 +89,15 @@ impl Spending {
     pub fn note_children_sent(&mut self, children: usize) {
         self.sent_children_bytes = self.children_bytes as u32;
         self.sent_children += children as u32;
+        (self.asked_children_bytes, self.has_goals) = (self.sent_children_bytes, false);
     }
 
     /// Only its first so many `children` are left, which have so many `bytes`.
     pub fn keep_children(&mut self, children: usize, bytes: usize) {
         self.children_bytes = bytes;
         self.sent_children_bytes = self.sent_children_bytes.min(bytes as u32);
+        self.asked_children_bytes = self.asked_children_bytes.min(bytes as u32);
         self.sent_children = self.sent_children.min(children as u32);
-    }
-
-    /// The effects so far are void. Any that went ahead would count again if more followed them.
-    pub fn send_no_more(&mut self) {
-        self.sent_bytes = u32::MAX;
     }
 
     pub fn flush(&mut self) -> Result<(), Error> {
@@ -114,4 +123,14 @@ impl Spending {
     pub fn has_hoarded(&self) -> bool {
         self.tables as usize >= MAX_KEPT_TABLES / 2
     }
+}
+
+fn size(result: &Emitted) -> usize {
+    result_bytes(&result.payload, result.tables.len())
+}
+
+/// Adds `more` to `bytes`, and says whether that has taken it over a step.
+fn passes_step(bytes: &mut u32, more: usize) -> bool {
+    let before = std::mem::replace(bytes, bytes.wrapping_add(more as u32));
+    before as usize % WINDOW_STEP_BYTES + more >= WINDOW_STEP_BYTES
 }

@@ -70,7 +70,7 @@ impl Context {
         };
         self.youngest.clear();
         self.effects.clear();
-        self.spending.send_no_more();
+        self.spending.is_void = true;
         self.tags.forget();
         self.repeats = Default::default();
         self.effects.children.push(instead);

@@ -118,9 +118,9 @@ impl Bank {
             ("lemmas", self.lemmas.remembered()),
             ("contents of tables", self.contents.iter().len()),
             ("remote calls", identities().map(|identity| identity.remote_calls.len()).sum()),
-            ("crowded jobs", usize::from(self.early_results.crowding != Default::default())),
             ("jobs with parked tasks", self.queues.set_aside.parked().count()),
-            ("throttled jobs", self.throttle.jobs().len()),
+            ("early payloads", self.early_payloads.remembered()),
+            ("windows", self.windows.remembered()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
     }
@@ -233,9 +233,6 @@ impl Bank {
             all(&mut contents.shares(), Spot::Table(id), contents.since);
         }
 
-        for share in self.waiting_offers.shares() {
-            visit(share.credit(), Spot::InTransit(BankId::FIRST), unknown);
-        }
         self.sums.credit().for_each(|(bank, sum)| visit(sum, Spot::InTransit(bank), unknown));
         self.bundles().flat_map(Bundle::credit).for_each(|sum| visit(sum, Spot::Spilled, unknown));
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));

@@ -1,7 +1,7 @@
 //! Whose work is in a channel's window.
 //!
-//! The [throttle](super::throttle) must know not only what waits for room
-//! there, but also what a verdict would wait for inside it.
+//! A channel's [pile](super::windows) is not only what waits for room there, but also what a verdict would wait
+//! for inside it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,7 +13,6 @@ pub(super) struct Backlog {
     by_job: BTreeMap<JobId, usize>,
     /// The same bytes, each with the number of its batch, in order.
     parts: VecDeque<(u64, JobId, usize)>,
-    bytes: usize,
 }
 
 impl Backlog {
@@ -24,7 +23,6 @@ impl Backlog {
             None => self.parts.push_back((seq, job, bytes)),
         }
         *self.by_job.entry(job).or_default() += bytes;
-        self.bytes += bytes;
     }
 
     /// Forgets what is in the first so many `batches`.
@@ -32,12 +30,7 @@ impl Backlog {
         while let Some((_, job, bytes)) = self.parts.pop_front_if(|part| part.0 <= batches) {
             let left = self.by_job.remove(&job).expect("it has this part") - bytes;
             self.by_job.extend((left > 0).then_some((job, left)));
-            self.bytes -= bytes;
         }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
     }
 
     pub fn by_job(&self) -> &BTreeMap<JobId, usize> {

@@ -10,13 +10,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use allback_credit::{Balance, Credit, Recount, Return, Share};
+use allback_credit::{Balance, Credit, Ledger, Recount, Return, Share};
+use allback_protocol::bound::Bound;
 use allback_protocol::encoded::Encoded;
 use allback_protocol::goal::GoalKey;
-use allback_protocol::limits::MAX_BATCH_BYTES;
-use allback_protocol::message::{Crowding, Lane, PerLane, Prefix};
+use allback_protocol::limits::{MAX_BATCH_BYTES, MAX_BOUNDS};
+use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::standing::Sort;
 use allback_protocol::task::Place;
+use allback_protocol::window::WindowNews;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
 use allback_sched::retry::Site;
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,8 @@ use super::backlog::Backlog;
 use super::cancelled::Cancelled;
 use super::deferred::{Budget, DeferredWork};
 use super::directory::Directory;
+use super::early_payloads::PayloadMessage;
+use super::early_results::RunId;
 use super::job_queues::JobQueues;
 use super::pace::Pace;
 use super::remote_call::RemoteCall;
@@ -51,8 +55,6 @@ pub(super) enum Item {
     Goal(GoalKey, Task),
     /// From the first bank: the banks among which the job's keys are divided.
     Owners(JobId, Vec<BankId>),
-    /// Whether the sender has so many of the job's goals to look up that others should wait.
-    Swamped(JobId, bool),
     /// From the first bank: a job that had goals is over.
     ForgetGoals(JobId),
     TaskReport(Box<TaskReport>),
@@ -66,14 +68,16 @@ pub(super) enum Item {
     /// After a write-off: a share for the receiver to [hold back](super::epochs).
     HeldBack(Share),
     RemovalMessage(Box<RemovalMessage>),
-    /// From the first bank: the jobs for whose [early results](super::early_results) it has no room.
-    Crowded(Crowding),
+    /// What the bytes that have arrived at the sender mean for their jobs' [windows](super::windows).
+    Windows(WindowNews),
     /// [Pause](super::pauses) the job, so that a cancellation can catch up.
     Pause(JobId),
     /// The sender still drops scopes of the job, which is paused there. This begins no pause.
     Dropping(JobId),
     /// A task that had failed on this worker has succeeded on one of the sender's, where so many in 256 fail.
     SuccessElsewhere(Site, Sort, u16),
+    /// About the [payloads](super::early_payloads) that a run of this job has sent ahead.
+    Payload(JobId, RunId, PayloadMessage),
 }
 
 impl Item {
@@ -83,8 +87,27 @@ impl Item {
             Item::Task(_, task) | Item::Goal(_, task) => Some(task.job()),
             Item::TaskReport(report) => report.job,
             Item::Shared(message) => message.job(),
+            Item::Payload(job, ..) => Some(*job),
             _ => None,
         }
+    }
+
+    /// Its task, if it is a unique task or a wait.
+    pub fn goal_mut(&mut self) -> Option<&mut Task> {
+        match self {
+            Item::Goal(_, task) => Some(task),
+            Item::Shared(message) => match &mut **message {
+                GraphMessage::ForScope(Step::Wait { task, .. })
+                | GraphMessage::ForGraph(Step::Wait { task, .. }) => Some(task),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Whether it is work that no other bank could take, and that may start no task where it arrives.
+    fn is_backlog(&self) -> bool {
+        !matches!(self, Item::Task(..))
     }
 
     /// The scope whose cancellation makes it needless.
@@ -104,12 +127,14 @@ impl Item {
                 remote_call.shares().into_iter().map(Share::credit).collect()
             }
             Item::Shared(message) => message.shares().map(Share::credit).collect(),
+            Item::Payload(.., PayloadMessage::Lean(_, item)) => item.credit_held(),
+            Item::Payload(..) => Vec::new(),
             Item::Return(sum) => vec![sum.credit()],
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
-            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
+            Item::Owners(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
-            Item::Cancel(_) | Item::Forget(_) | Item::Crowded(_) => Vec::new(),
+            Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }
 
@@ -162,6 +187,12 @@ pub(crate) struct Channel {
     owed: u32,
     /// The size of the results that were sent to each of its accounts since it last took any work.
     results: BTreeMap<AccountId, usize>,
+    /// The best offer to each bound that was queued in that time.
+    #[serde(default)]
+    offers: BTreeMap<JobId, Vec<Bound>>,
+    /// The size of the offers that have overtaken work since it last took any credit.
+    #[serde(default)]
+    overtaking_bytes: usize,
     pace: Pace,
 }
 
@@ -176,8 +207,7 @@ pub(crate) struct Outbox {
     unsealed: Encoded<Item>,
     /// What has no room in the window yet. Credit never waits here.
     queued: JobQueues<Item>,
-    /// The results in the window, and whatever else there came after more than the largest window. Other work does not count:
-    /// to hand a few megabytes of tasks to an idle bank must not stop their job here.
+    /// The work in the window that is not tasks.
     backlog: Backlog,
 }
 
@@ -342,6 +372,7 @@ impl Channels {
             self.parked.iter_mut().filter(|(bank, _)| directory.successor(**bank) == BankId::FIRST);
         let outboxes = due.flat_map(|(_, channel)| {
             channel.results.clear();
+            channel.offers.clear();
             channel.outboxes.iter_mut().zip(Lane::ALL)
         });
         let window_bytes = self.window_bytes;
@@ -481,18 +512,28 @@ impl Sender<'_> {
         &mut self.channel.owed
     }
 
-    /// How many bytes of work may overtake the rest, in the lane for credit. They hold up all credit
-    /// behind them, so it is little, and none unless there is much work to overtake.
-    pub fn room_to_overtake(&self) -> usize {
-        let credit = &self.channel.outboxes[Lane::Credit as usize];
+    /// Sends some of a report's offers in the lane for credit, if there is much work to overtake, and says whether it has.
+    /// They hold up credit, and take the link from other jobs. So it is one turn's worth in a round trip.
+    pub fn let_offers_overtake(&mut self, report: &mut TaskReport, ledger: &mut Ledger) -> bool {
         let room =
-            (self.window_bytes / 2).saturating_sub(credit.sealed_bytes + credit.unsealed.len());
-        if self.channel.is_busy() { room } else { 0 }
+            (self.window_bytes / TURNS_PER_WINDOW).saturating_sub(self.channel.overtaking_bytes);
+        let room = if self.channel.is_busy() { room } else { 0 };
+        let Some(offers) = report.split_offers(room, ledger) else { return false };
+        self.channel.overtaking_bytes += offers.results_bytes();
+        self.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
+        true
     }
 
-    /// Whether work waits for room in the window.
-    pub fn has_queued(&self) -> bool {
-        self.channel.has_queued()
+    /// Notes an offer of `job`, and says whether it is better than those that are already waiting for the bank.
+    pub fn is_news(&mut self, job: JobId, new: &Bound) -> bool {
+        let sent = self.channel.offers.entry(job).or_default();
+        // Home must see both of two that contradict each other.
+        match sent.iter().position(|old| old.name == new.name && old.sense == new.sense) {
+            Some(at) if !sent[at].is_changed_by(new.sense, new.score) => return false,
+            Some(at) => sent[at].score = new.score,
+            None => sent.extend((sent.len() < MAX_BOUNDS).then(|| new.clone())),
+        }
+        true
     }
 
     /// Notes results for `account`, and says how much of them has piled up.
@@ -529,8 +570,12 @@ impl Channel {
 
     fn trim(&mut self, batches: PerLane<u64>, largest_window: usize, now_ms: u64) {
         let mut trimmed_bytes = 0;
+        if batches[Lane::Credit as usize] > self.outboxes[Lane::Credit as usize].trimmed.batches {
+            self.overtaking_bytes = 0;
+        }
         if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
             self.results.clear();
+            self.offers.clear();
         }
         for (outbox, replicated) in self.outboxes.iter_mut().zip(batches) {
             let is_replicated = |(prefix, _): &mut (Prefix, _)| prefix.batches <= replicated;
@@ -565,16 +610,11 @@ impl Outbox {
         Some((*prefix, items))
     }
 
-    /// The size of what the throttle answers for.
-    pub(super) fn backlog_bytes(&self) -> usize {
-        self.backlog.bytes() + self.queued.backlog_bytes()
-    }
-
-    /// The same for each job that has any.
-    pub(super) fn backlog_by_job(&self) -> BTreeMap<JobId, usize> {
+    /// What each job has on its way, if anything. So many bytes of its tasks are `free`.
+    pub(super) fn pile(&self, free: usize) -> BTreeMap<JobId, usize> {
         let mut by_job = self.backlog.by_job().clone();
-        for (job, bytes) in self.queued.backlog_by_job() {
-            *by_job.entry(job).or_default() += bytes;
+        for (job, backlog, tasks) in self.queued.sizes().filter(|it| it.1 > 0 || it.2 > free) {
+            *by_job.entry(job).or_default() += backlog + tasks.saturating_sub(free);
         }
         by_job
     }
@@ -592,15 +632,13 @@ impl Outbox {
         if self.queued.is_empty() && self.has_room(window_bytes) {
             let before = self.unsealed.len();
             codec::append(&mut self.unsealed, item);
-            if let (Item::TaskReport(_), Some(job)) = (item, item.job()) {
+            if let Some(job) = item.job().filter(|_| item.is_backlog()) {
                 self.backlog.add(self.sealed() + 1, job, self.unsealed.len() - before);
             }
             self.seal_if_full(window_bytes);
         } else {
-            let ahead = self.sealed_bytes + self.unsealed.len() + self.queued.bytes();
-            let is_backlog = matches!(item, Item::TaskReport(_)) || ahead >= largest_window;
             let turn_bytes = largest_window / TURNS_PER_WINDOW;
-            self.queued.push(item.job(), item.scope(), item, is_backlog, turn_bytes);
+            self.queued.push(item.job(), item.scope(), item, item.is_backlog(), turn_bytes);
         }
     }
 

@@ -21,7 +21,7 @@ use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::{Ending, TaskReport};
 use super::vetting::{Breach, read_commit, spawns, vet};
-use super::{Bank, Effect, marks};
+use super::{Bank, Effect, early_payloads, marks};
 
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
@@ -45,6 +45,7 @@ impl Bank {
                 effects.extend(
                     commit.saved.drain(..).map(|copies| self.change_catalog(Change::Saved(copies))),
                 );
+                early_payloads::send(self, worker, &commit.staged);
                 self.apply_commit(worker, role, commit, lenders);
             }
             Err(breach) => self.refuse(worker, breach),
@@ -221,7 +222,7 @@ fn stage(
     pool: &mut Pool,
     ledger: &mut Ledger,
 ) -> Option<TaskReport> {
-    let Part { parent, account, children, outputs, goes_ahead, cancels } = part;
+    let Part { parent, account, children, outputs, goes_ahead, has_ended, cancels } = part;
     let task = identity.tasks.get_mut(&parent).expect("vetting has found it");
     let (job, run) = (task.job(), (born, parent));
     let staged = identity.staged.entry(parent).or_default();
@@ -243,7 +244,8 @@ fn stage(
     }
     let end = staged.end.get_or_insert_with(|| TaskReport::empty(ledger.split(&mut task.job)));
     end.early = Some(Early::End { run, counts: false });
-    Some(TaskReport { early: Some(Early::Results(run)), ..results? })
+    let early = if has_ended { Early::Last(run) } else { Early::Results(run) };
+    Some(TaskReport { early: Some(early), ..results? })
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.

@@ -17,7 +17,7 @@ use super::child_batch::ChildBatch;
 use super::task_report::TaskReport;
 
 /// Copying this many bytes takes about as long as dealing with one task.
-const BYTES_PER_UNIT: usize = 128;
+pub(super) const BYTES_PER_UNIT: usize = 128;
 const SHARES_PER_ITEM: usize = 1024;
 /// What it takes to throw away a batch of children without reading it.
 pub(super) const UNREAD_UNITS: usize = 256;
@@ -166,7 +166,7 @@ impl Bank {
             !self.unplaced.is_empty(),
             !self.deferred.items.is_empty(),
             !self.deferred.closing.is_empty() || !self.deferred.closing_later.is_empty(),
-            self.goals.due(self.id, &self.cancelled).next().is_some(),
+            self.goals.due().next().is_some(),
             self.shared.has_work(),
             self.queues.has_displaced(),
             self.channels.has_parked(&self.directory),

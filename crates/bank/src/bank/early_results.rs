@@ -8,26 +8,26 @@
 //! one holds a share too, so a job cannot be done if it is lost with its bank.
 //!
 //! Runs that will never count may fill the room here. Others cannot wait for that, since those may be waiting
-//! for them. So at half of the room the workers are told, and a run keeps the rest of its results until it ends.
-//! The other half takes what is under way, and the last results of the runs that count.
+//! for them. So the home says that it is **full**, and runs keep their results. It still takes what is under way, which
+//! the [windows](super::windows) bound. Only the results of runs that have ended can fail a job.
 
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{JOB_ALLOWANCE_BYTES, Limit};
-use allback_protocol::message::Crowding;
 use allback_protocol::{BankId, JobId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::deferred::Deferred;
+use super::sizes::SizesByJob;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
-/// What waits here for one job may be this many times its limit on results. More than once, since
-/// runs that will not count may not have been heard of yet, and those must not fail the job.
-const LIMITS_PER_JOB: usize = 4;
-/// The same for all jobs together, and the limit on those.
-const LIMITS_FOR_ALL: usize = 2;
+/// A home is full for a job that has this many times its limit on results here.
+const FULL_LIMITS: usize = 2;
+/// The runs that have ended may have this many times as much here as makes it full. More than once, since
+/// the home may not have heard yet that some were lost with their workers.
+const SLACK: usize = 2;
 
 /// Names a run. A task that runs again has a new id, even on the same worker.
 pub(super) type RunId = (WorkerId, TaskId);
@@ -39,66 +39,68 @@ pub(crate) enum Early {
     Results(RunId),
     /// It comes after the last.
     End { run: RunId, counts: bool },
+    /// It has some of those that the run kept until it ended.
+    Last(RunId),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EarlyResults {
     by_run: BTreeMap<RunId, OfRun>,
-    /// As the first bank has last announced it.
-    pub crowding: Crowding,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct OfRun {
     reports: Vec<TaskReport>,
     bytes: usize,
+    #[serde(default)]
+    has_ended: bool,
 }
 
 impl EarlyResults {
-    /// Keeps a report of `run`. Beyond a limit it keeps no results, and fails the job if the run counts.
-    ///
-    /// What fills a limit may be of other runs, which will never count. So a run may always have an equal
-    /// part of what could count. Those parts shrink as runs come, so together they stay small.
-    pub(super) fn add(
+    /// Keeps a report of `run`.
+    pub(super) fn add(&mut self, run: RunId, report: TaskReport) {
+        let of_run = self.by_run.entry(run).or_default();
+        of_run.bytes += report.results_bytes();
+        of_run.reports.push(report);
+    }
+
+    /// The same once the run has ended. If such runs have far more here than can be filed, the report keeps no results,
+    /// and fails the job if the run counts. Each may always have an equal part of what can.
+    pub(super) fn add_last(
         &mut self,
         run: RunId,
         mut report: TaskReport,
         rules: &Rules,
         ledger: &mut Ledger,
     ) {
-        let runs_of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
-        let of_job: usize = runs_of_job.clone().map(|it| it.bytes).sum();
         let own = self.by_run.get(&run).map_or(0, |it| it.bytes) + report.results_bytes();
-        if of_job > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB)
-            && own > rules.job_results_bytes / runs_of_job.count()
-        {
+        let is_over = |is_rival: &dyn Fn(&OfRun) -> bool, limit: usize, times| {
+            let rivals = self.by_run.values().filter(|it| it.has_ended && is_rival(it));
+            let (runs, bytes) =
+                rivals.fold((0, 0), |(runs, bytes), it| (runs + 1, bytes + it.bytes));
+            bytes > limit.saturating_mul(times) && own > limit / runs
+        };
+        let is_of_job = |it: &OfRun| it.reports[0].job == report.job;
+        if is_over(&is_of_job, rules.job_results_bytes, FULL_LIMITS * SLACK) {
             report.overflow(ledger);
-        } else if of_job + report.results_bytes() > JOB_ALLOWANCE_BYTES
-            && self.bytes() > rules.jobs_bytes.saturating_mul(LIMITS_FOR_ALL)
-            && own > rules.jobs_bytes / self.by_run.len()
-        {
+        } else if own > JOB_ALLOWANCE_BYTES && is_over(&|_| true, rules.jobs_bytes, SLACK) {
             report.overflow(ledger);
             let error = format!("the job went {}", Limit::AllJobs);
             report.failure = Some(Failure { errors: 0, error });
         }
-        let of_run = self.by_run.entry(run).or_default();
-        of_run.bytes += report.results_bytes();
-        of_run.reports.push(report);
+        self.add(run, report);
+        self.by_run.entry(run).and_modify(|it| it.has_ended = true);
     }
 
-    /// Works out the crowding anew, and gives it if it has changed.
-    pub fn review(&mut self, rules: &Rules) -> Option<Crowding> {
-        let mut by_job = BTreeMap::<Option<JobId>, usize>::new();
-        self.by_run
-            .values()
-            .for_each(|it| *by_job.entry(it.reports[0].job).or_default() += it.bytes);
-        by_job
-            .retain(|_, bytes| *bytes > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB / 2));
-        let crowding = Crowding {
-            jobs: by_job.into_keys().flatten().collect(),
-            is_of_all: self.bytes() > rules.jobs_bytes.saturating_mul(LIMITS_FOR_ALL / 2),
+    /// The jobs for which this home is full, in order.
+    pub(super) fn full_jobs(&self, rules: &Rules) -> Vec<JobId> {
+        let mut sizes = SizesByJob::default();
+        self.by_run.values().for_each(|it| sizes.add((it.reports[0].share.account(), it.bytes)));
+        let most = match sizes.total() > rules.jobs_bytes {
+            true => JOB_ALLOWANCE_BYTES,
+            false => rules.job_results_bytes.saturating_mul(FULL_LIMITS),
         };
-        (std::mem::replace(&mut self.crowding, crowding.clone()) != crowding).then_some(crowding)
+        sizes.iter().filter(|&(_, bytes)| bytes > most).map(|(job, _)| job).collect()
     }
 
     /// Gives the items that file the results of `run` in order, or undo them.

@@ -41,10 +41,8 @@ impl Bank {
             for (&job, owners) in self.goals.owners().iter().filter(|_| self.id == BankId::FIRST) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
             }
-            self.tell_throttled(bank);
-            let crowding = self.early_results.crowding.clone();
-            if self.id == BankId::FIRST && crowding != Default::default() {
-                self.channels.with(bank).push(Lane::Credit, &Item::Crowded(crowding));
+            if let Some(news) = self.windows.said_by(self.id) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Windows(news.clone()));
             }
         }
     }
@@ -91,10 +89,12 @@ impl Bank {
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
+            Item::Payload(_, run, message) => {
+                super::early_payloads::receive(self, from, run, message)
+            }
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
-            Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
-            Item::Crowded(crowding) => self.early_results.crowding = crowding,
+            Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),

@@ -2,7 +2,7 @@
 
 use allback_protocol::BankId;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
-use allback_protocol::message::{Lane, PerLane};
+use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 
 use super::Bank;
@@ -28,16 +28,15 @@ impl Bank {
         }
         let mut channel = self.channels.with(account.home());
         // A job may have a second's worth of work waiting here, and its offers are promised in less.
-        if let Some(offers) = report.split_offers(channel.room_to_overtake(), &mut self.ledger) {
-            channel.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
-            self.is_credit_urgent = true;
-        }
-        if account.home() == BankId::FIRST && channel.has_queued() {
-            self.waiting_offers.take_from(&mut report, &mut self.ledger);
-        }
-        let bytes = report.results_bytes();
-        // While home is down nobody stops the job, and its results would fill this bank's memory.
-        if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
+        self.is_credit_urgent |= channel.let_offers_overtake(&mut report, &mut self.ledger);
+        // While home is down no bound moves, so every task may offer. That alone must not shut the job's window.
+        report.retain_offers(|bound| channel.is_news(account, bound), &mut self.ledger);
+        let (bytes, has_results) =
+            (report.results_bytes(), report.outputs.iter().any(|it| it.bound.is_none()));
+        // While home is down nobody fails the job, and its results would fill this bank's memory.
+        if has_results
+            && channel.count_results(account, bytes - report.offers_bytes()) > MAX_JOB_RESULTS_BYTES
+        {
             report.overflow(&mut self.ledger);
         }
         // A scope that has been cancelled takes a report whole or not at all, and goes by their order.
@@ -56,18 +55,6 @@ impl Bank {
         self.sums.add_counts(report, &mut self.ledger);
     }
 
-    /// Forgets the batches that `to` has replicated. If it has taken work, the offers that waited get their turn.
-    pub(super) fn trim(&mut self, to: BankId, batches: PerLane<u64>) {
-        let has_taken_work =
-            batches[Lane::Work as usize] > self.channels.trimmed(to)[Lane::Work as usize];
-        self.channels.trim(to, batches, self.events.unix_ms);
-        if has_taken_work && to == BankId::FIRST {
-            for offer in self.waiting_offers.take_all() {
-                self.channels.with(to).push(Lane::Work, &Item::TaskReport(Box::new(offer)));
-            }
-        }
-    }
-
     /// Takes [early results](super::early_results) to the first bank, where they wait for their run's end.
     fn send_ahead(&mut self, mut report: TaskReport) {
         if self.id != BankId::FIRST {
@@ -75,23 +62,14 @@ impl Bank {
             return self.channels.with(BankId::FIRST).push(Lane::Work, &item);
         }
         match report.early.take().expect("only such reports are sent ahead") {
-            Early::Results(run) => {
-                self.early_results.add(run, report, &self.rules, &mut self.ledger)
+            Early::Results(run) => self.early_results.add(run, report),
+            Early::Last(run) => {
+                self.early_results.add_last(run, report, &self.rules, &mut self.ledger)
             }
             Early::End { run, counts } => {
                 self.deferred.add(self.early_results.end(run, counts));
                 report.discard(&mut self.ledger);
             }
-        }
-        self.announce_crowding();
-    }
-
-    /// Tells the other banks if there is no more room for a job's early results, or is again.
-    pub(super) fn announce_crowding(&mut self) {
-        if self.id == BankId::FIRST
-            && let Some(crowding) = self.early_results.review(&self.rules)
-        {
-            self.broadcast(&Item::Crowded(crowding));
         }
     }
 

@@ -160,7 +160,7 @@ impl Identities {
     }
 
     /// Among how many buckets keys are divided here. The last is never vacant.
-    pub(super) fn buckets(&self) -> usize {
+    pub fn buckets(&self) -> usize {
         self.buckets.len()
     }
 

@@ -24,13 +24,14 @@ pub(super) struct JobQueues<T> {
     /// Whose turn it was last.
     served: Option<JobId>,
     bytes: usize,
-    backlog_bytes: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(bound = "T: Serialize + DeserializeOwned")]
 struct JobQueue<T> {
     turns: VecDeque<Turn<T>>,
+    #[serde(default)]
+    bytes: usize,
     backlog_bytes: usize,
 }
 
@@ -39,7 +40,7 @@ struct JobQueue<T> {
 #[serde(bound = "T: Serialize + DeserializeOwned")]
 pub(super) struct Turn<T> {
     pub items: Encoded<T>,
-    /// How much of them the [throttle](super::throttle) answers for.
+    /// How much of them is not tasks, and so could have gone to no other bank.
     pub backlog_bytes: usize,
     /// That of its last item. A scope that has most of a queue's bytes is named in most of its turns.
     scope: Option<ScopeId>,
@@ -49,7 +50,7 @@ pub(super) struct Turn<T> {
 
 impl<T> Default for JobQueues<T> {
     fn default() -> Self {
-        JobQueues { queues: BTreeMap::new(), served: None, bytes: 0, backlog_bytes: 0 }
+        JobQueues { queues: BTreeMap::new(), served: None, bytes: 0 }
     }
 }
 
@@ -63,8 +64,11 @@ impl<T: Serialize> JobQueues<T> {
         is_backlog: bool,
         turn_bytes: usize,
     ) {
-        let queue =
-            self.queues.entry(job).or_insert(JobQueue { turns: VecDeque::new(), backlog_bytes: 0 });
+        let queue = self.queues.entry(job).or_insert(JobQueue {
+            turns: VecDeque::new(),
+            bytes: 0,
+            backlog_bytes: 0,
+        });
         if queue.turns.back().is_none_or(|turn| turn.items.len() >= turn_bytes) {
             let items = Encoded::default();
             queue.turns.push_back(Turn { items, backlog_bytes: 0, scope, is_sifted: false });
@@ -75,10 +79,10 @@ impl<T: Serialize> JobQueues<T> {
         allback_protocol::codec::append(&mut turn.items, item);
         let bytes = turn.items.len() - before;
         self.bytes += bytes;
+        queue.bytes += bytes;
         if is_backlog {
             turn.backlog_bytes += bytes;
             queue.backlog_bytes += bytes;
-            self.backlog_bytes += bytes;
         }
     }
 
@@ -89,8 +93,8 @@ impl<T: Serialize> JobQueues<T> {
         let queue = self.queues.get_mut(&self.served).expect("it was just found");
         let turn = queue.turns.pop_front().expect("no queue is empty");
         self.bytes -= turn.items.len();
+        queue.bytes -= turn.items.len();
         queue.backlog_bytes -= turn.backlog_bytes;
-        self.backlog_bytes -= turn.backlog_bytes;
         if queue.turns.is_empty() {
             self.queues.remove(&self.served);
         }
@@ -112,7 +116,7 @@ impl<T: Serialize> JobQueues<T> {
                     let left = sift(&turn.items, budget);
                     let backlog_bytes = turn.backlog_bytes.min(left.len());
                     queue.backlog_bytes -= turn.backlog_bytes - backlog_bytes;
-                    self.backlog_bytes -= turn.backlog_bytes - backlog_bytes;
+                    queue.bytes = queue.bytes - turn.items.len() + left.len();
                     self.bytes = self.bytes - turn.items.len() + left.len();
                     *turn =
                         Turn { items: left.into(), backlog_bytes, scope: None, is_sifted: is_over };
@@ -125,7 +129,10 @@ impl<T: Serialize> JobQueues<T> {
 
     /// Counts its bytes again, after its items were encoded anew.
     pub fn measure(&mut self) {
-        self.bytes = self.iter().map(|items| items.len()).sum();
+        for queue in self.queues.values_mut() {
+            queue.bytes = queue.turns.iter().map(|turn| turn.items.len()).sum();
+        }
+        self.bytes = self.queues.values().map(|queue| queue.bytes).sum();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -136,13 +143,11 @@ impl<T: Serialize> JobQueues<T> {
         self.bytes
     }
 
-    pub fn backlog_bytes(&self) -> usize {
-        self.backlog_bytes
-    }
-
-    pub fn backlog_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
-        let queues = self.queues.iter().filter(|(_, queue)| queue.backlog_bytes > 0);
-        queues.filter_map(|(job, queue)| Some(((*job)?, queue.backlog_bytes)))
+    /// What each job has here: its backlog, and its tasks.
+    pub fn sizes(&self) -> impl Iterator<Item = (JobId, usize, usize)> {
+        self.queues.iter().filter_map(|(job, queue)| {
+            Some(((*job)?, queue.backlog_bytes, queue.bytes.saturating_sub(queue.backlog_bytes)))
+        })
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
@@ -164,5 +169,5 @@ fn jobs_take_turns_and_each_keeps_its_order() {
     queues.push(None, None, &7_u8, false, 2);
     let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(|it| it.1.items.to_vec()).collect();
     assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
-    assert_eq!((queues.bytes(), queues.backlog_bytes()), (0, 0));
+    assert_eq!((queues.bytes(), queues.sizes().count()), (0, 0));
 }

@@ -27,7 +27,7 @@ impl Bank {
         let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
         queues.rotate_left(first);
         for tasks in queues {
-            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.throttle) {
+            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows) {
                 let Some(worker) = self.identities.soonest_for(&task, &self.standings) else {
                     tasks.put_back(&mut self.parts, task);
                     break;

@@ -184,7 +184,15 @@ fn the_results_that_many_jobs_send_ahead_have_one_limit() {
     for (n, &account) in (0..).zip(&jobs) {
         let outputs = vec![output(if n < 7 { 900_000 } else { 1000 })];
         let (parent, children) = (TaskId::delivered(n), Vec::new());
-        let part = Part { parent, account, children, outputs, goes_ahead: true, cancels: false };
+        let part = Part {
+            parent,
+            account,
+            children,
+            outputs,
+            goes_ahead: true,
+            has_ended: true,
+            cancels: false,
+        };
         story.commit(Commit { staged: vec![part], ..Commit::default() });
     }
     assert!(story.bank.early_results.bytes() < 3 * LIMIT);
@@ -221,8 +229,15 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
         for (n, &parent) in finished.iter().enumerate() {
             let (children, outputs) =
                 (Vec::new(), vec![output(if n < 6 { 900_000 } else { 100_000 })]);
-            let part =
-                Part { parent, account: job, children, outputs, goes_ahead: true, cancels: false };
+            let part = Part {
+                parent,
+                account: job,
+                children,
+                outputs,
+                goes_ahead: true,
+                has_ended: true,
+                cancels: false,
+            };
             story.commit(Commit { staged: vec![part], ..Commit::default() });
         }
         assert!(story.bank.early_results.bytes() < 5 * LIMIT);
@@ -231,6 +246,36 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
         assert_eq!(story.bank.jobs.verdict(job), Some(&Verdict::Done));
         assert_eq!(story.bank.jobs.get(job).unwrap().outputs().len(), 1);
     }
+}
+
+#[test]
+fn nothing_of_a_run_that_counts_is_dropped_for_what_runs_that_go_on_have_sent() {
+    const LIMIT: usize = 1 << 20;
+    let mut story =
+        Story::new(Rules { job_results_bytes: LIMIT, jobs_bytes: 2 * LIMIT, ..Rules::default() });
+    let jobs = Vec::from_iter((0..8).map(|name| story.submit(name)));
+    let mut send = |n: usize, has_ended| {
+        let (parent, children, outputs) =
+            (TaskId::delivered(n as u64), Vec::new(), vec![output(450_000)]);
+        let part = Part {
+            parent,
+            account: jobs[n],
+            children,
+            outputs,
+            goes_ahead: true,
+            has_ended,
+            cancels: false,
+        };
+        story.commit(Commit { staged: vec![part], ..Commit::default() });
+    };
+    (0..15).for_each(|n| send(n / 2, false));
+    send(7, true);
+    assert_eq!(story.bank.windows.news().full, jobs);
+
+    let task = vec![TaskId::delivered(7)];
+    story.commit(Commit { finished: task.clone(), confirmed: task, ..Commit::default() });
+    assert_eq!(story.bank.jobs.verdict(jobs[7]), Some(&Verdict::Done));
+    assert_eq!(story.bank.jobs.get(jobs[7]).unwrap().outputs().len(), 2);
 }
 
 /// Has a job of 100,000 tasks, most of which are on disk.
@@ -559,6 +604,7 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
             children,
             outputs: vec![],
             goes_ahead: false,
+            has_ended: true,
             cancels: false,
         };
         story.commit(Commit { staged: vec![part], ..Commit::default() });
@@ -591,6 +637,7 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
                 children,
                 outputs: vec![],
                 goes_ahead: false,
+                has_ended: true,
                 cancels: false,
             };
             story.commit(Commit { staged: vec![part], ..Commit::default() });
@@ -719,6 +766,7 @@ impl Story {
             children,
             outputs: vec![],
             goes_ahead: false,
+            has_ended: true,
             cancels: false,
         };
         self.commit(Commit { staged: vec![part], ..Commit::default() });
@@ -848,7 +896,15 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
         for part in Vec::from_iter(0..=101 * 1000).chunks(5000) {
             let children = part.iter().copied().map(child).collect();
             let (outputs, goes_ahead, cancels) = (vec![], false, false);
-            let part = Part { parent, account: job, children, outputs, goes_ahead, cancels };
+            let part = Part {
+                parent,
+                account: job,
+                children,
+                outputs,
+                goes_ahead,
+                has_ended: true,
+                cancels,
+            };
             story.commit(Commit { staged: vec![part], ..Commit::default() });
         }
         story.commit(Commit { finished: vec![parent], ..Commit::default() });

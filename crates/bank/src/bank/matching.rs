@@ -1,6 +1,6 @@
 //! Keeps tasks from workers that do not know their type, in their shape and version, or are too small for them.
 //!
-//! A new task that only other banks can run goes there at once, and the throttle paces its job. Nothing
+//! A new task that only other banks can run goes there at once, and its job's window paces it. Nothing
 //! would pace those that were waiting already, and they may be gigabytes. These **strays** stay, on disk
 //! if need be, and another bank gets a few whenever it is short of them, or has only worse.
 
@@ -88,7 +88,7 @@ impl Bank {
     pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Class, JobId)], bytes: u32) {
         let queued = self.channels.queued().filter(|&(bank, _)| bank == to);
         let backed_up: BTreeSet<_> = queued.flat_map(|(_, it)| it.jobs()).collect();
-        // The throttle must not take this for a flood.
+        // More would shut their job's window.
         let part = self.channels.window_bytes() / 2 / wanted.len().max(1);
         for &(class, job) in wanted {
             if backed_up.contains(&job) || !self.may_send(class, to) {

@@ -1,6 +1,6 @@
 //! What a channel has lately carried.
 //!
-//! Its window and the [throttle](super::throttle) both follow that. Fixed amounts would be many seconds' worth on
+//! What it has on its way, and the limit of [its pile](super::windows), follow that. Fixed amounts would be many seconds' worth on
 //! a slow link.
 
 use serde::{Deserialize, Serialize};

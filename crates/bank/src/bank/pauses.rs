@@ -3,7 +3,7 @@
 //! A cancellation goes down one level for each message. It is quicker than the branch on average, but on
 //! busy banks some messages are slow. A branch that forks needs only a few of its lines to be lucky, and
 //! then it keeps the banks busy for ever. So a bank that has long been dropping a job's nested scopes has
-//! every bank [throttle](super::throttle) that job, until its cancellations have died down.
+//! every bank shut that job's [window](super::windows), until its cancellations have died down.
 //!
 //! Each bank ends the **pause** by its own clock, so one that is down cannot prolong it.
 

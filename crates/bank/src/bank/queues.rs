@@ -23,7 +23,7 @@ use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
 use super::task::Task;
-use super::throttle::Throttle;
+use super::windows::Windows;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
@@ -141,8 +141,8 @@ impl Queues {
     }
 
     /// How many tasks could be handed out now.
-    pub fn ready(&self, parts: &JobParts, throttle: &Throttle) -> usize {
-        self.runnable().map(|tasks| tasks.ready(parts, throttle)).sum()
+    pub fn ready(&self, parts: &JobParts, windows: &Windows) -> usize {
+        self.runnable().map(|tasks| tasks.ready(parts, windows)).sum()
     }
 
     pub fn common(&self) -> ReadyQueue {

@@ -17,7 +17,7 @@ use super::job_part::JobParts;
 use super::levels::{End, Level};
 use super::task::Task;
 use super::task_queue::TaskQueue;
-use super::throttle::Throttle;
+use super::windows::Windows;
 
 /// Names a queue. All of its tasks can thus be given another purpose in one step, however many jobs they are of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,8 +75,8 @@ impl ReadyQueue {
     }
 
     /// How many tasks may be handed out.
-    pub fn ready(self, parts: &JobParts, throttle: &Throttle) -> usize {
-        let held = throttle.jobs().filter_map(|job| self.of(parts, job));
+    pub fn ready(self, parts: &JobParts, windows: &Windows) -> usize {
+        let held = windows.news().shut.iter().copied().filter_map(|job| self.of(parts, job));
         self.len(parts).saturating_sub(held.map(TaskQueue::len).sum())
     }
 
@@ -117,13 +117,13 @@ impl ReadyQueue {
     }
 
     /// Takes the task that a worker should have next.
-    pub(super) fn pop_ready(self, parts: &mut JobParts, throttle: &Throttle) -> Option<Task> {
-        self.pop_in_turn(parts, End::Next, |job| !throttle.holds(job))
+    pub(super) fn pop_ready(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
+        self.pop_in_turn(parts, End::Next, |job| !windows.is_shut(job))
     }
 
     /// Takes the task that another bank should have next.
-    pub(super) fn pop_spare(self, parts: &mut JobParts, throttle: &Throttle) -> Option<Task> {
-        self.pop_in_turn(parts, End::Spare, |job| !throttle.holds(job))
+    pub(super) fn pop_spare(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
+        self.pop_in_turn(parts, End::Spare, |job| !windows.is_shut(job))
     }
 
     /// Undoes [`ReadyQueue::pop_ready`], so that the task's job has the next turn again.

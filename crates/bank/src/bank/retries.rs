@@ -210,7 +210,7 @@ impl Bank {
             let fits = !task.is_large() || it.prospect(&task).is_some();
             fits && want > 0 && keyed.saturating_sub(SPARE_ROOM) / 2 < want && it.takes(&task)
         });
-        match identity.filter(|_| !self.throttle.holds(task.job())) {
+        match identity.filter(|_| !self.windows.is_shut(task.job())) {
             Some(identity) => {
                 (task.since, task.is_reader) = (self.events.now(), false);
                 // As a keyed task, it is the last that its worker sheds.

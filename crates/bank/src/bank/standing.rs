@@ -179,7 +179,7 @@ impl Bank {
                 while kind.is_none_or(|kind| identity.profile.types.contains(kind))
                     && identity.load().tasks < limit(identity)
                     && passed_over.len() < MAX_PASSED_OVER
-                    && let Some(task) = tasks.pop_ready(&mut self.parts, &self.throttle)
+                    && let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows)
                 {
                     let takes = identity.takes(&task);
                     identity.standing.passed_over_ms = (!takes).then_some(self.clock.now_ms());

@@ -2,6 +2,7 @@
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::JobId;
+use allback_protocol::bound::Bound;
 use allback_protocol::commit::Report;
 use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES, result_bytes};
 use allback_protocol::mark::Mark;
@@ -159,20 +160,45 @@ impl TaskReport {
         parts
     }
 
+    /// The part of [`TaskReport::results_bytes`] that is offers.
+    pub fn offers_bytes(&self) -> usize {
+        self.outputs.iter().filter(|it| it.bound.is_some()).map(output_bytes).sum()
+    }
+
     /// Moves into a report of their own as many of the offers as fit in `room` bytes, if any does.
     pub fn split_offers(&mut self, mut room: usize, ledger: &mut Ledger) -> Option<TaskReport> {
-        let fits = |output: &Output, room| output.bound.is_some() && output_bytes(output) <= room;
-        self.outputs.iter().find(|output| fits(output, room))?;
-        let mut offers = TaskReport::empty(ledger.split(&mut self.share));
-        let mut tables = std::mem::take(&mut self.tables).into_iter();
-        for output in std::mem::take(&mut self.outputs) {
-            let is_moved = fits(&output, room);
-            room -= if is_moved { output_bytes(&output) } else { 0 };
-            let report = if is_moved { &mut offers } else { &mut *self };
-            report.tables.extend(tables.by_ref().take(output.tables.len()));
-            report.outputs.push(output);
+        let fits = |_: &Bound, bytes| room.checked_sub(bytes).map(|left| room = left).is_some();
+        self.extract_offers(fits, ledger)
+    }
+
+    /// Drops the offers that are not to be kept.
+    pub fn retain_offers(&mut self, mut keep: impl FnMut(&Bound) -> bool, ledger: &mut Ledger) {
+        if let Some(dropped) = self.extract_offers(|bound, _| !keep(bound), ledger) {
+            dropped.discard(ledger);
         }
-        Some(offers)
+    }
+
+    /// `is_moved` is shown each offer's bound and size.
+    fn extract_offers(
+        &mut self,
+        mut is_moved: impl FnMut(&Bound, usize) -> bool,
+        ledger: &mut Ledger,
+    ) -> Option<TaskReport> {
+        self.outputs.iter().find(|output| output.bound.is_some())?;
+        let (mut outputs, mut tables) = (Vec::new(), Vec::new());
+        let mut shares = std::mem::take(&mut self.tables).into_iter();
+        for output in std::mem::take(&mut self.outputs) {
+            let to =
+                match output.bound.as_ref().is_some_and(|it| is_moved(it, output_bytes(&output))) {
+                    true => (&mut outputs, &mut tables),
+                    false => (&mut self.outputs, &mut self.tables),
+                };
+            to.1.extend(shares.by_ref().take(output.tables.len()));
+            to.0.push(output);
+        }
+        let empty =
+            (!outputs.is_empty()).then(|| TaskReport::empty(ledger.split(&mut self.share)))?;
+        Some(TaskReport { outputs, tables, ..empty })
     }
 
     /// Drops the results, and has the report tell its home that there were too many.

@@ -203,6 +203,7 @@ fn results_that_another_banks_worker_has_sent_ahead_are_explained() {
         children: Vec::new(),
         outputs,
         goes_ahead: true,
+        has_ended: false,
         cancels: false,
     };
     commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
@@ -220,23 +221,31 @@ fn every_bank_hears_when_a_jobs_early_results_fill_half_of_their_room_and_when_t
     first.rules.job_results_bytes = 1000;
     let (job, other) = (start(&mut first, &mut second, "job"), submit(&mut first, "other"));
     let parent = second.identities.live[&identity(&second)].tasks.ids()[0];
-    let mut is_crowded_after = |made: Commit| {
+    let mut is_full_after = |made: Commit| {
         commit(&mut second, made);
         first.apply(&batch(&mut second, &first));
         catch_up(&mut first, &mut second);
-        assert_eq!(first.early_results.crowding, second.early_results.crowding);
-        assert!(!second.early_results.crowding.covers(other));
-        second.early_results.crowding.covers(job)
+        assert_eq!(first.windows.news(), second.windows.news());
+        assert!(!second.windows.news().is_full(other));
+        second.windows.news().is_full(job)
     };
     let part = || {
         let outputs =
             vec![Output { tables: Default::default(), payload: vec![0; 1500], bound: None }];
         let (account, children) = (job, Vec::new());
-        let part = Part { parent, account, children, outputs, goes_ahead: true, cancels: false };
+        let part = Part {
+            parent,
+            account,
+            children,
+            outputs,
+            goes_ahead: true,
+            has_ended: false,
+            cancels: false,
+        };
         Commit { staged: vec![part], ..Commit::default() }
     };
     let commits = [part(), part(), Commit { finished: vec![parent], ..Commit::default() }];
-    assert_eq!(commits.map(&mut is_crowded_after), [false, true, false]);
+    assert_eq!(commits.map(&mut is_full_after), [false, true, false]);
 }
 
 #[test]
@@ -553,8 +562,15 @@ fn results_that_come_after_a_cancellation_are_kept_only_if_they_fit() {
         let (parent, mut outputs) = (TaskId::delivered(1), proofs(1, own));
         for output in outputs.extract_if(.., |_| is_staged) {
             let (children, outputs) = (Vec::new(), vec![output]);
-            let part =
-                Part { parent, account, children, outputs, goes_ahead: false, cancels: true };
+            let part = Part {
+                parent,
+                account,
+                children,
+                outputs,
+                goes_ahead: false,
+                has_ended: true,
+                cancels: true,
+            };
             commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
         }
         let cancels = Some(outputs.len());
@@ -575,7 +591,7 @@ fn results_that_come_after_a_cancellation_are_kept_only_if_they_fit() {
 }
 
 #[test]
-fn only_the_best_offer_waits_for_a_first_bank_that_is_down() {
+fn only_offers_that_get_better_wait_for_a_home_that_is_down_and_those_shut_their_window() {
     let [mut first, mut second] = two_banks();
     let job = start(&mut first, &mut second, "job");
     // They get better, then stay the same, and then get worse.
@@ -585,8 +601,12 @@ fn only_the_best_offer_waits_for_a_first_bank_that_is_down() {
         let outputs = vec![Output { tables, payload, bound: Some(bound.into()) }];
         let reports = vec![Report { outputs, ..Report::empty(job) }];
         commit(&mut second, Commit { reports, ..Commit::default() });
+        assert!(second.channels.bytes() < 10 << 20, "{} bytes wait", second.channels.bytes());
+        // A run waits then. The later offers must take no room even if it did not.
+        if n < 100 && second.windows.is_shut(job) {
+            talk(&mut first, &mut second);
+        }
     }
-    assert!(second.channels.bytes() < 10 << 20, "{} bytes wait", second.channels.bytes());
     assert!(second.is_in_balance());
 
     commit(&mut second, Commit { finished: vec![TaskId::delivered(0)], ..Commit::default() });
@@ -597,7 +617,7 @@ fn only_the_best_offer_waits_for_a_first_bank_that_is_down() {
 }
 
 #[test]
-fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lifted() {
+fn a_jobs_window_is_shut_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lifted() {
     let [mut first, mut second] = two_banks();
     first.rules.shared_bytes = 16 << 20;
     let (job, id) = (start(&mut first, &mut second, "job"), identity(&second));
@@ -611,7 +631,7 @@ fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lif
         bank.place_children([(Place::After(Members::new(1)), continuation)], &mut opening);
         opening.enclose(&mut member, &mut bank.ledger);
     }
-    while !first.throttle.holds(job) {
+    while !first.windows.is_shut(job) {
         let share = first.ledger.split(&mut member.job);
         let mut goal = Task::first(share, KIND, Vec::new(), &[0; 100_000], id);
         _ = goal.enter_scope(first.ledger.split(member.scope_mut().unwrap()));
@@ -619,12 +639,65 @@ fn a_job_is_throttled_while_its_waits_pile_up_for_an_outer_scope_that_is_not_lif
         first.apply(&[]);
         assert!(!first.cancelled.contains(&job), "the job has failed");
     }
+    assert!(first.shared.bytes() > first.rules.shared_bytes, "they count against no limit");
     catch_up(&mut first, &mut second);
-    assert!(second.throttle.holds(job));
+    // A bank that is out of reach could not take back its word.
+    for reachable in [true, false, true] {
+        apply(&mut second, Command::Route { bank: first.id, reachable, open: false });
+        assert_eq!(second.windows.is_shut(job), reachable);
+    }
 
     talk(&mut first, &mut second);
-    assert!(!first.throttle.holds(job) && !second.throttle.holds(job));
+    assert!(!first.windows.is_shut(job) && !second.windows.is_shut(job));
     assert!(!first.cancelled.contains(&job) && first.shared.bytes() < 200_000);
+}
+
+#[test]
+fn the_payloads_of_waits_cross_the_link_while_their_run_goes_on_and_are_then_forgotten() {
+    for counts in [true, false] {
+        let [mut first, mut second] = two_banks();
+        let (job, parent) = (start(&mut first, &mut second, "job"), TaskId::delivered(0));
+        let label = second.identities.live[&identity(&second)].tasks.get(&parent).unwrap().label();
+        let payloads = Vec::from_iter((0..21).map(|n| vec![n; if n > 0 { 400_000 } else { 0 }]));
+        let waits = (0..20_u8).map(|n| Place::Wait(GoalKey::of(&[n]), Role::Plain, 1));
+        let places = [Place::After(Members::new(20))].into_iter().chain(waits);
+        let children = places.zip(&payloads).map(|(place, payload)| Spawn {
+            label,
+            mark: Default::default(),
+            place,
+            tables: Default::default(),
+            payload,
+        });
+        let (children, (outputs, has_ended, cancels)) = (children.collect(), Default::default());
+        let part =
+            Part { parent, account: job, children, outputs, goes_ahead: true, has_ended, cancels };
+        commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
+        assert!(second.windows.is_shut(job), "the run must wait for the link");
+        talk(&mut first, &mut second);
+
+        let confirmed = Vec::from_iter(counts.then_some(parent));
+        commit(&mut second, Commit { finished: vec![parent], confirmed, ..Commit::default() });
+        assert!(second.channels.bytes() < 4000, "{} bytes", second.channels.bytes());
+        talk(&mut first, &mut second);
+        assert_eq!(first.bytes() > 8_000_000, counts, "the goals are whole");
+        assert_eq!([first, second].map(|bank| bank.early_payloads.remembered()), [0, 0]);
+    }
+}
+
+#[test]
+fn a_result_does_not_wait_behind_another_jobs_large_offers() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "flood");
+    for score in 0..20 {
+        let bound = Bound { name: "worth".into(), sense: Sense::Max, score: score.into() };
+        let (tables, payload) = (Default::default(), vec![0; 200_000]);
+        let outputs = vec![Output { tables, payload, bound: Some(bound.into()) }];
+        let reports = vec![Report { outputs, ..Report::empty(job) }];
+        commit(&mut second, Commit { reports, ..Commit::default() });
+    }
+    // What is queued waits for its job's turn. All else is ahead of any other job.
+    let queued: usize = second.channels.queued().map(|(_, it)| it.bytes()).sum();
+    assert!(second.channels.bytes() - queued < 500_000 && second.windows.is_shut(job));
 }
 
 #[test]
@@ -677,7 +750,8 @@ fn nor_do_those_of_a_cancelled_scope() {
     };
     let (key, large) = (|n: u32| GoalKey::of(&n.to_le_bytes()), vec![0; 100_000]);
     let waits = (0..300).map(|n| spawn(Place::Wait(key(n), Role::Plain, 1), &large[..]));
-    let others = [Place::After(Members::new(301)), Place::Anywhere].map(|place| spawn(place, &[]));
+    // A reader reaches its worker though the waits shut their job's window.
+    let others = [Place::After(Members::new(301)), Place::Reader(0)].map(|place| spawn(place, &[]));
     let sent = others.into_iter().chain(waits).collect();
     commit(&mut second, Commit { finished, sent, ..Commit::default() });
     while second.is_behind() {
@@ -861,7 +935,7 @@ fn a_pause_is_prolonged_by_its_own_jobs_cancellations_at_any_bank_but_not_by_ano
                 first.pauses.note_dropped(job, unix_ms);
             }
             catch_up(&mut first, &mut second);
-            !second.throttle.holds(job)
+            !second.windows.is_shut(job)
         })
     };
     assert_eq!([0, 1000, 5000].map(paused_ms), [Some(200), Some(1200), Some(2000)]);

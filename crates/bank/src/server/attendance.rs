@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{Crowding, FromBank};
+use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
 use allback_protocol::standing::Sort;
 use allback_protocol::tables::{FromCatalog, Usage};
-use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
+use allback_protocol::window::{self, WindowNews};
+use allback_protocol::{AccountId, TaskId, WorkerId};
 
 use super::cancellations::Watcher;
 use super::links::Links;
@@ -44,10 +45,8 @@ pub(super) struct WorkerLink {
     pub unread_bytes: usize,
     pub pace: Pace,
     pub watcher: Watcher,
-    /// The jobs that it was last told to start no tasks of.
-    pub throttled: Vec<JobId>,
-    /// Those that it was last told to send no results ahead for.
-    pub crowding: Crowding,
+    /// What it was last told of its windows.
+    pub windows: WindowNews,
     /// The sorts of task that it was last told not to start.
     pub barred: Vec<Sort>,
     /// The prompts of its remote calls that it has been told of.
@@ -85,7 +84,7 @@ impl WorkerLink {
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        let (position, room) = (bank.position, bank.room_for_results());
+        let (position, room) = (bank.position, window::first_bytes(bank.identities.buckets()));
         let receipt = FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies };
         links.send(self.link, &receipt);
     }

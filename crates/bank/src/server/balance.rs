@@ -34,7 +34,7 @@ impl Leader {
             .map(|(&worker, it)| (worker, state.bank.usable_load(it)));
         let mut survey = Survey::new(
             workers,
-            state.bank.queues.ready(&state.bank.parts, &state.bank.throttle) as u64,
+            state.bank.queues.ready(&state.bank.parts, &state.bank.windows) as u64,
             self.loads(now),
         );
         self.keep_wanted(&state.bank, &mut survey.excess, now);
@@ -42,7 +42,7 @@ impl Leader {
         let owed = self.owe_other_banks(state, &survey, now);
         let told = self.tell_load(survey.load, now);
         let queued =
-            state.bank.queues.common().ready(&state.bank.parts, &state.bank.throttle) as u64;
+            state.bank.queues.common().ready(&state.bank.parts, &state.bank.windows) as u64;
         self.ask_to_shed(state, survey.excess, (survey.lack + owed).saturating_sub(queued), now);
 
         let looked = (self.workers.len() + self.peers.len()) as u32;

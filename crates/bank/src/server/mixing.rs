@@ -87,7 +87,7 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
                 queue.jobs(&bank.parts).filter_map(|(job, it)| Some((job, it.len(), it.best()?.0)));
             stocks_of_ready_queue(jobs.collect(), random)
         })
-        .filter(|stock| !bank.throttle.holds(stock.job))
+        .filter(|stock| !bank.windows.is_shut(stock.job))
     {
         offers.entry(stock.job).or_default().push(Offer { from: None, stock });
     }

@@ -42,8 +42,7 @@ impl Leader {
             unread_bytes: 0,
             pace: Pace::default(),
             watcher: Default::default(),
-            throttled: Vec::new(),
-            crowding: Default::default(),
+            windows: Default::default(),
             barred: Vec::new(),
             prompts: 0,
             follower: follows.then(Follower::default),
@@ -271,13 +270,10 @@ impl Leader {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
                         }
                     }
-                    if !bank.throttle.jobs().eq(line.throttled.iter().copied()) {
-                        line.throttled = bank.throttle.jobs().collect();
-                        links.send(line.link, &FromBank::Throttled(line.throttled.clone()));
-                    }
-                    if line.crowding != bank.early_results.crowding {
-                        line.crowding = bank.early_results.crowding.clone();
-                        links.send(line.link, &FromBank::Crowded(line.crowding.clone()));
+                    // This comes before the receipt, which would return the bytes of a window that is now shut.
+                    if line.windows != *bank.windows.news() {
+                        line.windows = bank.windows.news().clone();
+                        links.send(line.link, &FromBank::Windows(line.windows.clone()));
                     }
                     if has_receipt {
                         line.send_receipt(

@@ -149,7 +149,7 @@ fn members(cx: &mut Context, number: u64) -> Result<(), Error> {
 
 /// Every second result makes its run send both ahead.
 fn emit(cx: &mut Context, mut numbers: Range<u32>) -> Result<(), Error> {
-    numbers.try_for_each(|n| cx.emit(&(n, "x".repeat(40_000))))
+    numbers.try_for_each(|n| cx.emit(&(n, "x".repeat(300_000))))
 }
 
 #[test]

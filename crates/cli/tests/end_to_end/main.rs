@@ -61,4 +61,5 @@ mod stops;
 mod tasks;
 mod time_limits;
 mod unsaved_tables;
+mod windows;
 mod workloads;

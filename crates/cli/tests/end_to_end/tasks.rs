@@ -26,6 +26,7 @@ use crate::spill::Breadth;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
 use crate::unsaved_tables::{Courier, Handover, Small, Wrapper};
+use crate::windows::Producer;
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
@@ -46,6 +47,7 @@ fn worker_program() {
             .task::<crate::failures::Cube>()
             .task::<crate::failures::Risky>()
             .task::<Emitter>()
+            .task::<Producer>()
             .task::<Growth>()
             .task::<Bid>()
             .task::<Chains>()

@@ -6,7 +6,7 @@ use allback_protocol::summary::QueueSummary;
 use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
-use super::{Stage, Told, Worker};
+use super::{Event, Outcome, Stage, Told, Worker};
 
 use crate::ticket::Ticket;
 
@@ -43,7 +43,8 @@ impl Worker {
             || self.demand_changed();
         has_any.then(|| News {
             has_caller,
-            is_pressing: changes.is_pressing() || self.tasks.has_enough_results(),
+            is_pressing: changes.is_pressing()
+                || changes.onward.keys().any(|&job| self.tasks.has_used_up_window(job)),
             has_sent: changes.is_awaited(),
             has_finished: has_less || !changes.finished.is_empty(),
             has_members: changes.is_heeded,
@@ -89,7 +90,11 @@ impl Worker {
             requests: self.take_requests(),
             ..Commit::default()
         };
-        self.tasks.shed_throttled();
+        for (ticket, results) in self.tasks.withdraw_unwanted() {
+            self.waits.remove_sender(ticket);
+            self.events.push_back(Event::Answered(ticket, Outcome::Unwanted(results)));
+        }
+        self.tasks.shed_shut();
         self.poll_takers(now);
         self.tasks.spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;

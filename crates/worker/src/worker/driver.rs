@@ -27,9 +27,8 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
                 self.is_cluster_stopped = false;
-                self.tasks.set_throttled(Vec::new());
+                self.tasks.windows.handle_news(Default::default());
                 self.tasks.set_barred(Vec::new());
-                self.crowding = Default::default();
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
@@ -56,7 +55,7 @@ impl Worker {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
                     self.bank_stats.record_idle(idle_percent);
-                    self.tasks.set_room_for_results(room as usize);
+                    self.tasks.windows.handle_receipt(room);
                     self.handle_replies(replies);
                 }
             }
@@ -76,8 +75,10 @@ impl Worker {
             Some(FromBank::ShedLarge) if !self.can_start_large(now) => self.tasks.shed_large(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
-            Some(FromBank::Crowded(crowding)) => self.crowding = crowding,
-            Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
+            Some(FromBank::Windows(news)) => {
+                self.tasks.windows.handle_news(news);
+                self.tasks.shed_shut();
+            }
             Some(FromBank::Barred(sorts)) => self.tasks.set_barred(sorts),
             Some(FromBank::GiveUpLate { late, runs })
                 if self.lifecycle.stage() < Stage::Leaving =>
@@ -118,7 +119,7 @@ impl Worker {
             }
             _ => {}
         }
-        self.resume_senders();
+        self.events.extend(self.waits.resume_senders(&self.tasks));
     }
 
     /// Does what has fallen due, a commit above all. It is cheap to call early.
@@ -131,7 +132,8 @@ impl Worker {
         }
         self.enforce_limits(now);
         self.tasks.tend_room(|at| !self.waits.is_out(at), now);
-        self.resume_senders();
+        self.tasks.windows.handle_timeout(now);
+        self.events.extend(self.waits.resume_senders(&self.tasks));
         let me = self.session.id().filter(|_| self.lifecycle.is_working());
         self.backoff.end_rests(&mut self.tasks, me, now);
         self.lifecycle.handle_timeout(now);
@@ -243,7 +245,7 @@ impl Worker {
                 self.tasks.deliver(id, task);
             }
         }
-        self.tasks.shed_throttled();
+        self.tasks.shed_shut();
     }
 
     fn handle_replies(&mut self, replies: Vec<Reply>) {

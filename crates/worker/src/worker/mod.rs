@@ -24,7 +24,7 @@ use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Cleared;
-use allback_protocol::message::{Crowding, Profile};
+use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
 use allback_protocol::size::Outgrowth;
 use allback_protocol::tables::{Copies, FromCatalog};
@@ -80,7 +80,6 @@ pub struct Worker {
     /// For the next commit: the runs that were stopped for their memory.
     outgrowths: Vec<Outgrowth>,
     last_outgrowth: Option<Outgrowth>,
-    crowding: Crowding,
     /// Puts had then better wait for their own saves, and see what is wrong.
     has_overdue_save: bool,
     /// As in [`WorkerConfig::unsaved_bytes`].
@@ -163,6 +162,8 @@ pub enum Outcome {
     Tables(Vec<(Handle, Extent)>),
     /// The bank changed nothing.
     Refused(Refusal),
+    /// The job's home has no room for these results, which were to go ahead. The run must keep them.
+    Unwanted(Vec<crate::Emitted>),
     /// The flushing task's job or scope is ending early.
     Cancelled,
 }
@@ -210,7 +211,6 @@ impl Worker {
             reserved_ids: ReservedIds::default(),
             outgrowths: Vec::new(),
             last_outgrowth: None,
-            crowding: Crowding::default(),
             has_overdue_save: false,
             unsaved_bytes,
             short_of_room_until: Time::ZERO,

@@ -12,7 +12,7 @@ use crate::marks::Marks;
 use crate::tasks::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
-use crate::{Call, Effects, Emitted, Run};
+use crate::{Call, Effects, Emitted, Made, Run};
 
 impl Worker {
     /// How many tasks could start now.
@@ -203,16 +203,23 @@ impl Worker {
         self.stage_during(run, children, Vec::new(), then, now)
     }
 
-    /// Whether the job's home has room for results that are [sent ahead](Worker::send_ahead). If not, a run
-    /// must keep them until it ends, or they might be dropped and fail its job.
-    pub fn has_room_ahead(&self, job: allback_protocol::JobId) -> bool {
-        !self.crowding.covers(job)
+    /// Whether a run may keep until its end all the `bytes` that it has `made` and not sent. If its
+    /// window has no room for them, it must [send them ahead](Worker::send_ahead).
+    pub fn may_keep(&mut self, run: &Run, made: Made, bytes: usize) -> bool {
+        let (job, changes) = (self.tasks[run.0].call.label.job, self.tasks.changes());
+        let next = if made == Made::Children { changes.bytes } else { changes.onward_of(job) };
+        self.tasks.windows.keep((run.0, job), made, bytes, next)
     }
 
-    /// Has the bank take these children and results now, so that little is left to send when the run ends.
+    /// Whether `job` has made all that its window has room for.
+    pub fn has_used_up_window(&self, job: allback_protocol::JobId) -> bool {
+        self.tasks.has_used_up_window(job)
+    }
+
+    /// Has the bank take these children, or else these results, now, so that little is left to send when the run ends.
     /// They count only if it finishes with effects that say so, and it must be no part of a burst.
     ///
-    /// The run must wait for the answer. With results, that comes no sooner than their way home has room.
+    /// The run must wait for the answer. That does not come while its job's window is shut.
     pub fn send_ahead(
         &mut self,
         run: &Run,
@@ -220,19 +227,10 @@ impl Worker {
         emitted: Vec<Emitted>,
         now: Time,
     ) -> Ticket {
-        let has_results = !emitted.is_empty();
         let then = |ticket, _: &mut Marks| Then::Resume(ticket, None);
         let ticket = self.stage_during(run, children, emitted, then, now);
-        if has_results {
-            self.waits.add_sender(run, ticket);
-        }
+        self.waits.add_sender(run, ticket);
         ticket
-    }
-
-    /// How many bytes of its job's results a run may keep until it ends.
-    pub fn room_for_each_run(&self) -> usize {
-        self.tasks.room_for_results()
-            / self.tasks.running().max(self.timing.slots()).max(1) as usize
     }
 
     /// The same for the last `children` of a scope whose continuation has gone ahead. The run must not
@@ -261,10 +259,14 @@ impl Worker {
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
+            if !children.is_empty() {
+                self.tasks.windows.release(run.0, Made::Children);
+            }
             self.tasks.marks.send(run.0, &mut children);
             let then = then(ticket, &mut self.tasks.marks);
             let (children, emitted) = (children.into(), emitted.into());
-            self.tasks.note_prolific(run.0);
+            let job = self.tasks[run.0].call.label.job;
+            self.tasks.windows.note_prolific(job);
             self.tasks.claim(run.0, now);
             let staging = Staging { parent: run.0, children, emitted, then };
             self.tasks.take_step(run.0, Step::Stage(staging), now);

@@ -15,7 +15,7 @@ use allback_protocol::{TableId, TaskId};
 
 use super::{Event, Outcome, Worker};
 
-use crate::tasks::State;
+use crate::tasks::{State, Tasks};
 use crate::ticket::Ticket;
 use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
@@ -49,8 +49,8 @@ pub(super) struct Waits {
     senders: Vec<Sender>,
 }
 
-/// A run that has sent results ahead. If those get its job throttled, it waits on until they have mostly
-/// left its bank. Otherwise any number of runs could each leave theirs there at the same moment, and end.
+/// A run that has sent something ahead. If its job's window is then shut, it waits on until that opens.
+/// Otherwise any number of runs could each leave their bytes at the bank at the same moment, and end.
 struct Sender {
     at: usize,
     ticket: Ticket,
@@ -82,26 +82,30 @@ impl Waits {
         self.senders.push(Sender { at: run.0, ticket, is_taken: false });
     }
 
-    /// The bank has what `ticket` was for. Says whether its answer is left to [`Worker::resume_senders`].
+    /// The bank has what `ticket` was for. Says whether its answer is left to [`Waits::resume_senders`].
     pub fn keeps_back(&mut self, ticket: Ticket) -> bool {
         let sender = self.senders.iter_mut().find(|it| it.ticket == ticket);
         sender.map(|it| it.is_taken = true).is_some()
     }
-}
 
-impl Worker {
-    /// Lets the senders go on whose job is not throttled, or that have been abandoned.
-    pub(super) fn resume_senders(&mut self) {
-        let is_due = |sender: &mut Sender| match self.tasks.get(sender.at) {
+    pub fn remove_sender(&mut self, ticket: Ticket) {
+        self.senders.retain(|it| it.ticket != ticket);
+    }
+
+    /// Answers the senders whose job's window is open, or that have been abandoned.
+    pub fn resume_senders(&mut self, tasks: &Tasks) -> impl Iterator<Item = Event> {
+        let is_due = |sender: &mut Sender| match tasks.get(sender.at) {
             Some(task) if matches!(task.state, State::Running { .. }) => {
-                sender.is_taken && !self.tasks.is_throttled(task.call.label.job)
+                sender.is_taken && !tasks.windows.news().is_shut(task.call.label.job)
             }
             _ => true,
         };
-        let due = self.waits.senders.extract_if(.., is_due).filter(|it| it.is_taken);
-        self.events.extend(due.map(|it| Event::Answered(it.ticket, Outcome::Ok)));
+        let due = self.senders.extract_if(.., is_due).filter(|it| it.is_taken);
+        due.map(|it| Event::Answered(it.ticket, Outcome::Ok))
     }
+}
 
+impl Worker {
     /// Frees the slot of a run that begins to wait for bytes, unless `limit` runs are out already.
     pub fn leave_slot(&mut self, limit: u32, now: Time) -> Leave {
         self.slots.leave(limit, now)

@@ -58,7 +58,8 @@ impl Bank {
             }
             owner => {
                 let to = owner.unwrap_or(BankId::FIRST);
-                self.channels.with(to).push(Lane::Work, &Item::Goal(key, task));
+                let item = self.early_payloads.make_lean(to, Item::Goal(key, task));
+                self.channels.with(to).push(Lane::Work, &item);
             }
         }
     }
@@ -83,7 +84,7 @@ impl Bank {
 
     /// Accepts those of the waiting goals whose keys have not been seen, as far as one entry may.
     pub(super) fn sift_goals(&mut self) {
-        let jobs: Vec<_> = self.goals.due(self.id, &self.cancelled).collect();
+        let jobs: Vec<_> = self.goals.due().collect();
         let (most, (_, most_lookups)) = (self.budget().left(), self.lookups());
         for &job in &jobs {
             if self.cancelled.contains(&job) {
@@ -101,9 +102,6 @@ impl Bank {
                     if is_new { self.accept_goal(task) } else { task.discard(&mut self.ledger) }
                 }
                 duplicates.into_iter().for_each(|report| self.send_home(report));
-            }
-            if let Some(is_swamped) = self.goals.review(job, self.id, &self.rules) {
-                self.broadcast(&Item::Swamped(job, is_swamped));
             }
         }
         self.goals.tidy(&self.rules);

@@ -1,6 +1,6 @@
 //! What a bank keeps for goals. Of all that it is given under one key, only one is ever called the first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
@@ -10,15 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::waiting::Waiting;
 use crate::Rules;
 use crate::bank::blobs::Blobs;
-use crate::bank::cancelled::Cancelled;
 use crate::bank::index::Index;
 use crate::bank::parts::Parts;
 use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
 
-/// An owner is *swamped* from when it has goals waiting for more entries than the first number, until
-/// it has them for fewer than the second. The others then wait for it likewise.
-const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
 /// A job is modest if so many of its size would be within the limit on seen keys.
 const MODEST_JOBS: u64 = 4000;
 /// Runs of seen keys share blobs only once they are this many, which is more than the keys of a few jobs
@@ -37,8 +33,6 @@ pub(in crate::bank) struct Goals {
     runs: Parts,
     /// How many jobs that had any of those have ended.
     forgotten: u64,
-    /// The owners that are swamped with goals to look up, job by job. This bank may be one.
-    swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
     lookup_limit: Option<u32>,
     lookups: u64,
@@ -67,19 +61,6 @@ impl Goals {
         self.owners.insert(job, owners);
     }
 
-    pub fn note_swamped(&mut self, job: JobId, bank: BankId, is_swamped: bool) {
-        if is_swamped {
-            self.swamped.insert((job, bank));
-        } else {
-            self.swamped.remove(&(job, bank));
-        }
-    }
-
-    /// Nothing more will be heard from `bank`.
-    pub fn part_from(&mut self, bank: BankId) {
-        self.swamped.retain(|&(_, swamped)| swamped != bank);
-    }
-
     pub fn limit_lookups(&mut self, limit: u32) {
         self.lookup_limit = Some(limit);
     }
@@ -94,15 +75,9 @@ impl Goals {
         self.waiting.push(key, task);
     }
 
-    /// The jobs whose waiting goals need not wait for another bank to catch up. An owner that is swamped
-    /// itself does not wait for others that are, or all could wait for ever.
-    pub fn due(&self, own: BankId, cancelled: &Cancelled) -> impl Iterator<Item = JobId> {
-        self.waiting.jobs().filter(move |&job| {
-            let mut swamped = self.swamped.range((job, BankId::FIRST)..=(job, BankId(u16::MAX)));
-            swamped.next().is_none()
-                || self.swamped.contains(&(job, own))
-                || cancelled.contains(&job)
-        })
+    /// The jobs that have goals to look up.
+    pub fn due(&self) -> impl Iterator<Item = JobId> {
+        self.waiting.jobs()
     }
 
     /// Takes waiting goals without marking their keys.
@@ -128,15 +103,6 @@ impl Goals {
     pub fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
         self.seen_keys() > rules.seen_keys
             && self.seen_keys.len_of(job) > rules.seen_keys / MODEST_JOBS
-    }
-
-    /// Says whether this bank is now swamped with the job's goals, if that has changed.
-    pub fn review(&mut self, job: JobId, own: BankId, rules: &Rules) -> Option<bool> {
-        let was_swamped = self.swamped.contains(&(job, own));
-        let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
-        let is_swamped = self.waiting.len_of(job) > entries * rules.work_per_entry as usize;
-        self.note_swamped(job, own, is_swamped);
-        (is_swamped != was_swamped).then_some(is_swamped)
     }
 
     /// Moves some seen keys into blobs, or from larger blobs into more.
@@ -187,10 +153,7 @@ impl Goals {
     }
 
     pub fn remembered(&self) -> usize {
-        self.owners.len()
-            + self.swamped.len()
-            + self.waiting.jobs().len()
-            + self.seen_keys.len() as usize
+        self.owners.len() + self.waiting.jobs().len() + self.seen_keys.len() as usize
     }
 }
 

@@ -64,24 +64,49 @@ fn take_all(bank: &mut Bank, taker: BankId) {
 }
 
 #[test]
-fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
+fn a_search_waits_for_an_owner_that_takes_nothing_or_is_far_behind() {
     let mut bank = first_of(2, Rules::default());
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, (1..40).step_by(2).chain([0]), &[0; 1 << 20]);
     catch_up(&mut bank);
     assert!(
-        bank.throttle.holds(parent.job()) && bank.queues.ready(&bank.parts, &bank.throttle) == 0
+        bank.windows.is_shut(parent.job()) && bank.queues.ready(&bank.parts, &bank.windows) == 0
     );
     take_all(&mut bank, OTHER);
-    assert_eq!((bank.goals.seen_keys(), bank.queues.ready(&bank.parts, &bank.throttle)), (1, 1));
+    assert_eq!((bank.goals.seen_keys(), bank.queues.ready(&bank.parts, &bank.windows)), (1, 1));
 
-    bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
-    spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
-    catch_up(&mut bank);
-    assert_eq!(bank.goals.seen_keys(), 1);
-    bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), false));
-    catch_up(&mut bank);
-    assert_eq!(bank.goals.seen_keys(), 2);
+    let mut owner = Bank::new(OTHER);
+    owner.found(1, Rules { work_per_entry: 10, ..Rules::default() });
+    owner.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
+    owner.goals.learn_owners(parent.job(), vec![OTHER]);
+    spawn(&mut owner, &mut parent, 1..1000, &[]);
+    let mut ready_after_news = |owner: &Bank| {
+        for (_, item) in owner.channels.in_transit(|_, _| 0) {
+            bank.handle_item(OTHER, Lane::Credit, item);
+        }
+        bank.apply(&[]);
+        bank.queues.ready(&bank.parts, &bank.windows)
+    };
+    owner.apply(&[]);
+    assert_eq!(ready_after_news(&owner), 0);
+    catch_up(&mut owner);
+    assert_eq!(ready_after_news(&owner), 1);
+}
+
+#[test]
+fn tasks_that_wait_for_a_bank_stop_their_job_only_while_more_could_be_sent_there() {
+    let mut bank = first_of(2, Rules::default());
+    let mut parent = start(&mut bank, "job");
+    for _ in 0..20 {
+        let share = bank.ledger.split(&mut parent.job);
+        let task = Task::first(share, Kind(0), Vec::new(), &[0; 1 << 20], CLIENT);
+        bank.place(Place::With(WorkerId { bank: OTHER, serial: 0 }), task);
+    }
+    for is_up in [true, false] {
+        bank.directory.route(OTHER, is_up, is_up);
+        bank.apply(&[]);
+        assert_eq!(bank.windows.is_shut(parent.job()), is_up);
+    }
 }
 
 #[test]
@@ -94,10 +119,10 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job(
     spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
     other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
-    assert!(other.throttle.holds(job) && other.queues.ready(&other.parts, &other.throttle) == 0);
+    assert!(other.windows.is_shut(job) && other.queues.ready(&other.parts, &other.windows) == 0);
 
     take_all(&mut other, BankId::FIRST);
-    assert!(!other.throttle.holds(job) && other.queues.ready(&other.parts, &other.throttle) == 1);
+    assert!(!other.windows.is_shut(job) && other.queues.ready(&other.parts, &other.windows) == 1);
 }
 
 #[test]

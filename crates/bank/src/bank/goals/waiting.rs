@@ -56,10 +56,6 @@ impl Waiting {
         taken
     }
 
-    pub fn len_of(&self, job: JobId) -> usize {
-        self.by_job.get(&job).map_or(0, |levels| levels.len)
-    }
-
     pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
         self.by_job.keys().copied()
     }

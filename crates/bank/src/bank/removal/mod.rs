@@ -27,7 +27,7 @@ use self::recounter::{PendingLosses, Recounter};
 use self::retirement::TransferredAccount;
 use self::stages::{Departure, Retirees, Stage};
 use super::channel::Item;
-use super::shared::GraphMessage;
+use super::early_payloads::PayloadMessage;
 use super::{Bank, Halt};
 
 /// Every bank keeps all that was ever written off, and sends it in one frame.
@@ -256,12 +256,13 @@ impl Bank {
             let last = RemovalMessage::Last(self.directory.membership().hand_overs);
             self.channels.push_in_both_lanes(bank, &last.into());
             self.channels.park(bank);
+            self.early_payloads.forget_sent_to(bank);
         } else if stage.is_out() {
             self.channels.close(bank);
+            self.early_payloads.part_from(bank);
             self.removals.retirees.remove(Stage::Vacated, bank);
-            self.goals.part_from(bank);
             self.deferred.add(self.early_results.part_from(bank));
-            self.announce_crowding();
+            self.windows.hear(bank, Default::default());
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
@@ -312,11 +313,11 @@ impl Bank {
         for (lane, item) in items {
             match item {
                 // The successor has had its own.
-                Item::Cancel(_) | Item::Forget(_) | Item::Crowded(_) => {}
-                Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
+                Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => {}
+                Item::Owners(..) | Item::ForgetGoals(_) => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
+                Item::Payload(.., PayloadMessage::Forget) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
-                Item::Shared(it) if matches!(*it, GraphMessage::Throttle(_)) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }

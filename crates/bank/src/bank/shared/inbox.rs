@@ -18,19 +18,11 @@ pub(super) struct StepQueue {
     /// In the order of their turns.
     lots: VecDeque<VecDeque<Step>>,
     /// Those that came before the `Lift` of their scope, which may take another way.
-    early: BTreeMap<ScopeId, EarlySteps>,
-    bytes: usize,
-    /// The part of that which is set aside.
-    early_bytes: usize,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct EarlySteps {
-    steps: VecDeque<Step>,
+    early: BTreeMap<ScopeId, VecDeque<Step>>,
     bytes: usize,
 }
 
-fn size(step: &Step) -> usize {
+pub(super) fn size(step: &Step) -> usize {
     STEP_BYTES + step.bytes()
 }
 
@@ -52,17 +44,13 @@ impl StepQueue {
 
     /// Keeps a step until its scope is [released](StepQueue::release).
     pub fn set_aside(&mut self, scope: ScopeId, step: Step) {
-        let (early, bytes) = (self.early.entry(scope).or_default(), size(&step));
-        early.steps.push_back(step);
-        early.bytes += bytes;
-        self.early_bytes += bytes;
-        self.bytes += bytes;
+        self.bytes += size(&step);
+        self.early.entry(scope).or_default().push_back(step);
     }
 
     pub fn release(&mut self, scope: ScopeId) {
-        if let Some(early) = self.early.remove(&scope) {
-            self.early_bytes -= early.bytes;
-            self.lots.push_front(early.steps);
+        if let Some(steps) = self.early.remove(&scope) {
+            self.lots.push_front(steps);
         }
     }
 
@@ -82,12 +70,8 @@ impl StepQueue {
         self.bytes
     }
 
-    pub fn early_bytes(&self) -> usize {
-        self.early_bytes
-    }
-
     pub fn steps(&self) -> impl Iterator<Item = &Step> {
-        self.lots.iter().chain(self.early.values().map(|early| &early.steps)).flatten()
+        self.lots.iter().chain(self.early.values()).flatten()
     }
 }
 

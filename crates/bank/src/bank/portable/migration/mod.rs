@@ -6,6 +6,7 @@
 mod job_parts;
 mod local_epochs;
 mod tree;
+mod windows;
 
 use std::io::{self, Read};
 
@@ -21,6 +22,7 @@ type Step = fn(&mut Tree) -> io::Result<()>;
 pub(super) const STEPS: &[&[Step]] = &[&[
     // Each step has a file of its own.
     local_epochs::forget_other_banks,
+    windows::replace_throttles,
     job_parts::gather,
 ]];
 

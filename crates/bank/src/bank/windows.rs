@@ -1,0 +1,113 @@
+//! Decides when the bytes that a job has made return to its workers' windows.
+//!
+//! A commit is never refused, so the only way to have less under way is to make less. A job's bytes wait in two kinds
+//! of **pile**: in the channel to another bank, and where they have arrived, for their lookup or for their graph of waits.
+//! One rule holds for each. While a pile is over its limit, the window of every job that has more than an equal part of
+//! that is **shut**: no bytes return to it, so its runs wait, and its other tasks stay in the ready queue.
+//!
+//! This cannot deadlock, since every pile shrinks without any task running. `journal/window.md` has the reasons.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_protocol::window::WindowNews;
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::channel::{Channels, Item};
+use super::deferred::BYTES_PER_UNIT;
+use super::directory::Directory;
+
+/// A channel may always have this much, since nobody knows what a link carries after a rest or an outage.
+/// The slowest that is no fault needs half a second for it.
+const LEAST_CHANNEL_BYTES: usize = 1 << 20;
+/// The goals and waits that have arrived may be the work of so many entries.
+const ARRIVED_ENTRIES: usize = 16;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Windows {
+    /// What this bank's workers are told.
+    news: WindowNews,
+    /// What each bank has last said of the bytes that have arrived there, if anything. This one is among them.
+    said: BTreeMap<BankId, WindowNews>,
+}
+
+impl Windows {
+    pub fn news(&self) -> &WindowNews {
+        &self.news
+    }
+
+    pub fn is_shut(&self, job: JobId) -> bool {
+        self.news.is_shut(job)
+    }
+
+    pub(super) fn said_by(&self, bank: BankId) -> Option<&WindowNews> {
+        self.said.get(&bank)
+    }
+
+    /// Takes what `bank` now says, and tells whether that is new.
+    pub(super) fn hear(&mut self, bank: BankId, news: WindowNews) -> bool {
+        let is_new = self.said.remove(&bank).unwrap_or_default() != news;
+        self.said.extend((news != WindowNews::default()).then_some((bank, news)));
+        is_new
+    }
+
+    pub(super) fn remembered(&self) -> usize {
+        self.news.shut.len() + self.news.full.len() + self.said.len()
+    }
+
+    /// The jobs that have too much in a pile. A window opens only at half, since each shutting has the workers
+    /// hand back the job's tasks.
+    fn too_much(&self, pile: BTreeMap<JobId, usize>, limit: usize) -> impl Iterator<Item = JobId> {
+        let (total, jobs) = (pile.values().sum::<usize>(), pile.len());
+        let has_too_much = move |&(job, bytes): &(JobId, usize)| {
+            let limit = if self.is_shut(job) { limit / 2 } else { limit };
+            total > limit && bytes > limit / jobs
+        };
+        pile.into_iter().filter(has_too_much).map(|(job, _)| job)
+    }
+
+    /// Works out the news for the workers of bank `own`, at which some windows are `shut` in any case.
+    fn conclude(
+        &mut self,
+        own: BankId,
+        mut shut: BTreeSet<JobId>,
+        channels: &Channels,
+        directory: &Directory,
+    ) {
+        let is_in_reach = |bank| bank == own || directory.get(bank).is_some_and(|it| it.reachable);
+        for (bank, outbox) in channels.work() {
+            // To hand a few megabytes of tasks to an idle bank must not stop their job. Nor must any
+            // number that wait for a bank which is down: the next ones go elsewhere.
+            let free_tasks = if is_in_reach(bank) { channels.window_bytes() } else { usize::MAX };
+            // A fixed limit would be many seconds' worth on a slow link.
+            let limit =
+                channels.carried(bank).max(LEAST_CHANNEL_BYTES).min(channels.window_bytes());
+            shut.extend(self.too_much(outbox.pile(free_tasks), limit));
+        }
+        let mut full = BTreeSet::new();
+        for (&bank, news) in &self.said {
+            // A bank that is down cannot take back its word. What is made for it meanwhile piles up in its channel.
+            shut.extend(news.shut.iter().filter(|_| is_in_reach(bank)));
+            full.extend(news.full.iter().filter(|job| directory.successor(job.home()) == bank));
+        }
+        self.news = WindowNews { shut: Vec::from_iter(shut), full: full.into_iter().collect() };
+    }
+}
+
+/// Looks at every pile, at the end of an entry.
+pub(super) fn review(bank: &mut Bank) {
+    let mut arrived = BTreeMap::new();
+    for (job, bytes) in bank.goals.sizes().iter().chain(bank.shared.untaken()) {
+        *arrived.entry(job).or_default() += bytes;
+    }
+    let limit = ARRIVED_ENTRIES * BYTES_PER_UNIT * bank.rules.work_per_entry as usize;
+    let news = WindowNews {
+        shut: bank.windows.too_much(arrived, limit).collect(),
+        full: bank.early_results.full_jobs(&bank.rules),
+    };
+    if bank.windows.hear(bank.id, news.clone()) {
+        bank.broadcast(&Item::Windows(news));
+    }
+    bank.windows.conclude(bank.id, bank.pauses.jobs().collect(), &bank.channels, &bank.directory);
+}

@@ -1,0 +1,37 @@
+//! What a bank tells its workers about their windows, which hold back a job that makes more than its banks can take.
+
+use serde::{Deserialize, Serialize};
+
+use crate::JobId;
+
+/// The windows of a bank's workers come to this much until they have shown that more gets through. The slowest link
+/// that is no fault needs a quarter of a second for it.
+const FIRST_BYTES: usize = 512 << 10;
+
+/// The jobs whose windows are not as usual. Both lists are in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowNews {
+    /// Too much of what these have made is still on its way, so no bytes return to their windows, and none of
+    /// their tasks start.
+    pub shut: Vec<JobId>,
+    /// The homes of these have no room for more results of runs that have not ended. Such runs keep theirs.
+    pub full: Vec<JobId>,
+}
+
+impl WindowNews {
+    /// Whether the window of `job` is shut.
+    #[inline]
+    pub fn is_shut(&self, job: JobId) -> bool {
+        self.shut.binary_search(&job).is_ok()
+    }
+
+    /// Whether the home of `job` is full.
+    pub fn is_full(&self, job: JobId) -> bool {
+        self.full.binary_search(&job).is_ok()
+    }
+}
+
+/// The size at which a window begins, at a bank with so many `workers`.
+pub fn first_bytes(workers: usize) -> u32 {
+    (FIRST_BYTES / workers.max(1)) as u32
+}
