@@ -62,6 +62,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [Unsaved tables that are never nested](flat-unsaved-tables.md): much less to go wrong, and slower chains.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
+- [Slowing down without collapse](overload.md): eight ways in which a shortage of cores made more work.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.

@@ -86,4 +86,6 @@ Our wrong guesses:
 In the second row 195 workers were fenced in one second, nearly all of one bank, 12 s after a machine was destroyed. **We still do not know why.** With 442 workers at one bank, and six busy loops on each of its two-core machines, we stalled
 the leader's server for 2 and 4 s, and twice stopped the leader for 3 s. Nobody was fenced.
 
-The last row had 7 such fences, all on one machine within 3 s. Its host was taking half of its time, and one of its workers was saving 400 MB and had many loans out. Nothing yet puts leases ahead of such work on the processor.
+The last row had 7 such fences, all on one machine within 3 s. Its host was taking half of its time, and one of its workers was saving 400 MB and had many loans out.
+
+We have since [found and removed](overload.md) ways in which a late leader lost all its workers' links at once, and a starved worker its last second. They fit both cases, but no log shows that they were the cause.

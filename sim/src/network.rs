@@ -43,6 +43,8 @@ pub(crate) struct Network {
     /// The two ends of a link are neighbours: `end ^ 1` is the other.
     ends: Vec<End>,
     due: BinaryHeap<Reverse<(Time, usize)>>,
+    /// The ends that are about to be told that their links are sound.
+    sound: VecDeque<(Time, usize)>,
     delay: Duration,
     rng: Rng,
 }
@@ -115,6 +117,7 @@ impl Network {
             datagrams_sent: 0,
             ends: Vec::new(),
             due: BinaryHeap::new(),
+            sound: VecDeque::new(),
             delay,
             rng,
         }
@@ -149,12 +152,33 @@ impl Network {
                     self.ends[end ^ 1].bulk = bulk + 1;
                 }
             }
+            LinkCommand::Probe(id) => {
+                if let Some(&end) = self.hosts[machine].ends.get(&(port, id))
+                    && self.is_sound(end)
+                {
+                    self.sound.push_back((now, end));
+                }
+            }
             LinkCommand::Close(id) => {
                 if let Some(end) = self.hosts[machine].ends.remove(&(port, id)) {
                     self.close(end, now);
                 }
             }
         }
+    }
+
+    /// Whether the other machine has all that was sent from this end, and can say so.
+    fn is_sound(&self, end: usize) -> bool {
+        let (here, there) = (self.ends[end].machine, &self.ends[end ^ 1]);
+        there.state == State::Open
+            && there.arriving.is_empty()
+            && self.ends[end].backoff == FIRST_BACKOFF
+            && !self.hosts[there.machine].is_cut_from(here)
+    }
+
+    /// How many links have been dialed to banks' servers.
+    pub fn calls(&self) -> usize {
+        self.ends.iter().step_by(2).filter(|end| end.port != Port::Consensus).count()
     }
 
     pub fn send_datagram(&mut self, from: Machine, to: &Inbox, datagram: Bytes, now: Time) {
@@ -178,7 +202,9 @@ impl Network {
     }
 
     pub fn due_at(&self) -> Time {
-        self.frame_due_at().min(self.datagrams.keys().next().map_or(Time::MAX, |(at, _)| *at))
+        let others =
+            [self.datagrams.keys().next().map(|it| it.0), self.sound.front().map(|it| it.0)];
+        others.into_iter().flatten().fold(self.frame_due_at(), Time::min)
     }
 
     fn frame_due_at(&self) -> Time {
@@ -187,6 +213,12 @@ impl Network {
 
     /// Moves the frames that are due first, and names the machine that has something to read.
     pub fn deliver(&mut self, now: Time) -> Option<Machine> {
+        if let Some((_, end)) = self.sound.pop_front() {
+            let End { machine, port, id, state, .. } = self.ends[end];
+            (state == State::Open)
+                .then(|| self.hosts[machine].inbox.push_back((port, LinkEvent::Sound(id))))?;
+            return Some(machine);
+        }
         if self.frame_due_at() > now {
             let (_, (from, Inbox { address, secret }, datagram)) = self.datagrams.pop_first()?;
             let to = address.parse().ok().filter(|&to: &Machine| to < self.hosts.len())?;

@@ -13,6 +13,7 @@ use crate::shared::Shared;
 pub(crate) fn trace(shared: &Shared, machine: Machine, (port, event): &(Port, LinkEvent)) {
     let (link, what) = match event {
         _ if *port == Port::Consensus => return,
+        LinkEvent::Sound(link) => (link, "sound".into()),
         LinkEvent::Progress(link) => (link, "a part of a frame".into()),
         LinkEvent::Closed(link) => (link, "closed".into()),
         LinkEvent::Frame(link @ LinkId::Dialed(_), frame) => (link, from_bank(frame)),

@@ -198,6 +198,11 @@ impl World {
         self.network.hosts[machine].received_bytes
     }
 
+    /// How many links have been dialed to banks so far, other than by their own replicas.
+    pub fn calls(&self) -> usize {
+        self.network.calls()
+    }
+
     /// Whether the job that began with `root` is done.
     pub fn is_done(&self, root: TaskNo) -> bool {
         self.shared.checker().is_done(root)

@@ -213,6 +213,7 @@ impl Peers {
                 self.handle_answer(link, codec::decode(&bytes).ok(), now)
             }
             LinkEvent::Closed(link) => self.handle_answer(link, None, now),
+            LinkEvent::Sound(_) => None,
             LinkEvent::Progress(link) => {
                 self.give_receipt(link, false, now);
                 None
@@ -437,7 +438,7 @@ mod tests {
             peers.tick(now);
             while let Some(command) = peers.poll_link() {
                 match command {
-                    LinkCommand::Dial(..) | LinkCommand::SendBulk(..) => {}
+                    LinkCommand::Dial(..) | LinkCommand::SendBulk(..) | LinkCommand::Probe(_) => {}
                     LinkCommand::Send(link, hello) => unread.push_back((link, hello)),
                     LinkCommand::Close(_) => return Some(now),
                 }

@@ -32,14 +32,16 @@ pub async fn connect(
     service: Service,
     security: &Security,
 ) -> Result<Connection, NetError> {
-    connect_in_steps(address, service, security, || {}).await
+    connect_in_steps(address, service, security, |_| {}, || {}).await
 }
 
-/// The same, and calls `on_answer` each time that the peer has done a step of the handshake.
+/// The same, and calls `on_socket` once the peer's machine has answered, and `on_answer` each time that the peer
+/// has done a step of the handshake.
 pub(crate) async fn connect_in_steps(
     address: &str,
     service: Service,
     security: &Security,
+    on_socket: impl FnOnce(&TcpStream),
     on_answer: impl Fn(),
 ) -> Result<Connection, NetError> {
     let late = |_| NetError::Io(io::ErrorKind::TimedOut.into());
@@ -51,6 +53,7 @@ pub(crate) async fn connect_in_steps(
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(NetError::Io(io::ErrorKind::ConnectionRefused.into()));
         }
+        on_socket(&stream);
         let handshake = handshake::dial(stream, address, service, security, on_answer);
         timeout(handshake::TIMEOUT, handshake).await.map_err(late)?
     };

@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::connection::connect_in_steps;
+use crate::probe::Probe;
 use crate::{Connection, NetError, Security, Service, handshake};
 
 /// Runs one core's links on real sockets.
@@ -53,15 +54,30 @@ impl Hub {
                         let _ = reports.send(LinkReport::Progress(id, 0));
                     }
                 };
+                let probe = (service == Service::Bank).then(Probe::default);
+                let unattached = probe.clone();
+                let on_socket =
+                    move |stream: &_| unattached.into_iter().for_each(|it| it.attach(stream));
                 // Boxed, so that the handshake's memory goes once it is over.
                 self.start(
                     id,
                     // Which of the servers it is does not matter.
                     Credential { role: service.server(), fingerprint: 0 },
                     Box::pin(async move {
-                        connect_in_steps(&address, service, &security, on_answer).await
+                        connect_in_steps(&address, service, &security, on_socket, on_answer).await
                     }),
                 );
+                self.links.entry(id).and_modify(|link| link.probe = probe);
+            }
+            LinkCommand::Probe(id) => {
+                if self
+                    .links
+                    .get(&id)
+                    .and_then(|link| link.probe.as_ref())
+                    .is_some_and(Probe::is_sound)
+                {
+                    let _ = self.inbox.reports.send(LinkReport::Sound(id));
+                }
             }
             LinkCommand::Send(id, frame) => self.send(id, Queued::Plain(frame)),
             LinkCommand::SendBulk(id, frame) => self.send(id, Queued::Bulk(frame)),
@@ -189,7 +205,16 @@ impl Hub {
         let known = matches!(id, LinkId::Dialed(_));
         self.links.insert(
             id,
-            HubLink { frames, unsent, arrived: 0, known, peer, task: task.abort_handle(), _open },
+            HubLink {
+                frames,
+                unsent,
+                arrived: 0,
+                known,
+                peer,
+                probe: None,
+                task: task.abort_handle(),
+                _open,
+            },
         );
     }
 
@@ -207,6 +232,7 @@ impl Hub {
                 self.weigh(role, bytes.saturating_sub(before));
                 self.links.get(&id)?.known.then_some(LinkEvent::Progress(id))
             }
+            LinkReport::Sound(id) => self.links.contains_key(&id).then_some(LinkEvent::Sound(id)),
             LinkReport::Closed(id, error) => {
                 match error {
                     Some(error) if error.is_refusal() => self.refusal = Some(error),
@@ -219,6 +245,14 @@ impl Hub {
                 self.links.remove(&id)?.known.then_some(LinkEvent::Closed(id))
             }
         }
+    }
+}
+
+/// Lets the links read, if a timer for this `deadline` has woken the thread late. The runtime turns to a timer's
+/// owner first, which would take the frames that have waited for it meanwhile for silence.
+pub async fn catch_up(deadline: Instant) {
+    if deadline.elapsed() > Duration::from_millis(10) {
+        tokio::task::yield_now().await;
     }
 }
 
@@ -248,6 +282,7 @@ struct HubLink {
     /// Whether the core has heard of it.
     known: bool,
     peer: Credential,
+    probe: Option<Probe>,
     task: AbortHandle,
     _open: oneshot::Sender<()>,
 }
@@ -314,6 +349,7 @@ enum LinkReport {
     Frame(LinkId, Bytes),
     /// So much of a frame has arrived.
     Progress(LinkId, usize),
+    Sound(LinkId),
     Closed(LinkId, Option<NetError>),
 }
 

@@ -1,5 +1,6 @@
 //! The answering side of connections.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -21,7 +22,7 @@ pub struct Listener {
     security: Security,
     handshakes: JoinSet<Result<(Service, Connection), NetError>>,
     last_warning: Option<Instant>,
-    elsewhere: Option<(Service, Handle)>,
+    elsewhere: HashMap<Service, Handle>,
 }
 
 impl Listener {
@@ -38,14 +39,14 @@ impl Listener {
             security,
             handshakes: JoinSet::new(),
             last_warning: None,
-            elsewhere: None,
+            elsewhere: HashMap::new(),
         })
     }
 
     /// Ties connections for `service` to another thread's runtime, where they are going to be
     /// used, so that their traffic never wakes this one.
     pub fn serve_on(&mut self, service: Service, runtime: Handle) {
-        self.elsewhere = Some((service, runtime));
+        self.elsewhere.insert(service, runtime);
     }
 
     /// Where it listens.
@@ -84,12 +85,12 @@ impl Listener {
         self.handshakes.spawn(async move {
             handshake::tune(&stream)?;
             let peer = peer.to_string();
-            let route = |service, stream: TcpStream| match elsewhere {
-                Some((moved, runtime)) if moved == service => {
+            let route = |service, stream: TcpStream| match elsewhere.get(&service) {
+                Some(runtime) => {
                     let _inside = runtime.enter();
                     TcpStream::from_std(stream.into_std()?)
                 }
-                _ => {
+                None => {
                     if service == Service::Tables {
                         handshake::make_way(&stream);
                     }

@@ -88,6 +88,21 @@ async fn a_slow_handshake_is_not_taken_for_silence() {
 }
 
 #[tokio::test]
+async fn a_link_is_sound_once_the_peers_machine_has_taken_its_bytes_though_nobody_reads_them() {
+    let deaf = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut hub = Hub::new(Service::Bank, Security::default());
+    hub.execute(LinkCommand::Dial(LINK, deaf.local_addr().unwrap().to_string()));
+    hub.execute(LinkCommand::Probe(LINK));
+    assert!(hub.try_next().is_none(), "it has no socket yet");
+    loop {
+        hub.execute(LinkCommand::Probe(LINK));
+        if let Ok(event) = timeout(Duration::from_millis(20), hub.next()).await {
+            return assert!(matches!(event, LinkEvent::Sound(LINK)), "{event:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn strangers_are_turned_away_with_the_reason() {
     let (ours, theirs, plain) = (new_cluster(), new_cluster(), Security::default());
     let (secure_node, plain_node) = (echo(ours.clone()).await, echo(plain.clone()).await);

@@ -1,4 +1,7 @@
 //! Finds a bank's leader and stays in touch with it.
+//!
+//! A new link costs each side as much as thirty pings. If callers answered a slow leader by dialing, they would
+//! make it slower still. So silence alone ends no link that a new one could not better (journal/overload.md).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,8 +16,12 @@ use crate::message::{FromBank, Hello, ToBank};
 const PING: Duration = Duration::from_millis(400);
 /// A leader that is this quiet may have been replaced, so the other replicas are asked too.
 const DOUBT: Duration = Duration::from_millis(700);
-/// A link that is this quiet is dialed anew: after a cut, TCP's own backoff takes far too long.
+/// A link that is this quiet, and not known to be sound, is dialed anew: after a cut, TCP's own backoff takes far too long.
 pub const GIVE_UP: Duration = Duration::from_millis(1500);
+/// Even a sound link is given up after this long. It may end at a proxy, beyond which it is cut.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// When a leader that was doubted speaks after all, the links to the others are kept for this long.
+const STAND_BY: Duration = Duration::from_secs(10);
 /// The wait before a broken link is dialed again.
 const REDIAL: Duration = Duration::from_millis(200);
 
@@ -41,7 +48,22 @@ struct Candidate {
 #[derive(Clone, Copy, Debug)]
 enum DialState {
     Closed { redial_at: Time },
-    Open { link: LinkId, heard_at: Time, sent_at: Time, pinged_at: Time },
+    Open(Line),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Line {
+    link: LinkId,
+    heard_at: Time,
+    /// The same, but later by however long this node has since been kept from pinging and listening.
+    silent_since: Time,
+    /// For how much of that silence the link is known to have been sound.
+    sound_for: Duration,
+    sent_at: Time,
+    pinged_at: Time,
+    /// The leader has spoken since this link's hello, which is therefore out of date. It is closed at this time,
+    /// unless a new hello is called for.
+    stands_by_until: Option<Time>,
 }
 
 impl Dialer {
@@ -80,10 +102,7 @@ impl Dialer {
 
     /// When the leader was last heard, while there is a link to it.
     pub fn heard_at(&self) -> Option<Time> {
-        match self.leading()?.state {
-            DialState::Open { heard_at, .. } => Some(heard_at),
-            DialState::Closed { .. } => None,
-        }
+        Some(self.leading()?.line()?.heard_at)
     }
 
     /// Sends to the leader. Without a link it is lost, as it may be with one.
@@ -99,9 +118,7 @@ impl Dialer {
     fn send_as(&mut self, command: fn(LinkId, Bytes) -> LinkCommand, message: &ToBank, now: Time) {
         let Some(link) = self.leader else { return };
         self.commands.push_back(command(link, codec::encode(message)));
-        if let Some(DialState::Open { sent_at, .. }) = self.state(link) {
-            *sent_at = now;
-        }
+        self.line(link).into_iter().for_each(|line| line.sent_at = now);
     }
 
     /// Gives the message in `event`, if it is for the caller.
@@ -111,9 +128,13 @@ impl Dialer {
         match event {
             LinkEvent::Frame(link, frame) => self.handle_frame(*link, frame, now),
             LinkEvent::Progress(link) => {
-                if let Some(DialState::Open { heard_at, .. }) = self.state(*link) {
-                    *heard_at = now;
-                }
+                self.line(*link)?.hear(now);
+                None
+            }
+            LinkEvent::Sound(link) => {
+                // What its machine has taken is the ping before the one that went with the probe.
+                let line = self.line(*link)?;
+                line.sound_for = line.pinged_at.saturating_sub(line.silent_since + PING);
                 None
             }
             LinkEvent::Closed(link) => {
@@ -129,8 +150,7 @@ impl Dialer {
         frame: &'a Bytes,
         now: Time,
     ) -> Option<FromBank<'a>> {
-        let Some(DialState::Open { heard_at, .. }) = self.state(link) else { return None };
-        *heard_at = now;
+        self.line(link)?.hear(now);
         let message = match codec::decode(frame) {
             Ok(message) => message,
             Err(malformed) => {
@@ -144,6 +164,7 @@ impl Dialer {
         let leads = self.leader == Some(link);
         let replica = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))?;
         replica.is_wrong = matches!(message, FromBank::WrongBank(_));
+        let stands_by = replica.line()?.stands_by_until.is_some();
         match message {
             FromBank::Replicas(addresses) => {
                 if leads {
@@ -154,9 +175,15 @@ impl Dialer {
                 self.learn(&addresses);
                 None
             }
+            // The new leader would go on from where this caller stood at its hello.
+            FromBank::Welcome { .. } if stands_by => {
+                self.leader.into_iter().chain([link]).for_each(|link| self.close(link, now));
+                None
+            }
             FromBank::Welcome { .. } => {
                 self.leader = Some(link);
-                self.close_followers(now);
+                let others = Vec::from_iter(self.links().filter(|&other| other != link));
+                others.into_iter().for_each(|other| self.close(other, now));
                 Some(message)
             }
             FromBank::TurnedAway(_) => {
@@ -179,7 +206,9 @@ impl Dialer {
             | FromBank::Membership(_)
             | FromBank::Leaderless(_) => Some(message),
             _ if leads => {
-                self.close_followers(now);
+                for line in self.lines().filter(|line| line.link != link) {
+                    line.stands_by_until.get_or_insert(now + STAND_BY);
+                }
                 Some(message)
             }
             _ => None,
@@ -188,27 +217,37 @@ impl Dialer {
 
     /// Dials, pings and gives up on links as they fall due.
     pub fn handle_timeout(&mut self, now: Time, hello: impl Fn() -> Hello) {
+        // A node that was paused or had no core must not blame the others for its own deafness.
+        self.lines().for_each(|line| {
+            let late = now.saturating_sub(line.ping_at().max(line.silent_since));
+            line.silent_since += late;
+        });
+        let hello = |link| LinkCommand::Send(link, codec::encode(&ToBank::Hello(hello())));
         for index in 0..self.replicas.len() {
             if self.due(&self.replicas[index]) > now {
                 continue;
             }
+            let doubts = self.doubts_at() <= now;
             let replica = &mut self.replicas[index];
             match &mut replica.state {
                 DialState::Closed { .. } => {
                     let link = LinkId::Dialed(self.next_link);
                     self.next_link += 1;
-                    replica.state =
-                        DialState::Open { link, heard_at: now, sent_at: now, pinged_at: now };
-                    let hello = codec::encode(&ToBank::Hello(hello()));
-                    self.commands.push_back(LinkCommand::Dial(link, replica.address.clone()));
-                    self.commands.push_back(LinkCommand::Send(link, hello));
+                    replica.state = DialState::Open(Line::new(link, now));
+                    let dial = LinkCommand::Dial(link, replica.address.clone());
+                    self.commands.extend([dial, hello(link)]);
                 }
-                &mut DialState::Open { link, heard_at, .. } if now >= heard_at + GIVE_UP => {
-                    self.close(link, now);
+                &mut DialState::Open(line) if line.ends_at() <= now => self.close(line.link, now),
+                DialState::Open(line) if doubts && line.stands_by_until.is_some() => {
+                    (line.stands_by_until, line.pinged_at) = (None, now);
+                    self.commands.push_back(hello(line.link));
                 }
-                DialState::Open { link, sent_at, pinged_at, .. } => {
-                    (*sent_at, *pinged_at) = (now, now);
-                    self.commands.push_back(LinkCommand::Send(*link, codec::encode(&ToBank::Ping)));
+                DialState::Open(line) => {
+                    let is_unanswered = line.pinged_at > line.heard_at;
+                    (line.sent_at, line.pinged_at) = (now, now);
+                    self.commands.extend(is_unanswered.then_some(LinkCommand::Probe(line.link)));
+                    self.commands
+                        .push_back(LinkCommand::Send(line.link, codec::encode(&ToBank::Ping)));
                 }
             }
         }
@@ -226,28 +265,22 @@ impl Dialer {
 
     fn due(&self, replica: &Candidate) -> Time {
         match replica.state {
-            DialState::Closed { redial_at } => {
-                self.heard_at().map_or(redial_at, |heard_at| redial_at.max(heard_at + DOUBT))
-            }
-            // Each side must hear the other, so silence either way calls for a ping.
-            DialState::Open { heard_at, sent_at, pinged_at, .. } => {
-                (heard_at.min(sent_at).max(pinged_at) + PING).min(heard_at + GIVE_UP)
+            DialState::Closed { redial_at } => redial_at.max(self.doubts_at()),
+            DialState::Open(line) => {
+                let hello_at = line.stands_by_until.map_or(Time::MAX, |_| self.doubts_at());
+                line.ping_at().min(line.ends_at()).min(hello_at)
             }
         }
     }
 
-    fn close_followers(&mut self, now: Time) {
-        let leader = self.leader;
-        while let Some(link) =
-            self.replicas.iter().filter_map(Candidate::link).find(|&link| Some(link) != leader)
-        {
-            self.close(link, now);
-        }
+    /// From when on every replica is to have a hello.
+    fn doubts_at(&self) -> Time {
+        self.leading().and_then(Candidate::line).map_or(Time::ZERO, |it| it.silent_since + DOUBT)
     }
 
     fn close(&mut self, link: LinkId, redial_at: Time) {
-        if let Some(state) = self.state(link) {
-            *state = DialState::Closed { redial_at };
+        if let Some(replica) = self.replicas.iter_mut().find(|it| it.link() == Some(link)) {
+            replica.state = DialState::Closed { redial_at };
             self.commands.push_back(LinkCommand::Close(link));
             self.leader.take_if(|leader| *leader == link);
         }
@@ -258,17 +291,48 @@ impl Dialer {
         self.replicas.iter().find(|replica| replica.link() == Some(leader))
     }
 
-    fn state(&mut self, link: LinkId) -> Option<&mut DialState> {
-        let replica = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))?;
-        Some(&mut replica.state)
+    fn lines(&mut self) -> impl Iterator<Item = &mut Line> {
+        self.replicas.iter_mut().filter_map(|replica| match &mut replica.state {
+            DialState::Open(line) => Some(line),
+            DialState::Closed { .. } => None,
+        })
+    }
+
+    fn line(&mut self, link: LinkId) -> Option<&mut Line> {
+        self.lines().find(|line| line.link == link)
     }
 }
 
 impl Candidate {
-    fn link(&self) -> Option<LinkId> {
-        match self.state {
-            DialState::Open { link, .. } => Some(link),
+    fn line(&self) -> Option<&Line> {
+        match &self.state {
+            DialState::Open(line) => Some(line),
             DialState::Closed { .. } => None,
         }
+    }
+
+    fn link(&self) -> Option<LinkId> {
+        Some(self.line()?.link)
+    }
+}
+
+impl Line {
+    fn new(link: LinkId, now: Time) -> Line {
+        let ([heard_at, silent_since, sent_at, pinged_at], sound_for) = ([now; 4], Duration::ZERO);
+        Line { link, heard_at, silent_since, sound_for, sent_at, pinged_at, stands_by_until: None }
+    }
+
+    fn hear(&mut self, now: Time) {
+        (self.heard_at, self.silent_since, self.sound_for) = (now, now, Duration::ZERO);
+    }
+
+    /// Each side must hear the other, so silence either way calls for a ping.
+    fn ping_at(&self) -> Time {
+        self.heard_at.min(self.sent_at).max(self.pinged_at) + PING
+    }
+
+    fn ends_at(&self) -> Time {
+        let given_up_at = self.silent_since + (self.sound_for + GIVE_UP).min(LONGEST_SILENCE);
+        given_up_at.min(self.stands_by_until.unwrap_or(Time::MAX))
     }
 }

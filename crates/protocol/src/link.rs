@@ -29,6 +29,9 @@ pub enum LinkEvent {
     /// More has come of a frame or a handshake that is long on its way, so the link is slow and not silent.
     /// Only links to a bank's server say this.
     Progress(LinkId),
+    /// Answers a [probe](LinkCommand::Probe): the peer's machine takes what is sent on the link, whether or not
+    /// the peer reads it.
+    Sound(LinkId),
     /// The link broke, or could not be made. A silent link may never say so: time it out.
     Closed(LinkId),
 }
@@ -36,8 +39,10 @@ pub enum LinkEvent {
 impl LinkEvent {
     /// The link on which it happened.
     pub fn link(&self) -> LinkId {
-        let (LinkEvent::Frame(link, _) | LinkEvent::Progress(link) | LinkEvent::Closed(link)) =
-            self;
+        let (LinkEvent::Frame(link, _)
+        | LinkEvent::Progress(link)
+        | LinkEvent::Sound(link)
+        | LinkEvent::Closed(link)) = self;
         *link
     }
 }
@@ -51,6 +56,8 @@ pub enum LinkCommand {
     Send(LinkId, Bytes),
     /// Sends a frame that makes way: until it sets out, later ones overtake it, unless they too are sent so.
     SendBulk(LinkId, Bytes),
+    /// Asks whether a link that was dialed to a bank is [sound](LinkEvent::Sound). If it is not, no answer comes.
+    Probe(LinkId),
     /// Closes a link, after a brief attempt to send what is queued on it.
     Close(LinkId),
 }

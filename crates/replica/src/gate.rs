@@ -23,7 +23,9 @@ impl Gate {
     /// Takes what the server has said after so many `entries`. Gives it back if it may overtake the rest.
     pub fn hold(&mut self, entries: u64, command: LinkCommand) -> Option<LinkCommand> {
         let command = match frame(&command) {
-            None if matches!(command, LinkCommand::Dial(..)) => return Some(command),
+            None if matches!(command, LinkCommand::Dial(..) | LinkCommand::Probe(_)) => {
+                return Some(command);
+            }
             Some((link, frame)) if only_keeps_in_touch(link, frame) => return Some(command),
             Some((link, _)) if self.held_bytes > MAX_HELD_BYTES => LinkCommand::Close(link),
             _ => command,
@@ -53,7 +55,7 @@ impl Gate {
 fn frame(command: &LinkCommand) -> Option<(LinkId, &[u8])> {
     match command {
         LinkCommand::Send(link, frame) | LinkCommand::SendBulk(link, frame) => Some((*link, frame)),
-        LinkCommand::Dial(..) | LinkCommand::Close(_) => None,
+        LinkCommand::Dial(..) | LinkCommand::Probe(_) | LinkCommand::Close(_) => None,
     }
 }
 

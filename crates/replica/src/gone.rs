@@ -82,7 +82,7 @@ async fn tell_all(
         let link = event.link();
         match event {
             LinkEvent::Frame(_, frame) => seats.extend(Seat::decode(&frame)),
-            LinkEvent::Progress(_) => continue,
+            LinkEvent::Progress(_) | LinkEvent::Sound(_) => continue,
             LinkEvent::Closed(_) => {}
         }
         unanswered.retain(|&other| other != link);

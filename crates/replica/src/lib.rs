@@ -12,7 +12,7 @@
 //!                 Output                 written
 //! ```
 //!
-//! What reads all of the state, as a snapshot does, is left to a forked child once it is large.
+//! A fourth does the handshakes of those who call. What reads all of the state, as a snapshot does, is left to a forked child once it is large.
 
 mod bridge;
 mod error;
@@ -22,6 +22,7 @@ mod gate;
 mod gone;
 mod options;
 mod pace;
+mod porter;
 mod replication;
 mod restart_token;
 mod revocations;

@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use allback_consensus::{Append, Config, Consensus, Output, Saved, Settings, Write};
-use allback_net::{Connection, Hub, Listener, Security, Service};
+use allback_net::{Connection, Hub, Security, Service};
 use allback_protocol::BankId;
 use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
@@ -19,6 +19,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::folder::reading_blobs;
 use crate::pace::{Mark, Pace};
+use crate::porter::{Porter, ServersDoor};
 use crate::restart_token::TokenFile;
 use crate::stop::Call;
 use crate::turns::{self, Alarm};
@@ -63,7 +64,7 @@ struct Driver {
     consensus: Consensus,
     token_file: Option<TokenFile>,
     started: Instant,
-    listener: Listener,
+    porter: Porter,
     hub: Hub,
     requests: UnboundedReceiver<Request>,
     outputs: UnboundedSender<Queued>,
@@ -71,8 +72,6 @@ struct Driver {
     /// The thread that takes those, which may be [napping](turns::nap).
     server: thread::Thread,
     unapplied_bytes: Arc<AtomicUsize>,
-    callers: UnboundedSender<Connection>,
-    calls: UnboundedSender<Call>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
     /// For the disk thread.
@@ -138,34 +137,33 @@ impl Replication {
         let (written_out, written) = unbounded_channel();
         let (writes, writes_in) = std::sync::mpsc::channel();
         let (listening_out, listening) = tokio::sync::oneshot::channel();
-        let (listen, servers_runtime) = (options.listen.clone(), Handle::current());
+        let listen = options.listen.clone();
+        let door =
+            ServersDoor { runtime: Handle::current(), callers: callers_out, calls: calls_out };
         let server = thread::current();
         let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
         let has_other_seats = Arc::new(AtomicBool::new(false));
         let other_seats = has_other_seats.clone();
         let drive = async move {
-            let mut listener = match Listener::bind(&listen, security.clone()).await {
-                Ok(listener) => listener,
+            let porter = match Porter::start(listen, security.clone(), door).await {
+                Ok(porter) => porter,
                 Err(error) => {
                     let _ = listening_out.send(Err(error));
                     return Ok(());
                 }
             };
             let _ = listening_out.send(Ok(()));
-            listener.serve_on(Service::Bank, servers_runtime);
             let driver = Driver {
                 consensus: Consensus::new(config, saved, Duration::ZERO),
                 token_file,
                 started: Instant::now(),
-                listener,
+                porter,
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
                 outputs: outputs_out,
                 pace: Pace::new(Instant::now()),
                 server,
                 unapplied_bytes,
-                callers: callers_out,
-                calls: calls_out,
                 writes,
                 written,
                 has_other_seats,
@@ -275,12 +273,7 @@ impl Driver {
                     Some(request) => request.give_to(&mut self.consensus),
                     None => return Ok(()),
                 },
-                accepted = self.listener.accept() => match accepted {
-                    (Service::Consensus, connection) => self.hub.adopt(connection),
-                    (Service::Bank, connection) => _ = self.callers.send(connection),
-                    (Service::Stop, connection) => _ = tokio::spawn(Call::receive(connection, self.calls.clone())),
-                    (Service::Tables | Service::Revocations, _) => {}
-                },
+                connection = self.porter.replicas.recv() => self.hub.adopt(connection.ok_or(Error::Panicked)?),
                 () = alarm.at(self.consensus.poll_timeout()) => {
                     // What has already arrived may be what the timeout was waiting for.
                     self.take_arrivals();

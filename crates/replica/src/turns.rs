@@ -31,6 +31,7 @@ impl Alarm {
             self.sleep.as_mut().reset(deadline.into());
         }
         self.sleep.as_mut().await;
+        allback_net::catch_up(deadline).await;
     }
 }
 

@@ -82,6 +82,9 @@ impl Policy for Soonest {
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
     /// is busy and more of its rivals wait here, nobody is.
     fn outlets(&mut self, parent: &Label, keyed: usize, here: &Situation, now: Time) -> Outlets {
+        if here.tasks.are_too_long_to_lend() {
+            return Outlets::NONE;
+        }
         let outlook = Outlook::of(parent, here);
         let most = if outlook.idle > 0.0 { long_queue(here) } else { 0 };
         if outlook.rivals > most && here.queue.count(parent.job, None, most + 1) > most {
@@ -211,16 +214,21 @@ fn lazy_interval(here: &Situation) -> Duration {
 
 /// The time between commits that only bound the work which a crash would waste.
 fn longest_interval(here: &Situation) -> Duration {
-    let runs = if is_best_first(here) { 0 } else { RUNS_PER_COMMIT };
-    lazy_interval(here).max((runs * here.tasks.gap()).min(MAX_LAZY))
+    let routine = (RUNS_PER_COMMIT * here.tasks.gap()).max(here.tasks.run() / COMMITS_PER_RUN.0);
+    lazy_interval(here).max(if is_best_first(here) {
+        Duration::ZERO
+    } else {
+        routine.min(MAX_LAZY)
+    })
 }
 
 /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
 /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
 fn slack(news: &News, here: &Situation) -> Duration {
+    let least = here.tasks.run() / COMMITS_PER_RUN.1;
     if here.bank.idle_percent == 0 && news.is_one_job {
-        here.tasks.gap() * here.spare() as u32
+        (here.tasks.gap() * here.spare() as u32).max(least)
     } else {
-        Duration::ZERO
+        least
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::commit::WorkerDemand;
 use allback_protocol::link::Time;
 
-use crate::tuning::{AHEAD, MAX_PREFETCH, MEMORY, OUTLIER_S, STALL, STALL_WHILE_WAITING, TINY_S};
+use crate::tuning::*;
 
 /// What a worker has learned from the tasks that it has run.
 pub struct TaskStats {
@@ -15,6 +15,8 @@ pub struct TaskStats {
     task_s: f64,
     /// The recent mean time of a run, which may be several tasks.
     run_s: Option<f64>,
+    /// Rises with each run that is too long to lend, and falls with each other one.
+    long_runs: u32,
     /// Rises toward 1 when tasks step off their threads to wait, and falls when they do not.
     waiting: f64,
     last_start: Time,
@@ -30,6 +32,7 @@ impl TaskStats {
             cores: cores.max(1),
             task_s: 0.9 * TINY_S,
             run_s: None,
+            long_runs: 0,
             waiting: 0.0,
             last_start,
             last_stall,
@@ -42,6 +45,13 @@ impl TaskStats {
         self.task_s += (task_s.min(OUTLIER_S) - self.task_s) / 256.0;
         self.run_s = Some(self.run_s.map_or(run_s, |mean| mean + (run_s - mean) / 32.0));
         self.waiting -= self.waiting / 64.0;
+        let step = if lasted >= TOO_LONG_TO_LEND && tasks <= 1 { 1 } else { -1 };
+        self.long_runs = self.long_runs.saturating_add_signed(step).min(4 * LONG_RUNS);
+    }
+
+    /// Whether most runs have lately outlasted any loan.
+    pub fn are_too_long_to_lend(&self) -> bool {
+        self.long_runs >= LONG_RUNS
     }
 
     /// A run has begun, or gone on after a wait.

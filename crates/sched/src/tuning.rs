@@ -41,6 +41,12 @@ pub const TRIPS_PER_LOAN: u32 = 4;
 pub const TRIES: usize = 3;
 /// A loan to a busy worker takes processor time from its other tasks. That is a trifle beside a task this long.
 pub const WORTH_A_BUSY_SLOT: Duration = Duration::from_millis(2);
+/// Tasks that last this long are not lent. They outlast any term, and so pass through the banks all the same, and the
+/// head start is a small part of their time.
+pub const TOO_LONG_TO_LEND: Duration = Duration::from_millis(500);
+/// A worker takes its tasks for such once so many more of its last runs were than were not. One says nothing of its
+/// children: it may have loaded a problem.
+pub const LONG_RUNS: u32 = 4;
 /// A worker that is busy is tried again by each lender at least this often.
 pub const MAX_HOLD: Duration = Duration::from_secs(10);
 /// The bounds on a loan's term.
@@ -53,6 +59,9 @@ pub const LAZY: Duration = Duration::from_millis(20);
 /// If tasks are slow, so many may start between two commits. On 200 workers of one slot and tasks of 43 ms,
 /// this took the commits from 0.64 a task to 0.18.
 pub const RUNS_PER_COMMIT: u32 = 8;
+/// However many slots a worker has, it commits no more often than this in the time of one run: by routine, and
+/// for tasks that leave.
+pub const COMMITS_PER_RUN: (u32, u32) = (4, 16);
 /// But a crash wastes no more than this, beyond the runs that it cuts short.
 pub const MAX_LAZY: Duration = Duration::from_millis(400);
 /// After a quiet spell, this much of the pace of commits can be spent at once.
@@ -102,6 +111,8 @@ pub const TELL_COST: Duration = Duration::from_micros(400);
 pub const SURVEY_SAVINGS: Duration = Duration::from_millis(2);
 /// Other banks are told of a small change in load only this often.
 pub const LOAD_REFRESH: Duration = Duration::from_millis(100);
+/// A bank that lacks no tasks tells only so many others in that time, on average.
+pub const BANKS_PER_REFRESH: usize = 4;
 /// If a worker has shed nothing by now, it or another is asked again.
 pub const SHED_PATIENCE: Duration = Duration::from_millis(40);
 

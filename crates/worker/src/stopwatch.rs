@@ -118,7 +118,8 @@ impl Stopwatch {
     }
 
     /// An abandoned run, if those that have outlasted `patience` have by now wasted that much time
-    /// for each of the `running` ones.
+    /// for each of the `running` ones, or one has lasted too long by itself. Among hundreds of runs that are
+    /// abandoned together, some always take a few seconds to return, and that is not worth a restart.
     pub fn stuck(&self, patience: Duration, running: u32) -> Option<usize> {
         let ages = self.runs.iter().filter_map(|(&at, run)| match *run {
             Timed::Abandoned(since) => Some((self.awake.checked_sub(since)?, at)),
@@ -126,8 +127,9 @@ impl Stopwatch {
         });
         let late = ages.filter(|&(age, _)| age >= patience);
         let wasted: Duration = late.clone().map(|(age, _)| age).sum();
-        let (_, oldest) = late.max()?;
-        (wasted >= patience.saturating_mul(running.min(MOST_PATIENCE))).then_some(oldest)
+        let (age, oldest) = late.max()?;
+        let is_worth_it = wasted >= patience.saturating_mul(running);
+        (is_worth_it || age >= patience.saturating_mul(MOST_PATIENCE)).then_some(oldest)
     }
 
     #[inline]
@@ -156,5 +158,17 @@ mod tests {
             stopwatch.looked_at.as_secs()
         };
         assert_eq!([1, 4, 1000].map(&mut seconds_until_stuck_among), [2, 8, 30]);
+    }
+
+    #[test]
+    fn a_wide_worker_does_not_restart_because_a_tenth_of_its_runs_are_slow_to_stop() {
+        let (mut stopwatch, patience) = (Stopwatch::default(), Duration::from_secs(2));
+        (0..25).for_each(|at| stopwatch.abandon(at));
+        while stopwatch.looked_at < 5 * patience {
+            stopwatch.overdue(stopwatch.poll_timeout());
+        }
+        assert!(
+            stopwatch.stuck(patience, 256).is_none() && stopwatch.stuck(patience, 50).is_some()
+        );
     }
 }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
+use allback_worker::Worker;
+
 use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
 use crate::hot_lock::HotLock;
@@ -122,6 +124,11 @@ impl IdleList {
                 });
             }
         }
+    }
+
+    /// Ends the pauses of the runs that `worker` has abandoned.
+    pub fn cut_pauses_short(&self, worker: &Worker) {
+        self.0.lock().pauses.cut_short(|run| worker.is_abandoned(run));
     }
 
     /// A run whose pause is over.

@@ -25,7 +25,8 @@ impl Context {
     ///
     /// Return what this returns. The task keeps its slot, and is not finished until `then` has
     /// returned, which may wait again. For tasks that mostly wait, this is many times cheaper than
-    /// blocking. It is an error to call this among the `members` of [`Context::scope`].
+    /// blocking. If the run is cancelled meanwhile, its slot is free at once, and `then` may never be called.
+    /// It is an error to call this among the `members` of [`Context::scope`].
     ///
     /// ```
     /// # fn run(cx: &mut allback::Context) -> Result<(), allback::TaskError> {
@@ -133,6 +134,20 @@ impl Pauses {
 
     pub fn add_over(&mut self, paused: Paused, then: Then) {
         self.over.push_back((paused, then));
+    }
+
+    /// Ends the timed pauses of the runs that will not count, and leaves out the rest of them. Otherwise
+    /// each would keep its slot for all of its delay, and be taken for a run that does not return.
+    pub fn cut_short(&mut self, is_abandoned: impl Fn(&Run) -> bool) {
+        let abandoned = self.timed.extract_if(.., |_, (paused, _)| is_abandoned(&paused.run));
+        self.over.extend(abandoned.map(|(_, (paused, then))| {
+            // What it has captured is the user's, and must be dropped on a task's thread.
+            let end = move |_: &mut Context| {
+                drop(then);
+                Err(crate::Error::Cancelled.into())
+            };
+            (paused, Box::new(end) as Then)
+        }));
     }
 
     /// When the next timed pause ends.

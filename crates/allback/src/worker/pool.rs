@@ -101,6 +101,10 @@ impl Pool for ThreadPool {
         }
     }
 
+    fn handle_abandonment(&self, worker: &Worker) {
+        self.idle_list.cut_pauses_short(worker);
+    }
+
     fn dismiss(&self) {
         self.idle_list.dismiss();
     }

@@ -5,7 +5,9 @@ use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, Load, ToBank};
 use allback_sched::balance::{self, Excess, Survey};
-use allback_sched::tuning::{LOAD_REFRESH, LOOK_COST, SHED_PATIENCE, SURVEY_SAVINGS, TELL_COST};
+use allback_sched::tuning::{
+    BANKS_PER_REFRESH, LOAD_REFRESH, LOOK_COST, SHED_PATIENCE, SURVEY_SAVINGS, TELL_COST,
+};
 
 use super::ServerState;
 use super::leader::Leader;
@@ -14,7 +16,7 @@ use crate::command::Command;
 impl Leader {
     pub fn handle_load(&mut self, state: &mut ServerState, from: BankId, load: Load, now: Time) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        peer.load = load;
+        (peer.load, peer.met_until) = (load, Time::ZERO);
         if load.lack() == 0 && owed(state, from) > 0 {
             self.proposals.push(&Command::Owe { to: from, tasks: 0 });
         }
@@ -52,7 +54,10 @@ impl Leader {
 
     /// Those of the other banks that trade.
     fn loads(&self, now: Time) -> impl Iterator<Item = Load> {
-        self.peers.values().filter(move |peer| peer.trades(now)).map(|peer| peer.load)
+        self.peers
+            .values()
+            .filter(move |peer| peer.trades(now))
+            .map(move |peer| peer.expected_load(now))
     }
 
     /// Takes this bank's part in what other banks lack, and says how much it now owes in all.
@@ -60,12 +65,11 @@ impl Leader {
         let part = survey.part_to_give(self.loads(now));
         let (mut total, mut left) = (0, survey.load.spare.clamp(0, u32::MAX.into()) as u32);
         for (&to, peer) in &mut self.peers {
-            let lack = if peer.is_open(now) { peer.load.lack() } else { 0 };
+            let lack = if peer.is_open(now) { peer.expected_load(now).lack() } else { 0 };
             let tasks = ((lack as f64 * part).ceil() as u32).min(left);
             if tasks > 0 {
                 self.proposals.push(&Command::Owe { to, tasks });
-                // Its lack is met until it says otherwise.
-                (peer.load.spare, left) = (0, left - tasks);
+                (peer.met_until, left) = (now + LOAD_REFRESH, left - tasks);
             } else if !peer.is_open(now) && owed(state, to) > 0 {
                 self.proposals.push(&Command::Owe { to, tasks: 0 });
             }
@@ -76,10 +80,12 @@ impl Leader {
 
     /// Says how many banks were told.
     fn tell_load(&mut self, load: Load, now: Time) -> u32 {
+        // Others need a small change only to average it with the rest, unless they are to send tasks for it.
+        let rounds = if load.lack() > 0 { 1 } else { self.peers.len().div_ceil(BANKS_PER_REFRESH) };
         let mut told = 0;
         for peer in self.peers.values_mut() {
             let is_due = peer.told_load.is_none_or(|(last, told_at)| {
-                let is_stale = now >= told_at + LOAD_REFRESH && (load.lack() > 0 || last != load);
+                let is_stale = now >= told_at + LOAD_REFRESH * rounds as u32 && last != load;
                 is_stale || balance::is_news(load, last)
             });
             if is_due {

@@ -18,6 +18,8 @@ pub(super) struct Feed {
     bounds_version: Version,
     facts: BTreeMap<Version, Fact>,
     versions: BTreeMap<Subject, Version>,
+    /// How many of the facts are buckets that have a worker.
+    workers: usize,
     /// Rises whenever facts are withdrawn, so that each listener is told once which are left.
     listings: u64,
     /// The last subject of each sort to be withdrawn, and `listings` before that. Without these, the death
@@ -66,6 +68,10 @@ impl Feed {
         let buckets = self.versions.range(..=Subject::Bucket(u32::MAX));
         let (last, _) = buckets.rev().find_map(|(&subject, _)| member(subject))?;
         member(Subject::Bucket(bucket_for(key, last + 1) as u32)).map(|(_, it)| it)
+    }
+
+    pub fn workers(&self) -> usize {
+        self.workers
     }
 
     pub fn is_complete(&self) -> bool {
@@ -135,7 +141,9 @@ impl Feed {
         if let Fact::Bounds(..) = fact {
             self.bounds_version = self.bounds_version.max(version);
         }
-        self.versions.insert(fact.subject(), version).and_then(|old| self.facts.remove(&old));
+        let old =
+            self.versions.insert(fact.subject(), version).and_then(|old| self.facts.remove(&old));
+        self.workers = self.workers + workers_in(&fact) - old.as_ref().map_or(0, workers_in);
         self.facts.insert(version, fact);
     }
 
@@ -143,13 +151,18 @@ impl Feed {
     fn remove(&mut self, which: impl Fn(Subject) -> bool) -> bool {
         let mut any = false;
         for (subject, version) in self.versions.extract_if(.., |&subject, _| which(subject)) {
-            any |= self.facts.remove(&version).is_some();
+            any |=
+                self.facts.remove(&version).inspect(|it| self.workers -= workers_in(it)).is_some();
             self.withdrawn.retain(|(other, _)| discriminant(other) != discriminant(&subject));
             self.withdrawn.push((subject, self.listings));
         }
         self.listings += u64::from(any);
         any
     }
+}
+
+fn workers_in(fact: &Fact) -> usize {
+    matches!(fact, Fact::Bucket(_, Some(_))).into()
 }
 
 /// Roughly.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::time::Duration;
 
 use allback_protocol::credential::{Credential, Role};
-use allback_protocol::dialer::GIVE_UP;
+use allback_protocol::dialer::{GIVE_UP, LONGEST_SILENCE};
 use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
 use allback_protocol::{BankId, WorkerId, codec};
@@ -23,7 +24,8 @@ struct Link {
     hello: Hello,
     role: Role,
     standing: Standing,
-    heard_at: Time,
+    /// For how long this replica has listened to it in vain.
+    silent_for: Duration,
     /// When it was last given a sign of life.
     assured_at: Time,
 }
@@ -41,23 +43,30 @@ pub(super) enum Standing {
 }
 
 impl Link {
-    /// After this much silence, a caller that is alive has dialed anew. What still comes on the old link
-    /// was held up in the network, and may be from a worker that has died since: it must renew no lease.
-    fn is_given_up(&self, now: Time) -> bool {
-        now > self.heard_at + GIVE_UP
+    fn is_given_up(&self) -> bool {
+        match self.standing {
+            // A worker that is short of cores would need what is left of its lease just to dial again.
+            Standing::Worker(_) => false,
+            Standing::Bank(_) => self.silent_for > LONGEST_SILENCE,
+            // By then a caller that is alive has dialed anew. What still comes on the old link was held up in
+            // the network, and may be from a worker that has died since: it must renew no lease.
+            Standing::Waiting | Standing::Considered | Standing::Reader => {
+                self.silent_for > GIVE_UP
+            }
+        }
     }
 }
 
 impl Links {
     pub fn open(&mut self, link: LinkId, hello: Hello, role: Role, now: Time) {
-        let standing = Standing::Waiting;
-        self.open.insert(link, Link { hello, role, standing, heard_at: now, assured_at: now });
+        let (standing, silent_for) = (Standing::Waiting, Duration::ZERO);
+        self.open.insert(link, Link { hello, role, standing, silent_for, assured_at: now });
     }
 
-    /// Notes a frame, unless its link has been given up.
-    pub fn hear(&mut self, link: LinkId, now: Time) -> Option<Standing> {
-        let link = self.open.get_mut(&link).filter(|link| !link.is_given_up(now))?;
-        link.heard_at = now;
+    /// Notes a frame, if its link is open.
+    pub fn hear(&mut self, link: LinkId) -> Option<Standing> {
+        let link = self.open.get_mut(&link)?;
+        link.silent_for = Duration::ZERO;
         Some(link.standing)
     }
 
@@ -138,8 +147,13 @@ impl Links {
         self.select(|link| which(link.standing)).into_iter().for_each(|link| self.close(link));
     }
 
-    pub fn close_silent(&mut self, now: Time) {
-        self.select(|link| link.is_given_up(now)).into_iter().for_each(|link| self.close(link));
+    pub fn close_silent(&mut self, listened: Duration) {
+        self.open.values_mut().for_each(|link| link.silent_for += listened);
+        self.select(Link::is_given_up).into_iter().for_each(|link| self.close(link));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
     }
 
     /// Sets aside link numbers for one dialer, and gives the first.

@@ -410,12 +410,16 @@ impl Server {
         if !role.may_send_frame(frame) {
             return state.links.refuse(link, format_args!("a frame too large for the role {role}"));
         }
-        match (state.links.hear(link, now), codec::decode(frame), &mut self.leader) {
-            (None, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
+        match (state.links.hear(link), codec::decode(frame), &mut self.leader) {
+            // A new hello replaces the old one only until that has been acted on.
+            (Some(standing), Ok(ToBank::Hello(_)), _) if standing != Standing::Waiting => {
+                state.links.close(link)
+            }
+            (_, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
                 let reason = Refusal::NotAllowed(role).to_string();
                 state.links.dismiss(link, &FromBank::TurnedAway(reason));
             }
-            (None, Ok(ToBank::Hello(hello)), _) if is_oversized(&hello, frame) => {
+            (_, Ok(ToBank::Hello(hello)), _) if is_oversized(&hello, frame) => {
                 let reason = format!(
                     "a host's name, an address or a failure domain may have {MAX_LABEL_BYTES} bytes, \
                      and all the names of a worker's task types {MAX_HELLO_BYTES}"
@@ -425,11 +429,11 @@ impl Server {
             (_, Ok(message), _) if !role.may_send(&message) => {
                 state.links.refuse(link, format_args!("a message that is not for the role {role}"));
             }
-            (None, Ok(ToBank::Hello(hello)), _) if hello.bank != state.bank.id => {
+            (_, Ok(ToBank::Hello(hello)), _) if hello.bank != state.bank.id => {
                 let reason = format!("this is bank {}, not bank {}", state.bank.id, hello.bank);
                 state.links.dismiss(link, &FromBank::WrongBank(reason));
             }
-            (None, Ok(ToBank::Hello(hello)), leader) => {
+            (_, Ok(ToBank::Hello(hello)), leader) => {
                 state.links.open(link, hello, role, now);
                 state.links.send(link, &FromBank::Replicas(state.addresses()));
                 if let Some(leader) = leader {
@@ -452,11 +456,11 @@ impl Server {
 
     /// Does what has fallen due. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
-        // A leader that was paused or busy did not listen, and must not hold that against anyone.
+        // A replica that was paused or busy did not listen, and must not hold that against anyone.
         let listened = (now >= self.ticked_at + TICK).then(|| (now - self.ticked_at).min(2 * TICK));
-        if listened.is_some() {
+        if let Some(listened) = listened {
             self.ticked_at = now;
-            self.state.links.close_silent(now);
+            self.state.links.close_silent(listened);
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_timeout(&mut self.state, listened, now);
@@ -490,7 +494,8 @@ impl Server {
     pub fn poll_timeout(&self) -> Time {
         match &self.leader {
             Some(leader) => leader.poll_timeout(&self.state.bank).min(self.ticked_at + TICK),
-            None => self.ticked_at + 10 * TICK,
+            None if self.state.links.is_empty() => self.ticked_at + 10 * TICK,
+            None => self.ticked_at + 2 * TICK,
         }
     }
 

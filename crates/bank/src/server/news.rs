@@ -165,7 +165,7 @@ impl Feeds {
     /// How many workers `bank` has, once it has said.
     pub fn workers(&self, bank: BankId) -> Option<usize> {
         let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;
-        Some(feed.facts().filter(|fact| matches!(fact, Fact::Bucket(_, Some(_)))).count())
+        Some(feed.workers())
     }
 
     /// When listeners should be told of new bounds, which do not wait for a tick.

@@ -36,6 +36,8 @@ pub(super) struct Peer {
     /// Whether it has said, on the link that this bank dialed, that it is not in doubt.
     pub is_trading: bool,
     pub load: Load,
+    /// Until then its lack is taken to be met by the tasks that it is owed, unless it says otherwise.
+    pub met_until: Time,
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
     /// How much of this bank's feed it has been sent.
@@ -84,6 +86,7 @@ impl Peer {
             proposed: received.map(|prefix| prefix.batches),
             is_trading: false,
             load: Load::default(),
+            met_until: Time::ZERO,
             told_load: None,
             cursor: Cursor::default(),
             told_directory: None,
@@ -94,6 +97,11 @@ impl Peer {
             is_cut_off: false,
             unheard_since: None,
         }
+    }
+
+    /// Its load, once the tasks that it is owed have come.
+    pub fn expected_load(&self, now: Time) -> Load {
+        if now < self.met_until { Load { spare: 0, ..self.load } } else { self.load }
     }
 
     /// Whether tasks sent there would be run soon.

@@ -130,7 +130,15 @@ fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
         set("--advertise", shift_port(advertise, n)?.into());
     }
     command.extend(std::env::args_os().skip(1).skip_while(|word| word != "--"));
-    Ok(Program { name, command, env: Vec::new(), log: None, is_replica: false, shield: None })
+    Ok(Program {
+        name,
+        command,
+        env: Vec::new(),
+        log: None,
+        is_replica: false,
+        niceness: 0,
+        shield: None,
+    })
 }
 
 fn shift_port(address: &str, by: u16) -> Result<String> {

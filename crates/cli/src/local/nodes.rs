@@ -157,11 +157,27 @@ impl Node {
             env,
             log: Some(log),
             is_replica: self.role == Role::Bank,
+            niceness: if self.role == Role::Worker { niceness(workers, cores()) } else { 0 },
             shield,
         }
     }
 }
 
+/// The kernel shares cores equally among threads. Among sixty busy workers a leader would get a sixtieth of its core, though
+/// all of them wait for it. So a core's workers together are given no more weight than four ordinary threads.
+fn niceness(workers: usize, cores: usize) -> i32 {
+    // Each step takes a fifth off a thread's weight.
+    (workers as f64 / (4 * cores) as f64).log(1.25).clamp(0.0, 19.0) as i32
+}
+
 fn replica_name(bank: usize, replica: usize) -> String {
     format!("bank-{bank}-{replica}")
+}
+
+#[test]
+fn only_workers_that_crowd_their_cores_make_way_for_the_banks() {
+    assert_eq!(
+        [0, 32, 128, 256, 2000, 100_000].map(|workers| niceness(workers, 32)),
+        [0, 0, 0, 3, 12, 19]
+    );
 }

@@ -1,7 +1,7 @@
 //! The process calls that the standard library lacks.
 
-use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 pub type Pid = u32;
@@ -37,6 +37,17 @@ pub fn cpu(pid: Pid) -> Option<Duration> {
             && libc::clock_gettime(clock, &mut time) == 0
     };
     known.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Has `command` run at a lower priority. Where that is refused, it runs all the same.
+pub fn be_nicer(command: &mut Command, by: i32) {
+    // SAFETY: nice makes only system calls, and touches no memory.
+    unsafe {
+        command.pre_exec(move || {
+            libc::nice(by);
+            Ok(())
+        })
+    };
 }
 
 /// Raises this process's limit on open files as far as it may go. Children inherit it.

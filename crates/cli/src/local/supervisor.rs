@@ -41,6 +41,8 @@ pub struct Program {
     pub log: Option<PathBuf>,
     /// Whether it is a replica. From a user's program, the exit code of a stop means nothing.
     pub is_replica: bool,
+    /// By how much its nice value is to be above this process's.
+    pub niceness: i32,
     /// What hides the cluster's secrets from it.
     pub shield: Option<Shield>,
 }
@@ -306,6 +308,9 @@ impl Program {
             _ = log.parent().map(fs::create_dir);
             let log = File::options().create(true).append(true).open(log)?;
             command.stdout(log.try_clone()?).stderr(log);
+        }
+        if self.niceness > 0 {
+            os::be_nicer(&mut command, self.niceness);
         }
         self.shield.iter().try_for_each(|shield| shield.apply(&mut command))?;
         Ok(command.spawn()?.id())

@@ -98,6 +98,7 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
         env: env.clone(),
         log: None,
         is_replica: false,
+        niceness: 0,
         shield: shield.clone(),
     };
     Ok((0..cpus / cores).map(worker).collect())

@@ -75,6 +75,8 @@ pub(crate) trait Pool: Send + Sync {
     fn harvest(&self, worker: &mut Worker, now: Time);
     /// Wakes as many threads as there is work for.
     fn rouse(&self, identity: &Arc<Identity>, demand: ThreadDemand);
+    /// Some run has just been abandoned.
+    fn handle_abandonment(&self, worker: &Worker);
     /// The identity has ended.
     fn dismiss(&self);
 }
@@ -160,6 +162,7 @@ impl Identity {
         let result = work(&mut state, now);
         if state.worker.abandonments() != abandonments {
             self.abandonment.notify_waiters();
+            self.pool.iter().for_each(|pool| pool.handle_abandonment(&state.worker));
         }
         let outgoing = state.worker.take_datagrams();
         let State { worker, listeners, turns, .. } = &mut *state;
