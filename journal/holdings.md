@@ -11,7 +11,7 @@ The members of a scope were also found by a search of every queued level, once f
 
 | | a cancellation costs | why not |
 |---|---|---|
-| Announce `cancelled` before the credit is back | nothing | A continuation's job must still reach `done`, and "no task runs after the verdict" would go. |
+| Announce `cancelled` before the credit is back | nothing | It does nothing for a cancelled scope, whose job must still reach `done`. |
 | No task at a bank has a share, but only a ticket of one holding for each account | one step | Tasks that run must keep their account open, and those that wait must not, so it needs two counts. Any code that holds a task could meet a dead one. |
 | A holding for each scope that has its members' tables too | one step, tables included | A sum for each pair of scope and table. With a library of tables that is as many sums in memory as tasks on disk. |
 | **A holding in each place where many wait** | one step for each place | chosen |

@@ -35,6 +35,11 @@ would catch those. It fails on any map whose keys are structs, so 120 lines of f
 A bank with 3.2 million tasks in memory wrote 86 MB and stopped in 6.0 s, and its cluster was ready again in 8.3 s. That was one run, in the test
 profile, on four cores beside a build. Gigabytes have not been tried.
 
+## Migrations
+
+A change of shape first needed an old copy of the type, and of every type around it. A step now edits the MessagePack itself, before any type reads it. The crate `rmpv` has such a tree, but builds all of it: by our estimate
+2 KB for each task. Ours opens only the values that a step looks into. The old state is in memory once, uncompressed, while it is migrated.
+
 ## The barrier
 
 Banks stop at different moments, and need no common cut: a channel already survives a crash at either end.

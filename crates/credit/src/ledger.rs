@@ -218,6 +218,11 @@ impl Ledger {
         book.is_some_and(|book| book.units_out >= credit.units)
     }
 
+    /// Whether [`Ledger::settle`] has any book to look at.
+    pub fn is_unsettled(&self) -> bool {
+        !self.emptied.is_empty()
+    }
+
     /// Ends the issues whose notes are all back, and names the accounts that have closed.
     pub fn settle(&mut self) -> Vec<AccountId> {
         let mut closed = Vec::new();

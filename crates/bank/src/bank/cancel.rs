@@ -65,50 +65,6 @@ impl Bank {
         self.shared.end(&mut self.parts, account);
     }
 
-    /// Gives back the credit of what waits here for cancelled accounts. The tasks themselves become scrap.
-    ///
-    /// A task that is handed out before its turn comes is given back by its worker.
-    pub(super) fn sweep(&mut self, budget: &mut Budget) {
-        while !budget.is_spent()
-            && let Some(account) = self.cancelled.next_to_sweep()
-        {
-            self.scopes.cancel_job(account, &mut self.ledger);
-            // These come first, so that the verdict need not wait for their scopes to close.
-            self.drop_continuations(account, budget);
-            self.parts.cancel(account, budget, &mut self.ledger, &mut self.deferred);
-            if budget.is_spent() {
-                self.cancelled.sweep_again(account);
-            }
-        }
-        if self.cancelled.needs_sweeping() && !budget.is_spent() {
-            let unsent = self.channels.take_cancelled(&self.cancelled, budget, &mut self.deferred);
-            if !budget.is_spent() {
-                self.cancelled.swept_channels();
-            }
-            unsent.into_iter().for_each(|task| self.drop_task(task));
-        }
-    }
-
-    /// Frees some of the memory, disk and tables of dead tasks.
-    pub(super) fn clear_scrap(&mut self, [in_memory, on_disk]: &mut [Budget; 2]) {
-        let is_moving = |queue| self.queues.is_displaced(queue);
-        self.parts.tidy_disk(is_moving, self.position, on_disk, &mut self.deferred);
-        while !in_memory.is_spent() {
-            let (task, continuation) = (self.parts.pop_scrap(), self.scopes.pop_dead());
-            if task.is_none() && continuation.is_none() {
-                return;
-            }
-            if let Some(task) = task {
-                in_memory.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
-                self.bury(task);
-            }
-            if let Some(task) = continuation {
-                in_memory.spend(SCOPE_UNITS + task.tables.len(), task.payload.len());
-                self.bury(task);
-            }
-        }
-    }
-
     /// Drops children that would all be dropped if they were placed, or else gives them back.
     pub(super) fn drop_unread(
         &mut self,
@@ -208,6 +164,48 @@ impl Bank {
             self.ledger.give_back(scope);
         } else {
             self.send_home(TaskReport::abandoning(scope));
+        }
+    }
+}
+
+/// Gives back the credit of what waits here for cancelled accounts. The tasks themselves become scrap.
+///
+/// A task that is handed out before its turn comes is given back by its worker.
+pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
+    while !budget.is_spent()
+        && let Some(account) = bank.cancelled.next_to_sweep()
+    {
+        bank.scopes.cancel_job(account, &mut bank.ledger);
+        // These come first, so that the verdict need not wait for their scopes to close.
+        bank.drop_continuations(account, budget);
+        bank.parts.cancel(account, budget, &mut bank.ledger, &mut bank.deferred);
+        if budget.is_spent() {
+            bank.cancelled.sweep_again(account);
+        }
+    }
+    if bank.cancelled.needs_sweeping() && !budget.is_spent() {
+        let unsent = bank.channels.take_cancelled(&bank.cancelled, budget, &mut bank.deferred);
+        if !budget.is_spent() {
+            bank.cancelled.swept_channels();
+        }
+        unsent.into_iter().for_each(|task| bank.drop_task(task));
+    }
+}
+
+/// Frees some of the memory and the tables of dead tasks.
+pub(super) fn clear_scrap(bank: &mut Bank, budget: &mut Budget) {
+    while !budget.is_spent() {
+        let (task, continuation) = (bank.parts.pop_scrap(), bank.scopes.pop_dead());
+        if task.is_none() && continuation.is_none() {
+            return;
+        }
+        if let Some(task) = task {
+            budget.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
+            bank.bury(task);
+        }
+        if let Some(task) = continuation {
+            budget.spend(SCOPE_UNITS + task.tables.len(), task.payload.len());
+            bank.bury(task);
         }
     }
 }

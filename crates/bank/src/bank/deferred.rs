@@ -1,9 +1,6 @@
 //! Work that is too much for one entry, and is done a part at a time in the entries that follow.
 //!
 //! Whatever waits here still holds its shares, so no account closes before its part is done.
-//!
-//! An entry has one budget for all of it. The kinds of work that are waiting get equal parts of that, so
-//! that an entry takes no longer when many are, and none of them starves another.
 
 use std::collections::VecDeque;
 
@@ -12,9 +9,9 @@ use allback_protocol::AccountId;
 use allback_protocol::blob::Blob;
 use serde::{Deserialize, Serialize};
 
-use super::Bank;
 use super::child_batch::ChildBatch;
 use super::task_report::TaskReport;
+use super::{Bank, chores};
 
 /// Copying this many bytes takes about as long as dealing with one task.
 pub(super) const BYTES_PER_UNIT: usize = 128;
@@ -63,10 +60,6 @@ impl Budget {
         self.0
     }
 
-    pub fn at_least(self, units: usize) -> Budget {
-        Budget(self.0.max(units))
-    }
-
     pub fn is_spent(&self) -> bool {
         self.0 == 0
     }
@@ -102,6 +95,14 @@ impl DeferredWork {
     pub fn next_closing(&mut self) -> Option<(AccountId, bool)> {
         let can_wait = self.closing.is_empty();
         Some((self.closing.pop_front().or_else(|| self.closing_later.pop_front())?, can_wait))
+    }
+
+    pub fn has_items(&self) -> bool {
+        !self.items.is_empty()
+    }
+
+    pub fn has_closings(&self) -> bool {
+        !self.closing.is_empty() || !self.closing_later.is_empty()
     }
 
     pub fn len(&self) -> usize {
@@ -157,82 +158,68 @@ impl Bank {
 
     /// Whether credit is still to move here, though nothing new comes.
     pub(super) fn has_deferred_work(&self) -> bool {
-        self.waiting_work().contains(&true)
+        chores::due(self) > 0 || self.channels.has_parked(&self.directory)
     }
 
-    /// Says of each kind of deferred work that moves credit whether any waits.
-    fn waiting_work(&self) -> [bool; 10] {
-        [
-            !self.unplaced.is_empty(),
-            !self.deferred.items.is_empty(),
-            !self.deferred.closing.is_empty() || !self.deferred.closing_later.is_empty(),
-            self.goals.due().next().is_some(),
-            self.shared.has_work(),
-            self.queues.has_displaced(),
-            self.channels.has_parked(&self.directory),
-            self.cancelled.needs_sweeping(),
-            !self.parts.scrap.is_empty() || self.scopes.has_dead(),
-            self.parts.has_untidy_disk(|queue| self.queues.is_displaced(queue)),
-        ]
-    }
-
-    /// Divides this entry's budget among the kinds of work that wait once its commands are applied.
+    /// Divides this entry's budget among the [chores] that are due once its commands are applied.
     pub(super) fn divide_budget(&mut self) {
-        let waiting = self.waiting_work().into_iter().chain([self.can_advance_removals()]);
-        self.deferred.busy_kinds = waiting.filter(|&waits| waits).count();
+        let is_removing = self.can_advance_removals() || self.channels.has_parked(&self.directory);
+        self.deferred.busy_kinds = chores::due(self) + usize::from(is_removing);
     }
 
     /// One kind's part of this entry's budget.
     pub(super) fn budget(&self) -> Budget {
         Budget((self.rules.work_per_entry as usize).div_ceil(self.deferred.busy_kinds.max(1)))
     }
+}
 
-    pub(super) fn do_deferred_work(&mut self) {
-        let mut budget = self.budget();
-        let size = |report: &TaskReport| {
-            let bytes = report.outputs.iter().map(|output| output.payload.len()).sum();
-            (1 + report.outputs.len() + report.tables.len(), bytes)
+pub(super) fn work_off(bank: &mut Bank, budget: &mut Budget) {
+    let size = |report: &TaskReport| {
+        let bytes = report.outputs.iter().map(|output| output.payload.len()).sum();
+        (1 + report.outputs.len() + report.tables.len(), bytes)
+    };
+    while !budget.is_spent()
+        && let Some(item) = bank.deferred.next_item()
+    {
+        let (items, bytes) = match &item {
+            Deferred::Send(report) | Deferred::Undo(report) => size(report),
+            Deferred::Discard(_) => (UNREAD_UNITS, 0),
+            Deferred::GiveBack(shares) => (shares.len(), 0),
+            Deferred::Spend(sums) | Deferred::Abandon(sums) => (sums.len().min(SHARES_PER_ITEM), 0),
+            Deferred::Unmap(_) => (4 * SHARES_PER_ITEM, 0),
         };
-        while !budget.is_spent()
-            && let Some(item) = self.deferred.next_item()
-        {
-            let (items, bytes) = match &item {
-                Deferred::Send(report) | Deferred::Undo(report) => size(report),
-                Deferred::Discard(_) => (UNREAD_UNITS, 0),
-                Deferred::GiveBack(shares) => (shares.len(), 0),
-                Deferred::Spend(sums) | Deferred::Abandon(sums) => {
-                    (sums.len().min(SHARES_PER_ITEM), 0)
-                }
-                Deferred::Unmap(_) => (4 * SHARES_PER_ITEM, 0),
-            };
-            budget.spend(items, bytes);
-            match item {
-                Deferred::Send(report) => self.send_home(report),
-                Deferred::Undo(report) => report.discard(&mut self.ledger),
-                Deferred::Discard(children) => {
-                    let holdings = children.scrap(&mut self.parts.scrap);
-                    self.deferred.add(holdings.discard(&mut self.ledger));
-                }
-                Deferred::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
-                Deferred::Spend(bundle) => self.spend(bundle, Deferred::Spend, |bank, share| {
-                    bank.ledger.give_back(share);
-                }),
-                Deferred::Abandon(bundle) => {
-                    self.spend(bundle, Deferred::Abandon, Bank::abandon_scope)
-                }
-                Deferred::Unmap(blobs) => drop(blobs),
+        budget.spend(items, bytes);
+        match item {
+            Deferred::Send(report) => bank.send_home(report),
+            Deferred::Undo(report) => report.discard(&mut bank.ledger),
+            Deferred::Discard(children) => {
+                let holdings = children.scrap(&mut bank.parts.scrap);
+                bank.deferred.add(holdings.discard(&mut bank.ledger));
             }
+            Deferred::GiveBack(all) => all.into_iter().for_each(|it| bank.ledger.give_back(it)),
+            Deferred::Spend(bundle) => spend(bank, bundle, Deferred::Spend, |bank, share| {
+                bank.ledger.give_back(share);
+            }),
+            Deferred::Abandon(bundle) => {
+                spend(bank, bundle, Deferred::Abandon, Bank::abandon_scope)
+            }
+            Deferred::Unmap(blobs) => drop(blobs),
         }
     }
+}
 
-    /// Gives back a part of a bundle, and has `end` deal with the last unit of each sum.
-    fn spend(&mut self, mut sums: Bundle, rest: fn(Bundle) -> Deferred, end: fn(&mut Bank, Share)) {
-        for _ in 0..SHARES_PER_ITEM {
-            let Some(share) = sums.spend(&mut self.ledger) else { return };
-            end(self, share);
-        }
-        self.deferred.add([rest(sums)]);
+/// Gives back a part of a bundle, and has `end` deal with the last unit of each sum.
+fn spend(
+    bank: &mut Bank,
+    mut sums: Bundle,
+    rest: fn(Bundle) -> Deferred,
+    end: fn(&mut Bank, Share),
+) {
+    for _ in 0..SHARES_PER_ITEM {
+        let Some(share) = sums.spend(&mut bank.ledger) else { return };
+        end(bank, share);
     }
+    bank.deferred.add([rest(sums)]);
 }
 
 #[cfg(test)]

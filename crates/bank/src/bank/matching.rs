@@ -16,6 +16,7 @@ use allback_protocol::{BankId, JobId};
 
 use super::Bank;
 use super::channel::Item;
+use super::deferred::Budget;
 use super::identities::Identity;
 use super::queues::{banks_that_run, other_banks, workers};
 use super::task::Task;
@@ -162,10 +163,9 @@ impl Bank {
         Unmatched { name: name.map(String::from), fingerprint: kind.to_string(), tasks, others }
     }
 
-    pub(super) fn place_displaced(&mut self) {
-        let mut budget = self.budget();
+    pub(super) fn place_displaced(&mut self, budget: &mut Budget) {
         while !budget.is_spent()
-            && let Some(task) = self.queues.pop_displaced(&mut self.parts, &mut budget)
+            && let Some(task) = self.queues.pop_displaced(&mut self.parts, budget)
         {
             // A spill counts every share too. It must keep up with this, or memory would fill.
             let aim = if task.history.as_ref().is_some_and(|it| it.next.is_some()) {

@@ -20,6 +20,7 @@ use allback_protocol::{BankId, JobId};
 
 pub(super) use self::state::Goals;
 use super::channel::Item;
+use super::deferred::Budget;
 use super::task::Task;
 use super::task_report::{Failure, TaskReport};
 use super::{Bank, marks};
@@ -83,9 +84,11 @@ impl Bank {
     }
 
     /// Accepts those of the waiting goals whose keys have not been seen, as far as one entry may.
-    pub(super) fn sift_goals(&mut self) {
+    pub(super) fn sift_goals(&mut self, budget: &mut Budget) {
         let jobs: Vec<_> = self.goals.due().collect();
-        let (most, (_, most_lookups)) = (self.budget().left(), self.lookups());
+        let (most, (_, most_lookups)) = (budget.left(), self.lookups());
+        // The limit on lookups is for the whole entry.
+        budget.spend(most, 0);
         for &job in &jobs {
             if self.cancelled.contains(&job) {
                 self.goals
@@ -104,7 +107,6 @@ impl Bank {
                 duplicates.into_iter().for_each(|report| self.send_home(report));
             }
         }
-        self.goals.tidy(&self.rules);
     }
 
     /// How many keys have ever been looked up, and how many one entry may.

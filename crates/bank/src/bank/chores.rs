@@ -1,0 +1,127 @@
+//! The work that a bank does by itself in each entry, once the commands are applied.
+//!
+//! One **chore** may give work to any other: a scope closes, so a graph goes on, which cancels a scope, whose tasks
+//! are then dropped. So the chores go round until none is left that can run, and no order among them is needed.
+//!
+//! An entry has one budget for all. Those that are due get equal parts of it, so that an entry takes no longer when
+//! many are, and none starves another. What is left over waits for the next entry, and keeps its credit until then.
+
+use super::deferred::Budget;
+use super::tables::CleanupJobs;
+use super::{Bank, Effect, cancel, deferred};
+
+/// Closing an account takes about as long as dropping this many tasks.
+const CLOSING_UNITS: usize = 4;
+/// While a verdict may wait for a sweep, closings that none waits for go so many times more slowly.
+const YIELDING: usize = 4;
+
+#[derive(Clone, Copy)]
+enum Chore {
+    PlaceDisplaced,
+    PlaceChildren,
+    LookUpGoals,
+    DoDeferred,
+    RouteSteps,
+    Sweep,
+    ClearDisk,
+    ClearScrap,
+    CloseAccounts,
+    AdvanceGraphs,
+}
+
+impl Chore {
+    /// In this order, the fewest rounds are needed.
+    const ALL: [Chore; 10] = [
+        Chore::PlaceDisplaced,
+        Chore::PlaceChildren,
+        Chore::LookUpGoals,
+        Chore::DoDeferred,
+        Chore::RouteSteps,
+        Chore::Sweep,
+        Chore::ClearDisk,
+        Chore::ClearScrap,
+        Chore::CloseAccounts,
+        Chore::AdvanceGraphs,
+    ];
+
+    fn is_due(self, bank: &Bank) -> bool {
+        match self {
+            Chore::PlaceDisplaced => bank.queues.has_displaced(),
+            Chore::PlaceChildren => !bank.unplaced.is_empty(),
+            Chore::LookUpGoals => bank.goals.due().next().is_some(),
+            Chore::DoDeferred => bank.deferred.has_items(),
+            Chore::RouteSteps => bank.shared.has_steps(),
+            Chore::Sweep => bank.cancelled.needs_sweeping(),
+            Chore::ClearDisk => bank.parts.has_untidy_disk(|it| bank.queues.is_displaced(it)),
+            Chore::ClearScrap => !bank.parts.scrap.is_empty() || bank.scopes.has_dead(),
+            Chore::CloseAccounts => bank.ledger.is_unsettled() || bank.deferred.has_closings(),
+            Chore::AdvanceGraphs => bank.shared.has_busy_graphs(),
+        }
+    }
+
+    fn run(self, bank: &mut Bank, budget: &mut Budget, effects: &mut Vec<Effect>) {
+        match self {
+            Chore::PlaceDisplaced => bank.place_displaced(budget),
+            Chore::PlaceChildren => bank.place_unplaced(budget),
+            Chore::LookUpGoals => bank.sift_goals(budget),
+            Chore::DoDeferred => deferred::work_off(bank, budget),
+            Chore::RouteSteps => bank.route_steps(budget),
+            Chore::Sweep => cancel::sweep(bank, budget),
+            Chore::ClearDisk => {
+                let is_moving = |queue| bank.queues.is_displaced(queue);
+                bank.parts.tidy_disk(is_moving, bank.position, budget, &mut bank.deferred);
+            }
+            Chore::ClearScrap => cancel::clear_scrap(bank, budget),
+            Chore::CloseAccounts => close_accounts(bank, budget, effects),
+            Chore::AdvanceGraphs => bank.advance_graphs(budget),
+        }
+    }
+}
+
+/// How many chores have work to do.
+pub(super) fn due(bank: &Bank) -> usize {
+    Chore::ALL.into_iter().filter(|chore| chore.is_due(bank)).count()
+}
+
+/// Does as much as one entry may.
+pub(super) fn run(bank: &mut Bank, effects: &mut Vec<Effect>) {
+    let mut chores = Chore::ALL.map(|chore| (chore, bank.budget()));
+    let mut has_any_run = true;
+    while std::mem::take(&mut has_any_run) {
+        for (chore, budget) in &mut chores {
+            if !budget.is_spent() && chore.is_due(bank) {
+                chore.run(bank, budget, effects);
+                // One that has left work undone has met some limit. Each run costs something, so the rounds end.
+                budget.spend(if chore.is_due(bank) { budget.left() } else { 1 }, 0);
+                has_any_run = true;
+            }
+        }
+    }
+    // A bank that retires hands over its books, and one that is empty would never close at its successor.
+    settle(bank);
+}
+
+/// Finds the accounts whose credit is all back.
+fn settle(bank: &mut Bank) {
+    for account in bank.ledger.settle() {
+        let can_wait = bank.catalog.contains(account) || bank.scopes.is_dropped(account);
+        bank.deferred.close(account, can_wait);
+    }
+}
+
+/// Closes those, and the ones that close as a result.
+fn close_accounts(bank: &mut Bank, budget: &mut Budget, effects: &mut Vec<Effect>) {
+    let mut cleanups = CleanupJobs::new();
+    settle(bank);
+    while !budget.is_spent()
+        && let Some((account, can_wait)) = bank.deferred.next_closing()
+    {
+        let inside = bank.contents.get(account).map_or(0, |it| it.shares().count());
+        let yields = can_wait && bank.cancelled.needs_sweeping();
+        budget.spend((CLOSING_UNITS + inside) * if yields { YIELDING } else { 1 }, 0);
+        effects.extend(bank.close(account, &mut cleanups));
+        settle(bank);
+    }
+    cleanups.into_values().for_each(|share| bank.ledger.give_back(share));
+    settle(bank);
+}
