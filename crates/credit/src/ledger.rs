@@ -6,7 +6,7 @@ use std::mem;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, BankId, Credit, Issuer, Share};
+use crate::{AccountId, AccountMap, BankId, Credit, Issuer, Share};
 
 /// One bank's books: the credit that is out in its name, and the credit that it owes to others.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,8 +17,7 @@ pub struct Ledger {
     note_units: u32,
     /// How many accounts have been opened here.
     opened: u64,
-    /// A hash map of millions would keep the bank from serving each time that it doubles.
-    books: BTreeMap<BookId, Book>,
+    books: AccountMap<BookId, Book>,
     /// Credit given back here since the last [`Ledger::take_returns`], added up.
     returns: FxHashMap<BookId, u128>,
     /// Books whose credit was all back at some moment since the last [`Ledger::settle`].
@@ -121,7 +120,7 @@ impl Ledger {
 
     /// Opens anew an account that was lost with its home, and of which no credit is left anywhere.
     pub fn revive(&mut self, account: AccountId) {
-        self.books.entry((account, Issuer::Account)).or_insert(Book { units_out: 0, pledge: None });
+        self.books.get_or_insert((account, Issuer::Account), Book { units_out: 0, pledge: None });
     }
 
     /// Makes two shares of one. It never fails and never waits for another bank.
@@ -162,7 +161,7 @@ impl Ledger {
     /// older than its issue, and no ring of pledges can form.
     fn reissue(&mut self, share: &mut Share) {
         let issue = (share.account, Issuer::Bank(self.bank));
-        let book = self.books.entry(issue).or_insert(Book { units_out: 0, pledge: None });
+        let book = self.books.get_or_insert(issue, Book { units_out: 0, pledge: None });
         let has_pledge = book.pledge.is_some();
         let note = self.issue_note(share.account);
         let old = mem::replace(share, note);
@@ -268,7 +267,7 @@ impl Ledger {
 
     /// The shares that back this bank's notes, in no order.
     pub fn pledges(&self) -> impl Iterator<Item = &Share> {
-        self.books.values().filter_map(|book| book.pledge.as_ref())
+        self.books.iter().filter_map(|(_, book)| book.pledge.as_ref())
     }
 
     /// What [`Ledger::take_returns`] would give, in no order.
@@ -278,17 +277,15 @@ impl Ledger {
 
     /// Gives up one account's books, for another bank to [adopt](Ledger::adopt). Settle first.
     pub fn take_books(&mut self) -> Option<Books> {
-        let &(account, _) = self.books.keys().next()?;
-        let books = std::iter::from_fn(|| {
-            let entry = self.books.first_entry().filter(|entry| entry.key().0 == account)?;
-            Some((entry.key().1, entry.remove()))
-        });
+        let keys = self.books.first_keys();
+        let &(account, _) = keys.first()?;
+        let books = keys.iter().filter_map(|key| Some((key.1, self.books.remove(key)?)));
         Some(Books { account, books: books.collect() })
     }
 
     /// Takes another bank's books. They take no returns until that bank is [inherited](Ledger::inherit).
     pub fn adopt(&mut self, Books { account, books }: Books) {
-        self.books.extend(books.into_iter().map(|(issuer, book)| ((account, issuer), book)));
+        books.into_iter().for_each(|(issuer, book)| self.books.insert((account, issuer), book));
     }
 
     /// From now on, credit that `bank` issued comes back here.

@@ -31,6 +31,7 @@
 //! ledger.give_back(share);
 //! ```
 
+mod account_map;
 mod balance;
 mod bundle;
 mod holdings;
@@ -39,6 +40,7 @@ mod pool;
 mod recount;
 mod share;
 
+pub use account_map::{AccountKey, AccountMap};
 pub use balance::Balance;
 pub use bundle::Bundle;
 pub use holdings::Holdings;
