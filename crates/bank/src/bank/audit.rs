@@ -111,7 +111,7 @@ impl Bank {
             ("cancelled jobs and scopes", self.cancelled.accounts().len()),
             ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier().bytes()),
-            ("scopes", self.scopes.remembered()),
+            ("scopes", self.scopes.remembered() + self.audiences.len()),
             ("goals", self.goals.remembered()),
             ("bytes of blobs", self.blob_bytes() as usize),
             ("shared goals", self.shared.remembered()),

@@ -4,7 +4,7 @@ use allback_credit::Share;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
-use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
+use allback_protocol::{AccountId, BankId, JobId, ScopeId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -27,35 +27,51 @@ impl Bank {
         }
     }
 
-    /// Tells even a bank that is away. One that the job has outgrown cancels it unasked, and must hear of its end.
+    /// Tells every bank. One that the job has outgrown cancels it unasked, and must hear of its end.
     pub(super) fn cancel_job(&mut self, job: JobId) {
         self.broadcast(&Item::Cancel(job));
         self.handle_cancel(job);
     }
 
-    /// Has every bank drop the tasks of a scope whose home is here. One that is away is told when it is back.
-    pub(super) fn cancel(&mut self, account: AccountId) {
-        // Of any other scope, a bank may have heard already. It must then hear of the end too.
-        let is_news = account.home() == self.id && !self.cancelled.contains(&account);
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-            if is_news && self.directory.is_away(bank) || self.cancelled.never_tell(bank, account) {
-                self.cancelled.tell_later(bank, account);
-            } else {
-                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));
-            }
+    /// Has the tasks of a scope whose home is here dropped, wherever they are.
+    pub(super) fn cancel(&mut self, scope: ScopeId) {
+        if !self.cancelled.contains(&scope) {
+            self.tell_audience(scope, &Item::Cancel(scope));
+            self.handle_cancel(scope);
         }
-        self.handle_cancel(account);
     }
 
-    /// Sends the cancellations that have waited for banks that were away. A bank that retires keeps none back.
-    pub(super) fn tell_untold(&mut self) {
-        let stays = self.removal(self.id).is_none();
-        let wait =
-            |bank| stays && self.directory.is_away(bank) && self.directory.get(bank).is_some();
-        for (bank, accounts) in self.cancelled.take_untold(wait) {
-            for account in accounts.into_iter().filter(|_| self.directory.get(bank).is_some()) {
-                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));
+    fn tell_audience(&mut self, scope: ScopeId, item: &Item) {
+        for bank in
+            self.audiences.of(scope, &self.directory).into_iter().filter(|&it| it != self.id)
+        {
+            self.channels.with(bank).push(Lane::Credit, item);
+        }
+    }
+
+    /// Brings the [audiences](super::audiences) up to date with where this entry has sent members.
+    pub(super) fn extend_audiences(&mut self) {
+        if self.audiences.widen(&self.directory, self.ledger.next_account()) {
+            let own = self.cancelled.accounts().iter().filter(|&&it| self.scopes.contains(it));
+            for scope in Vec::from_iter(own.copied()) {
+                self.tell_audience(scope, &Item::Cancel(scope));
             }
+        }
+        for (scope, bank) in self.channels.take_spread() {
+            if scope.home() == self.id {
+                self.add_to_audience(scope, bank);
+            } else if scope.home() != bank {
+                self.channels.with(scope.home()).push(Lane::Credit, &Item::Spread(scope, bank));
+            }
+        }
+    }
+
+    pub(super) fn add_to_audience(&mut self, scope: ScopeId, bank: BankId) {
+        let is_new =
+            self.scopes.contains(scope) && self.audiences.add(scope, bank, &self.directory);
+        if is_new && self.cancelled.contains(&scope) {
+            self.channels.with(bank).push(Lane::Credit, &Item::Cancel(scope));
+            self.is_credit_urgent = true;
         }
     }
 
@@ -90,15 +106,19 @@ impl Bank {
         None
     }
 
-    /// The account has closed, so none of its tasks can come any more.
-    pub(super) fn forget(&mut self, account: AccountId) {
-        if self.cancelled.remove(&account) {
-            for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-                if !self.cancelled.never_tell(bank, account) {
-                    self.channels.with(bank).push(Lane::Credit, &Item::Forget(account));
-                }
-            }
+    /// The job has closed, so none of its tasks can come any more.
+    pub(super) fn forget_job(&mut self, job: JobId) {
+        if self.cancelled.remove(&job) {
+            self.broadcast(&Item::Forget(job));
         }
+    }
+
+    /// The same for a scope.
+    pub(super) fn forget(&mut self, scope: ScopeId) {
+        if self.cancelled.remove(&scope) {
+            self.tell_audience(scope, &Item::Forget(scope));
+        }
+        self.audiences.forget(scope);
     }
 
     /// Lets cancelled jobs and scopes end, though `worker` keeps these tasks of theirs for their tables' sake.

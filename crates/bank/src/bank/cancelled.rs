@@ -2,10 +2,10 @@
 //!
 //! Whenever tasks of one may wait here, it is due to be swept.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use allback_protocol::AccountId;
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, BankId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -16,8 +16,6 @@ pub(crate) struct Cancelled {
     has_members: bool,
     /// Those that were added in this entry, of which workers have yet to hear.
     news: BTreeSet<AccountId>,
-    /// The scopes of this bank's own that a bank has not been sent, since it is away. Most are over before it is back.
-    untold: BTreeMap<BankId, BTreeSet<AccountId>>,
 }
 
 impl Cancelled {
@@ -69,23 +67,6 @@ impl Cancelled {
     /// Notes that the channels have no cancelled tasks left.
     pub(super) fn swept_channels(&mut self) {
         self.has_members = false;
-    }
-
-    pub(super) fn tell_later(&mut self, bank: BankId, account: AccountId) {
-        self.untold.entry(bank).or_default().insert(account);
-    }
-
-    /// Says whether `bank` was still to be told of the account, which it now is not.
-    pub(super) fn never_tell(&mut self, bank: BankId, account: AccountId) -> bool {
-        self.untold.get_mut(&bank).is_some_and(|untold| untold.remove(&account))
-    }
-
-    /// Takes what is still to be told to the banks that cannot `wait` any longer.
-    pub(super) fn take_untold(
-        &mut self,
-        wait: impl Fn(BankId) -> bool,
-    ) -> Vec<(BankId, BTreeSet<AccountId>)> {
-        self.untold.extract_if(.., |&bank, _| !wait(bank)).collect()
     }
 
     pub(super) fn take_news(&mut self) -> Option<BTreeSet<AccountId>> {

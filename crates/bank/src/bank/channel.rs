@@ -8,7 +8,7 @@
 //!
 //! Nothing overtakes what is in the window, so that is only what the channel has [lately carried](Pace).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_credit::{Balance, Credit, Ledger, Recount, Return, Share};
 use allback_protocol::bound::Bound;
@@ -63,6 +63,8 @@ pub(super) enum Item {
     Cancel(AccountId),
     /// The cancelled job or scope is over.
     Forget(AccountId),
+    /// To a scope's home: the sender has sent members to this bank, which joins its [audience](super::audiences).
+    Spread(ScopeId, BankId),
     RemoteCall(RemoteCall),
     Shared(Box<GraphMessage>),
     /// After a write-off: a share for the receiver to [hold back](super::epochs).
@@ -134,6 +136,7 @@ impl Item {
             Item::HeldBack(share) => vec![share.credit()],
             Item::Owners(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
+            Item::Spread(..) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }
@@ -194,6 +197,9 @@ pub(crate) struct Channel {
     #[serde(default)]
     overtaking_bytes: usize,
     pace: Pace,
+    /// The scopes of which this entry has sent members. Empty between entries.
+    #[serde(default)]
+    spread: BTreeSet<ScopeId>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -310,6 +316,13 @@ impl Channels {
             queued.sift(|account| cancelled.contains(&account), budget, sift);
         }
         tasks
+    }
+
+    /// The scopes of which members were sent since the last call, each with where to.
+    pub(super) fn take_spread(&mut self) -> Vec<(ScopeId, BankId)> {
+        let channels = self.by_bank.iter_mut().chain(&mut self.parked);
+        let spread = channels.map(|(&bank, channel)| (bank, std::mem::take(&mut channel.spread)));
+        spread.flat_map(|(bank, scopes)| scopes.into_iter().map(move |it| (it, bank))).collect()
     }
 
     /// The banks that are still to be sent spare tasks.
@@ -494,6 +507,9 @@ impl Sender<'_> {
     pub fn push(&mut self, lane: Lane, item: &Item) {
         if let Some(balance) = &mut self.balance {
             item.visit_credit(*balance, Balance::raise, Balance::lower);
+        }
+        if let Item::Task(_, task) = item {
+            self.channel.spread.extend(task.scope());
         }
         let most = if lane == Lane::Work { self.window_bytes } else { usize::MAX };
         let window_bytes = if lane == Lane::Work { self.channel.window(most) } else { most };

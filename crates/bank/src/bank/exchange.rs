@@ -35,7 +35,11 @@ impl Bank {
         }
         if self.directory.learn(info) && bank != self.id {
             let is_home = |job: &&AccountId| self.directory.successor(job.home()) == self.id;
-            for &job in self.cancelled.accounts().iter().filter(is_home) {
+            // Of any other it would never hear the end.
+            let is_for_all = |&&it: &&AccountId| {
+                !self.scopes.contains(it) || self.audiences.is_every_bank(it, &self.directory)
+            };
+            for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
             for (&job, owners) in self.goals.owners().iter().filter(|_| self.id == BankId::FIRST) {
@@ -99,6 +103,7 @@ impl Bank {
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
+            Item::Spread(scope, bank) => self.add_to_audience(scope, bank),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
             Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
             Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),

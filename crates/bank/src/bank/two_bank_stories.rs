@@ -16,7 +16,8 @@ use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
 
-use super::scopes::Opening;
+use super::channel::Item;
+use super::scopes::{Opening, Scope};
 use super::task::Task;
 use super::task_report::{Ending, TaskReport};
 use crate::command::Command;
@@ -249,35 +250,38 @@ fn every_bank_hears_when_a_jobs_early_results_fill_half_of_their_room_and_when_t
 }
 
 #[test]
-fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
+fn a_bank_hears_of_the_cancellation_and_the_end_of_just_the_scopes_of_which_it_was_sent_members() {
     let [mut first, mut second] = two_banks();
-    let cancel = |bank: &mut Bank| {
+    let open = |bank: &mut Bank| {
+        let then = Task::first(bank.ledger.open(), KIND, Vec::new(), &[], identity(bank));
         let share = bank.ledger.open();
-        // To be told twice must make no difference.
-        (0..2).for_each(|_| bank.cancel(share.account()));
+        bank.keep_scope(share.account(), Scope::before(then, Default::default()));
         share
     };
-    let earlier = cancel(&mut first);
-    catch_up(&mut first, &mut second);
-    assert!(second.cancelled.contains(&earlier.account()));
-
-    apply(&mut first, Command::Away(vec![second.id]));
-    first.cancel(earlier.account());
-    first.ledger.give_back(earlier);
-    let lasting = cancel(&mut first);
+    let (mut sent, passed_on) = (open(&mut first), open(&mut first));
+    let mut member = Task::first(first.ledger.open(), KIND, Vec::new(), &[], identity(&first));
+    _ = member.enter_scope(first.ledger.split(&mut sent));
+    first.channels.with(second.id).push(Lane::Work, &Item::Task(Place::Anywhere, member));
+    let work = batch(&mut first, &second);
+    // To be told twice must make no difference.
+    [&sent, &sent, &passed_on].into_iter().for_each(|scope| first.cancel(scope.account()));
+    // A third bank says so only after the cancellation.
+    first.handle_item(BankId(2), Lane::Credit, Item::Spread(passed_on.account(), second.id));
     for _ in 0..1000 {
-        let brief = cancel(&mut first);
+        let brief = open(&mut first);
+        first.cancel(brief.account());
         first.ledger.give_back(brief);
         first.apply(&[]);
     }
     assert!(first.channels.bytes() < 200, "{} bytes wait", first.channels.bytes());
 
-    apply(&mut first, Command::Away(Vec::new()));
     catch_up(&mut first, &mut second);
-    assert_eq!(*second.cancelled.accounts(), [lasting.account()].into());
-    first.ledger.give_back(lasting);
+    assert_eq!(*second.cancelled.accounts(), [sent.account(), passed_on.account()].into());
+    second.apply(&work);
+    [sent, passed_on].into_iter().for_each(|share| first.ledger.give_back(share));
+    catch_up(&mut second, &mut first);
     catch_up(&mut first, &mut second);
-    assert!(second.cancelled.accounts().is_empty());
+    assert!(second.cancelled.accounts().is_empty() && first.audiences.len() == 0);
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub(super) fn gather(bank: &mut Tree) -> io::Result<()> {
     // One search used to find the members of all cancelled scopes, and may not have finished.
     let cancelled: Vec<AccountId> = bank.at("cancelled.accounts")?.parse()?;
     *bank.at("cancelled.unswept")? = Tree::of(&cancelled)?;
+    // The first entry tells every bank of all scopes that are cancelled, since it knows no audience.
+    bank.at("cancelled")?.take("untold")?;
     strip_continuations(bank.at("scopes")?)?;
     strip_child_batches(bank)
 }
