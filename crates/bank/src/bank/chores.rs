@@ -52,6 +52,8 @@ impl Chore {
             Chore::DoDeferred => bank.deferred.has_items(),
             Chore::RouteSteps => bank.shared.has_steps(),
             Chore::Sweep => bank.cancelled.needs_sweeping(),
+            // While a cancellation still spreads, this would move millions of tasks that are about to die.
+            Chore::ClearDisk if bank.cancelled.needs_sweeping() => false,
             Chore::ClearDisk => bank.parts.has_untidy_disk(|it| bank.queues.is_displaced(it)),
             Chore::ClearScrap => !bank.parts.scrap.is_empty() || bank.scopes.has_dead(),
             Chore::CloseAccounts => bank.ledger.is_unsettled() || bank.deferred.has_closings(),

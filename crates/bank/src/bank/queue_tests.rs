@@ -7,6 +7,7 @@ use allback_protocol::{AccountId, BankId, WorkerId, codec};
 use super::Bank;
 use super::deferred::Budget;
 use super::levels::Rank;
+use super::scopes::Scope;
 use super::task::Task;
 
 struct Rig {
@@ -175,6 +176,31 @@ fn a_job_closes_before_any_of_its_tasks_is_read() {
     assert!(rig.bank.parts.scrap.stacks().map(|stack| stack.len()).sum::<usize>() > 10_000);
     scopes.extend(tables);
     rig.finish(Vec::new(), scopes);
+}
+
+#[test]
+fn nothing_is_written_again_while_a_cancellation_spreads_to_many_small_scopes_on_disk() {
+    let (mut rng, mut rig) = (fastrand::Rng::with_seed(0), Rig::new(u32::MAX));
+    let (mut outer, born) = (rig.bank.ledger.open(), WorkerId { bank: BankId::FIRST, serial: 0 });
+    rig.bank.rules.work_per_entry = 500;
+    rig.bank.queues.set_spill_above(Some(200_000));
+    for mut scope in rig.open(2000) {
+        let ledger = &mut rig.bank.ledger;
+        let mut then = Task::first(ledger.split(&mut rig.job), Kind(8), Vec::new(), &[], born);
+        _ = then.enter_scope(ledger.split(&mut outer));
+        rig.bank.keep_scope(scope.account(), Scope::before(then, Default::default()));
+        (0..20).for_each(|_| rig.push((rng.i32(0..1000), 0), Some(&mut scope), &mut []));
+        rig.bank.ledger.give_back(scope);
+    }
+    rig.push((-1, 0), None, &mut []);
+    rig.catch_up();
+    assert!(rig.bank.spilled_tasks() > 39_000);
+
+    let written = rig.bank.blob_bytes_made();
+    rig.bank.handle_cancel(outer.account());
+    rig.catch_up();
+    assert_eq!((rig.bank.blob_bytes_made(), rig.bank.blob_bytes()), (written, 0));
+    rig.finish(vec![(-1, 0)], vec![outer]);
 }
 
 #[test]

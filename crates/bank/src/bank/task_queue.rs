@@ -91,9 +91,9 @@ impl TaskQueue {
     }
 
     pub(super) fn pop(&mut self, end: End, members: &mut MembersOf) -> Option<Task> {
-        let task = self.pop_from_memory(end, members)?;
+        let task = self.pop_from_memory(end, members);
         self.keep_best_in_memory(members);
-        Some(task)
+        task
     }
 
     /// Takes a task of a queue that is being emptied into others. If there is none and some of `budget` is
