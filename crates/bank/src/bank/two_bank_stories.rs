@@ -278,6 +278,7 @@ fn a_bank_hears_of_the_cancellation_and_the_end_of_just_the_scopes_of_which_it_w
     catch_up(&mut first, &mut second);
     assert_eq!(*second.cancelled.accounts(), [sent.account(), passed_on.account()].into());
     second.apply(&work);
+    apply(&mut second, Command::Route { bank: first.id, reachable: true, open: true });
     [sent, passed_on].into_iter().for_each(|share| first.ledger.give_back(share));
     catch_up(&mut second, &mut first);
     catch_up(&mut first, &mut second);

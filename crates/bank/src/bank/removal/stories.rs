@@ -99,7 +99,7 @@ impl Story {
     }
 
     fn apply(&mut self, at: usize, entry: &[u8]) {
-        let state = |bank: &Bank| bank.ledger.credit_out().size_hint().0;
+        let state = |bank: &Bank| bank.ledger.credit_out().count();
         let bank = &mut self.banks[at];
         let (before, had_heard) = (state(bank), bank.removal(BankId(REMOVED as u16)).is_some());
         let began = time_on_a_core();
