@@ -307,6 +307,9 @@ impl Desk {
         while let Some(entry) = self.server.poll_proposal(self.now) {
             self.server.apply(&entry, self.now);
         }
+        if self.server.poll_confirm() {
+            self.server.handle_confirmed(self.now);
+        }
         while let Some(command) = self.server.poll_link() {
             use LinkCommand::{Close, Dial, Probe, Send, SendBulk};
             let (Dial(to, _) | Send(to, _) | SendBulk(to, _) | Probe(to) | Close(to)) = command;

@@ -180,7 +180,7 @@ impl Replica {
                     }
                     continue;
                 }
-                Output::Snapshot(_) | Output::Agreed(_) => continue,
+                Output::Snapshot(_) | Output::Agreed(_) | Output::Confirmed => continue,
                 Output::Restore(..) => {
                     shared.checker().report.restores += 1;
                     continue;

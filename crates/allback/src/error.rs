@@ -73,7 +73,13 @@ pub enum Error {
     /// A table could not be saved or mapped.
     #[error(transparent)]
     Table(#[from] StoreError),
-    /// No leader of the first bank answered in time.
+    /// The first bank has saved a revocation, and tells each other bank as soon as it reaches it.
+    #[error(
+        "the first bank has saved the revocation, but no other bank is known to have it: a worker that starts \
+         while the first bank is down might accept that credential. Repeat this once another bank is up"
+    )]
+    RevokedAtOneBank,
+    /// No leader of any bank answered in time.
     #[error(
         "no allback cluster answered at {} within {timeout:.0?}{}{}",
         addresses.join(","),

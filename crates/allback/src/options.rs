@@ -11,7 +11,7 @@ use crate::{LogOptions, TableOptions};
 /// How to reach a cluster.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClientOptions {
-    /// The replicas of the cluster's first bank
+    /// Replicas of any of the cluster's banks. Name those of two, so that one may be down
     #[arg(long, env = "ALLBACK_JOIN", value_name = "HOST:PORT,...")]
     #[arg(value_delimiter = ',', required = true)]
     pub join: Vec<String>,
@@ -99,7 +99,7 @@ pub struct WorkerFlags {
 impl ClientOptions {
     pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 
-    /// The defaults, for the cluster whose first bank is at `join`.
+    /// The defaults, for the cluster that has replicas at `join`.
     pub fn new(join: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let join = join.into_iter().map(Into::into).collect();
         ClientOptions { join, credentials: None, connect_timeout: Self::CONNECT_TIMEOUT }

@@ -83,6 +83,8 @@ pub(crate) enum Command<'a> {
     },
     /// The lineage of the log. If it has changed, the bank has been restored from a backup.
     Lineage(u64),
+    /// A reader's request, which the leader has found to be allowed and to need no identity.
+    Request(allback_protocol::commit::Request),
     /// The first bank has admitted this one.
     Enroll(ClusterId),
     /// The bank has had to trust its disks, and notes what each worker can have been sent so far.

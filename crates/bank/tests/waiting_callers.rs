@@ -48,6 +48,26 @@ fn the_status_waits_for_a_check_of_the_replicas_that_began_after_the_question() 
 }
 
 #[test]
+fn a_read_takes_no_entry_and_waits_for_a_confirmation_that_began_after_it() {
+    let mut bank = Leader::new();
+    bank.call(1, None, Caller::Reader);
+    bank.run(2, |_| false);
+    bank.is_stalled = true;
+    let is_answer = |it: &FromBank| matches!(it, FromBank::Answer { .. });
+    bank.send(1, &ToBank::Query { id: 0, query: Query::Position });
+    assert!(bank.run(2, is_answer).is_none() && bank.server.poll_confirm());
+    bank.send(1, &ToBank::Query { id: 1, query: Query::Position });
+    assert!(!bank.server.poll_confirm());
+    for wanted in 0..2 {
+        bank.server.handle_confirmed(bank.now);
+        let answer = bank.run(2, is_answer);
+        assert!(matches!(answer, Some(FromBank::Answer { id, .. }) if id == wanted));
+        assert_eq!(bank.server.poll_confirm(), wanted == 0);
+    }
+    assert!(bank.log.is_empty());
+}
+
+#[test]
 fn a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life() {
     let mut bank = Leader::new();
     bank.call(1, None, Caller::Reader);
@@ -106,6 +126,9 @@ impl Leader {
             self.log.extend(self.server.poll_proposal(self.now));
             if !self.is_stalled {
                 self.log.drain(..).for_each(|entry| self.server.apply(&entry, self.now));
+                if self.server.poll_confirm() {
+                    self.server.handle_confirmed(self.now);
+                }
             }
             while let Some(command) = self.server.poll_link() {
                 if let LinkCommand::Send(_, frame) = command {

@@ -96,6 +96,8 @@ pub enum Output {
         /// Tells this log from any other. It changes only when a backup is restored.
         lineage: u64,
     },
+    /// This replica still led when [`Consensus::confirm_lead`] was last called.
+    Confirmed,
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),
     /// A majority has the [checksum](Consensus::handle_applied) that this leader had after so many entries.

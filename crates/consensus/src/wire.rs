@@ -127,6 +127,16 @@ pub enum Message {
     Present {
         term: Term,
     },
+    /// Asks whether the sender is still the leader of `term`.
+    Confirm {
+        term: Term,
+        round: u64,
+    },
+    /// Says that it is.
+    Confirmed {
+        term: Term,
+        round: u64,
+    },
     /// The leader of `term` has stepped down, and `successor` has all of its log.
     Resigned {
         term: Term,
@@ -249,6 +259,8 @@ impl Message {
                     && (raft.kind != Kind::Append || raft.entries_follow())
             }
             Message::RollCall { term, .. }
+            | Message::Confirm { term, .. }
+            | Message::Confirmed { term, .. }
             | Message::Present { term }
             | Message::Resigned { term, .. } => is_number(*term),
             Message::LacksBlob | Message::LacksStart | Message::Applied(_) => true,

@@ -55,6 +55,35 @@ fn a_leader_that_falls_silent_is_succeeded_within_a_second() {
 }
 
 #[test]
+fn a_leader_is_confirmed_without_any_disk() {
+    for_many_banks(|mut cluster, _| {
+        let leader = cluster.leader().unwrap();
+        let term = cluster.process(leader).leads.unwrap();
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1000));
+        cluster.consensus(leader).confirm_lead(term);
+        assert!(cluster.run_until(ms(40), |c| c.process(leader).confirmed == 1).is_some());
+    });
+}
+
+#[test]
+fn a_leader_that_was_succeeded_while_it_was_paused_is_never_confirmed() {
+    for_many_banks(|mut cluster, _| {
+        let old = cluster.leader().unwrap();
+        let term = cluster.process(old).leads.unwrap();
+        // The answers to this round are still on their way when it wakes, and must not count for the next.
+        cluster.consensus(old).confirm_lead(term);
+        cluster.run(ms(1));
+        cluster.machines[old].paused = true;
+        assert!(cluster.run_until(ms(2000), |c| c.leader().is_some()).is_some());
+        cluster.expect_progress(ms(1000));
+        cluster.machines[old].paused = false;
+        cluster.consensus(old).confirm_lead(term);
+        cluster.run(ms(2000));
+        assert_eq!(cluster.process(old).confirmed, 0);
+    });
+}
+
+#[test]
 fn a_busy_leader_makes_way_for_any_follower_in_a_few_round_trips() {
     for_many_banks(|mut cluster, seats| {
         let successor = (cluster.leader().unwrap() + cluster.rng.usize(1..seats)) % seats;

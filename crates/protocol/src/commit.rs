@@ -295,6 +295,16 @@ pub struct Cleanup {
 }
 
 impl Request {
+    /// Whether it takes or gives shares. Any other can also be [a reader's](crate::message::Query::Request).
+    pub fn needs_identity(&self) -> bool {
+        use Request::{Cancel, Delete, Remove, Retry, Submit, Unpin};
+        match self {
+            Submit { tables, .. } => !tables.is_empty(),
+            Cancel(_) | Retry(_) | Delete(_) | Unpin { .. } | Remove(_) => false,
+            _ => true,
+        }
+    }
+
     /// How many tables it has the bank split a share of.
     pub fn references(&self) -> usize {
         match self {

@@ -201,6 +201,7 @@ impl Dialer {
                 })
             }
             FromBank::Fenced
+            | FromBank::Guides(..)
             | FromBank::Move
             | FromBank::Rejoin
             | FromBank::Membership(_)

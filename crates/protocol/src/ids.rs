@@ -34,6 +34,13 @@ pub struct WorkerId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId(u64);
 
+impl WorkerId {
+    /// Stands for a client that has asked something of `bank` without having joined it.
+    pub const fn reader(bank: BankId) -> Self {
+        WorkerId { bank, serial: u32::MAX }
+    }
+}
+
 impl TaskId {
     /// The `n`th task that the bank delivered to the worker.
     pub const fn delivered(n: u64) -> Self {
@@ -54,6 +61,9 @@ impl fmt::Display for ClusterId {
 
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "w{}.{}", self.bank, self.serial)
+        match *self == WorkerId::reader(self.bank) {
+            true => f.write_str("a client"),
+            false => write!(f, "w{}.{}", self.bank, self.serial),
+        }
     }
 }

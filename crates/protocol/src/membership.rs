@@ -10,6 +10,9 @@ use crate::link::Address;
 use crate::tables::DiskId;
 use crate::{BankId, TableId};
 
+/// Every bank keeps all that was ever written off or revoked, and sends it in one frame.
+pub const MAX_WRITTEN_OFF: usize = 100_000;
+
 /// A bank's entry in the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BankInfo {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Cursor, Line, MAX_JOBS_ASKED, Report};
-use crate::commit::{Refusal, Reply};
+use crate::commit::{Refusal, Reply, Request};
 use crate::credential::Credential;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
@@ -223,8 +223,9 @@ pub enum FromBank<'a> {
     Windows(crate::window::WindowNews),
     /// All the credentials that are revoked. It follows each welcome, and again whenever it grows.
     Revoked(Vec<Credential>),
-    /// Where the first bank's replicas are. It follows each welcome, and again whenever they move.
-    FirstBank(Vec<Address>),
+    /// A few banks of this cluster, the first among them. Any replica tells a reader at its hello. A worker is
+    /// told after each welcome, and again whenever they change.
+    Guides(ClusterId, Vec<BankInfo>),
     /// The cluster is being stopped, and this link is about to close. That holds until the next welcome.
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
@@ -411,7 +412,7 @@ impl Load {
     }
 }
 
-/// A question that changes nothing in a bank's state. The answer reflects all that was acknowledged before it.
+/// A reader's question. The answer reflects all that was acknowledged before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// Which bank a worker should join: the one that it wishes for, once that exists and unless it
@@ -422,6 +423,8 @@ pub enum Query {
         /// Its disk. Without a wish, it goes back to where that was last seen.
         disk: Option<DiskId>,
     },
+    /// The only one that changes the state. It is harmless to repeat, and [needs no identity](Request::needs_identity).
+    Request(Box<Request>),
     /// Which banks there are.
     Directory,
     /// With which other banks it exchanges batches just now.
@@ -505,6 +508,8 @@ pub enum Query {
 /// The answer to a [`Query`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
+    /// The reply to a request.
+    Reply(Reply),
     /// The banks asked for.
     Banks(Vec<BankInfo>),
     /// What is known of removals.

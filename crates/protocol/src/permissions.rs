@@ -69,6 +69,7 @@ impl Role {
     /// Whether it may make `request`.
     pub fn may_request(self, request: &Request) -> bool {
         match request {
+            _ if self == Role::Watcher => false,
             Request::Remove(_) => self.may_remove(),
             Request::Submit { .. }
             | Request::Cancel(_)

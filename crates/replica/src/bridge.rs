@@ -83,6 +83,7 @@ impl Bridge {
                 return self.tell(server, Output::Follow(None), now);
             }
             Output::Agreed(entries) => self.gate.open_up_to(entries),
+            Output::Confirmed => server.handle_confirmed(now),
             Output::Need(need) => server.handle_need(need),
             Output::Replicas(replicas) => server.handle_replicas(replicas),
             Output::Checked => server.handle_checked(now),
@@ -116,6 +117,7 @@ impl Bridge {
         let term = self.term?;
         let proposal = server.poll_proposal(now).map(|entry| Request::Propose(term, entry));
         proposal
+            .or_else(|| server.poll_confirm().then_some(Request::ConfirmLead(term)))
             .or_else(|| server.poll_check().then_some(Request::CheckReplicas(term)))
             .or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
     }
@@ -186,6 +188,8 @@ pub enum Request {
     Applied(Vec<Checksum>),
     /// Have the replica at this address lead instead, if this one still leads in that term.
     HandOver(Term, Address),
+    /// Find out whether this replica still leads in that term.
+    ConfirmLead(Term),
     /// Find out which replicas are healthy now, if this one still leads in that term.
     CheckReplicas(Term),
     /// Here is the snapshot that was asked for.
@@ -210,6 +214,7 @@ impl Request {
             Request::Propose(term, entry) => consensus.propose(term, entry),
             Request::Applied(checksums) => consensus.handle_applied(checksums),
             Request::HandOver(term, address) => consensus.hand_over(term, &address),
+            Request::ConfirmLead(term) => consensus.confirm_lead(term),
             Request::CheckReplicas(term) => consensus.check_replicas(term),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
+use allback_protocol::message::{Answer, BankInfo, Caller, FromBank, Hello, Query, ToBank};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
 
@@ -33,6 +33,7 @@ pub struct Reader<T> {
     /// What an address that is of another bank has said since then.
     wrong_bank: Option<String>,
     estrangement: Option<String>,
+    guides: Vec<BankInfo>,
     /// When any replica was last heard.
     heard_at: Time,
     /// What replicas without a leader last said.
@@ -57,6 +58,7 @@ impl<T> Reader<T> {
             rejection: None,
             wrong_bank: None,
             estrangement: None,
+            guides: Vec::new(),
             heard_at: Time::ZERO,
             needs: BTreeMap::new(),
             halt: None,
@@ -85,6 +87,19 @@ impl<T> Reader<T> {
     /// Every replica known.
     pub fn replicas(&self) -> Vec<Address> {
         self.dialer.addresses()
+    }
+
+    /// Some banks of the cluster, as a replica has last named them.
+    pub fn guides(&self) -> &[BankInfo] {
+        &self.guides
+    }
+
+    /// Adds the guides' addresses for its bank, and says whether any was new.
+    fn follow_guides(&mut self) -> bool {
+        let known = self.dialer.addresses().len();
+        let own = self.guides.iter().filter(|it| it.id == self.bank);
+        own.for_each(|it| self.dialer.learn(&it.replicas));
+        self.dialer.addresses().len() > known
     }
 
     /// Takes what happened on a link, and gives the answer in it, if any.
@@ -122,7 +137,14 @@ impl<T> Reader<T> {
                 }
                 return Some((self.unanswered.remove(&id)?.1, answer));
             }
+            FromBank::Guides(cluster, banks) if self.cluster.is_none_or(|it| it == cluster) => {
+                self.guides = banks
+            }
             FromBank::TurnedAway(reason) => {
+                // All of its addresses may be another bank's, which has just said where the right one is.
+                if self.follow_guides() {
+                    return None;
+                }
                 if now >= self.rejection.get_or_insert((now, reason.clone())).0 + REJECTION {
                     self.estrangement = Some(reason.clone());
                 }
@@ -158,6 +180,11 @@ impl<T> Reader<T> {
     /// The bank's cluster, while its leader answers.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.dialer.leader().and(self.cluster)
+    }
+
+    /// Whether its leader has answered the last pings. The link to one that is paused stays open far longer.
+    pub fn hears_leader(&self, now: Time) -> bool {
+        self.dialer.heard_at().is_some_and(|at| now < at + Duration::from_secs(1))
     }
 
     /// Why the bank has no leader, if an operator must see to that.

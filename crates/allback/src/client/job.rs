@@ -127,7 +127,7 @@ impl Job {
     /// If the first bank gives none in 2 s more, that is the last status that this handle has had. Its
     /// counts and times are zero if it has had none.
     pub fn wait_timeout(&self, timeout: Duration) -> Result<JobStatus, Error> {
-        let (first_bank, job) = (self.client.0.first_bank.clone(), self.id);
+        let (first_bank, job) = (self.client.0.banks.first.clone(), self.id);
         let answer = self.client.0.background.run(async move {
             let ask = |wait, limit| {
                 tokio::time::timeout(limit, first_bank.try_ask(Query::Job { job, wait }))

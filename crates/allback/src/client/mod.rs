@@ -8,14 +8,14 @@ mod removal;
 mod succession;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use allback_net::Security;
-use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::JobId;
+use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::credential::Role;
 use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
@@ -23,7 +23,6 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::Kind;
-use allback_protocol::{BankId, ClusterId, JobId};
 use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
@@ -33,7 +32,7 @@ use self::background::Background;
 pub use self::job::{Best, Job, Lemma, Unread};
 use self::succession::Succession;
 use crate::error::check_name;
-use crate::node::{Identity, NewTable, Queries};
+use crate::node::{Banks, Identity, NewTable};
 use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};
 
 /// A connection to a cluster. Clones share it.
@@ -52,15 +51,13 @@ enum OnFailure {
 }
 
 struct ClientState {
-    /// Made when first needed: a client that only asks questions needs no identity.
+    /// Made when first needed: a client that uses no table needs no identity.
     succession: Mutex<Option<Succession>>,
-    /// Set and read only while `succession` is locked.
+    /// Set only while `succession` is locked.
     has_left: AtomicBool,
-    first_bank: Queries,
-    other_banks: Mutex<BTreeMap<BankId, Queries>>,
+    banks: Banks,
     options: ClientOptions,
     security: Security,
-    cluster: ClusterId,
     /// Last, so that the others can still use it as they are dropped.
     background: Background,
 }
@@ -68,7 +65,7 @@ struct ClientState {
 impl ClientState {
     /// Where the first bank was said to be, and where it has moved since.
     fn first_bank_addresses(&self) -> Vec<Address> {
-        self.options.join_with(self.first_bank.replicas())
+        self.options.join_with(self.banks.first.replicas())
     }
 }
 
@@ -77,24 +74,15 @@ impl Client {
     pub fn connect(options: ClientOptions) -> Result<Client, Error> {
         let security = options.security(&Role::ALL)?;
         let background = Background::start()?;
-        let (first_bank, cluster) = background.run({
+        let banks = background.run({
             let (options, security) = (options.clone(), security.clone());
             // Whoever asks for another timeout knows best how long a cluster may be away.
             let is_hasty = options.connect_timeout == ClientOptions::CONNECT_TIMEOUT;
-            async move { Queries::connect(&options, None, &security, is_hasty).await }
+            async move { Banks::connect(&options, None, &[], &security, is_hasty).await }
         })?;
-        let (succession, has_left, other_banks) = Default::default();
+        let (succession, has_left) = Default::default();
         Ok(Client(
-            Arc::new(ClientState {
-                succession,
-                has_left,
-                first_bank,
-                other_banks,
-                options,
-                security,
-                cluster,
-                background,
-            }),
+            Arc::new(ClientState { succession, has_left, banks, options, security, background }),
             OnFailure::Fail,
         ))
     }
@@ -344,10 +332,15 @@ impl Client {
 
     /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
     fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
-        if tables.is_empty() {
-            self.through_fences(|identity| identity.request(request.clone(), Handles::new()))
-        } else {
-            self.once(|it| it.request(request, tables))
+        if request.needs_identity() {
+            return self.once(|it| it.request(request, tables));
+        }
+        self.check_may_change()?;
+        match self.ask(Query::Request(request.into()))? {
+            Answer::Reply(Reply::Ok) => Ok(Outcome::Ok),
+            Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
+            Answer::Reply(Reply::Refused(refusal)) => Err(refusal.into()),
+            _ => Err(Error::Protocol),
         }
     }
 
@@ -355,7 +348,7 @@ impl Client {
     /// one that it was, the error says so.
     fn once<T>(&self, call: impl FnOnce(&Arc<Identity>) -> Result<T, Error>) -> Result<T, Error> {
         match call(&self.identity()?) {
-            Err(Error::Fenced) => self.0.first_bank.check().and(Err(Error::Fenced)),
+            Err(Error::Fenced) => self.0.banks.first.check().and(Err(Error::Fenced)),
             result => result,
         }
     }
@@ -373,21 +366,26 @@ impl Client {
         }
     }
 
-    fn identity(&self) -> Result<Arc<Identity>, Error> {
-        self.0.first_bank.check()?;
-        if self.0.security.credential().role == Role::Watcher {
-            return Err(Refusal::NotAllowed(Role::Watcher).into());
-        }
-        let mut succession = self.0.succession.lock();
-        match &*succession {
+    fn check_may_change(&self) -> Result<(), Error> {
+        self.0.banks.first.check()?;
+        match self.0.security.credential().role {
+            Role::Watcher => Err(Refusal::NotAllowed(Role::Watcher).into()),
             _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),
+            _ => Ok(()),
+        }
+    }
+
+    fn identity(&self) -> Result<Arc<Identity>, Error> {
+        let mut succession = self.0.succession.lock();
+        self.check_may_change()?;
+        match &*succession {
             Some(succession) => Ok(succession.identity()),
             None => Ok(succession.insert(Succession::start(&self.0)?).identity()),
         }
     }
 
     fn ask(&self, query: Query) -> Result<Answer, Error> {
-        crate::blocking::wait(self.0.first_bank.try_ask(query))
+        crate::blocking::wait(self.0.banks.first.try_ask(query))
     }
 }
 

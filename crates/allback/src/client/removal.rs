@@ -1,19 +1,22 @@
 //! What an operator does about banks, disks and credentials that are to go, or are gone.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_protocol::BankId;
-use allback_protocol::commit::Request;
+use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Credential;
-use allback_protocol::membership::{Membership, Order, Removal, WrittenOff};
+use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Order, Removal, WrittenOff};
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
 
 use super::Client;
+use super::watch::PATIENCE;
 use crate::Error;
 
 /// How often to ask how far a removal has come.
 const POLL: Duration = Duration::from_millis(100);
+/// How long a revocation may take to reach a second bank, which may have to elect a leader first.
+const SPREADING: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Starts to take a live bank out of the cluster, while jobs run. Nothing is lost: its workers
@@ -48,19 +51,47 @@ impl Client {
     /// Stops waiting for these disks and tables. A read that finds no copy of such a table, or of one
     /// that was on such disks only, gives [`StoreError::Lost`](crate::StoreError::Lost).
     pub fn write_off(&self, lost: WrittenOff) -> Result<(), Error> {
+        if lost.disks.len() + lost.tables.len() > MAX_WRITTEN_OFF {
+            return Err(Refusal::TooMuchWrittenOff.into());
+        }
         self.order(Order::WriteOffBytes(lost))
     }
 
     /// Has every node turn away the holders of a credential, while jobs run. **This cannot be undone.**
     ///
     /// Their workers are fenced, and their tasks run again elsewhere. Their jobs carry on.
+    ///
+    /// It returns once a second bank has it too, if there is one. [`Error::RevokedAtOneBank`] says that none answers.
     pub fn revoke(&self, credential: Credential) -> Result<(), Error> {
-        self.order(Order::Revoke(credential))
+        self.order(Order::Revoke(credential))?;
+        let began = Instant::now();
+        loop {
+            let answers = self.query_every_bank(Query::Membership)?;
+            let knowing = answers.iter().filter(|(bank, answer)| match answer {
+                Some(Answer::Membership(it)) => it.revoked.contains(&credential),
+                _ => *bank == BankId::FIRST,
+            });
+            if knowing.count() >= answers.len().min(2) {
+                return Ok(());
+            } else if began.elapsed() > SPREADING {
+                return Err(Error::RevokedAtOneBank);
+            }
+            std::thread::sleep(POLL / 4);
+        }
     }
 
     /// Which banks are being removed or were, and what was written off or revoked.
+    ///
+    /// While the first bank is down, this is what another has last heard from it.
     pub fn membership(&self) -> Result<Membership, Error> {
-        match self.ask(Query::Membership)? {
+        let banks = self.0.banks.clone();
+        let answer = self.0.background.run(async move {
+            match tokio::time::timeout(PATIENCE, banks.first.try_ask(Query::Membership)).await {
+                Ok(answer) => answer,
+                Err(_) => Ok(banks.ask_any(Query::Membership).await?.1),
+            }
+        });
+        match answer? {
             Answer::Membership(membership) => Ok(membership),
             _ => Err(Error::Protocol),
         }
@@ -74,7 +105,10 @@ impl Client {
         mut each_look: impl FnMut(Removal),
     ) -> Result<Option<Removal>, Error> {
         loop {
-            match self.membership()?.removals.get(&bank) {
+            let Answer::Membership(membership) = self.ask(Query::Membership)? else {
+                return Err(Error::Protocol);
+            };
+            match membership.removals.get(&bank) {
                 Some(&stage) if !stage.is_complete() => each_look(stage),
                 last => return Ok(last.copied()),
             }

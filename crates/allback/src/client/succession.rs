@@ -36,7 +36,7 @@ impl Succession {
             std::env::var_os("ALLBACK_TRUST_CACHE_DISK").is_some_and(|it| it == "true");
         let mut node =
             client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
-        let (join, cluster) = (client.first_bank_addresses(), client.cluster);
+        let (join, cluster) = (client.first_bank_addresses(), client.banks.cluster);
         let mut post =
             Post { cluster, bank: BankId::FIRST, replicas: join.clone(), first_bank: join };
 
@@ -45,7 +45,7 @@ impl Succession {
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
         let fences = Arc::new(AtomicU64::new(0));
         let succession = Succession { current: current.clone(), fences: fences.clone(), left };
-        let first_bank = client.first_bank.clone();
+        let first_bank = client.banks.first.clone();
         client.background.runtime.spawn(async move {
             loop {
                 let driven = tokio::select! {

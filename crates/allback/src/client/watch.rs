@@ -15,10 +15,10 @@ use crate::Error;
 use crate::node::Queries;
 
 /// A bank that does not answer in this time is left out.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// How every bank and worker is. It waits for the first bank, but not long for the others.
+    /// How every bank and worker is. It waits for one bank, but not long for the others.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
         let answers = self.query_every_bank(Query::Status)?;
         let mut status =
@@ -78,8 +78,7 @@ impl Client {
     /// Why banks have no leader, of those that this client has asked anything. It never waits, so
     /// it can say why another call does.
     pub fn leaderless(&self) -> Vec<Wait> {
-        let others = self.0.other_banks.lock();
-        [&self.0.first_bank].into_iter().chain(others.values()).filter_map(Queries::wait).collect()
+        self.0.banks.leaderless()
     }
 
     /// The events that the banks remember and, if `follow`, each new one as it happens.
@@ -203,26 +202,17 @@ impl Client {
 
     /// The addresses of all banks' replicas, even of banks that do not answer.
     pub fn replica_addresses(&self) -> Result<Vec<String>, Error> {
-        let Answer::Banks(banks) = self.ask(Query::Directory)? else { return Err(Error::Protocol) };
-        Ok(banks.into_iter().flat_map(|bank| bank.replicas).collect())
+        Ok(self.directory()?.into_iter().flat_map(|bank| bank.replicas).collect())
+    }
+
+    fn directory(&self) -> Result<Vec<BankInfo>, Error> {
+        let banks = self.0.banks.clone();
+        self.0.background.run(async move { banks.refresh().await })
     }
 
     fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
-        let Answer::Banks(banks) = self.ask(Query::Directory)? else { return Err(Error::Protocol) };
-        let (client, mut lines) = (&self.0, self.0.other_banks.lock());
-        lines.retain(|&id, _| banks.iter().any(|bank| bank.id == id));
-        let _runtime = client.background.runtime.enter();
-        let line = |bank: BankInfo| {
-            if bank.id == BankId::FIRST {
-                return (bank.id, client.first_bank.clone());
-            }
-            let start =
-                || Queries::start(bank.id, &bank.replicas, Some(client.cluster), &client.security);
-            let line = lines.entry(bank.id).or_insert_with(start).clone();
-            line.learn_replicas(bank.replicas);
-            (bank.id, line)
-        };
-        Ok(banks.into_iter().map(line).collect())
+        self.directory()?;
+        Ok(self.0.banks.known())
     }
 }
 

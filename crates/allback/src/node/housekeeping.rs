@@ -7,11 +7,11 @@ use allback_protocol::BankId;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::tables::Usage;
 
-use super::{Identity, Node, Post, Queries};
+use super::{Banks, Identity, Node, Post, Queries};
 
 /// How often the bank is told of a change in the table bytes held.
 const USAGE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a node that cannot reach its bank asks the first bank whether it has moved,
+/// How often a node that cannot reach its bank asks the others whether it has moved,
 /// or was removed.
 const LOST_INTERVAL: Duration = Duration::from_secs(3);
 /// It first asks this long after it last had a lease, since the workers of a removed bank may be all
@@ -21,10 +21,10 @@ const FIRST_LOOK: Duration = Duration::from_millis(400);
 pub(super) struct Housekeeping {
     usage: Option<Usage>,
     looked_at: Instant,
-    /// When to ask the first bank, unless its own is heard from before.
+    /// When to ask the others, unless its own is heard from before.
     ask_at: Instant,
     /// Stays open for as long as its own bank is silent, and so follows the first bank if that moves.
-    first_bank: Option<Queries>,
+    banks: Option<Banks>,
 }
 
 impl Housekeeping {
@@ -33,7 +33,7 @@ impl Housekeeping {
             usage: None,
             looked_at: Instant::now(),
             ask_at: Instant::now() + LOST_INTERVAL,
-            first_bank: None,
+            banks: None,
         }
     }
 
@@ -54,26 +54,29 @@ impl Housekeeping {
             state.worker.set_neighbours(neighbours);
             state.worker.has_lease(now)
         });
-        self.first_bank.iter().for_each(|line| post.move_first_bank(line.replicas()));
+        self.banks.iter().for_each(|banks| post.move_first_bank(banks.first.replicas()));
         if has_lease {
-            (self.ask_at, self.first_bank) = (self.looked_at + FIRST_LOOK, None);
+            (self.ask_at, self.banks) = (self.looked_at + FIRST_LOOK, None);
         } else if self.looked_at >= self.ask_at {
             self.ask_at = self.looked_at + LOST_INTERVAL;
             tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
-            let first_bank = self.first_bank.get_or_insert_with(|| {
-                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security)
+            let banks = self.banks.get_or_insert_with(|| {
+                let (cluster, security) = (post.cluster, &node.security);
+                let first =
+                    Queries::start(BankId::FIRST, &post.first_bank, Some(cluster), security);
+                Banks::new(first, cluster, node.guides.banks().into(), security)
             });
             tokio::spawn(tokio::time::timeout(
                 LOST_INTERVAL,
-                find_bank(first_bank.clone(), post.bank, identity.clone()),
+                find_bank(banks.clone(), post.bank, identity.clone()),
             ));
         }
     }
 }
 
-async fn find_bank(first_bank: Queries, bank: BankId, identity: Arc<Identity>) {
-    if let Answer::Banks(banks) =
-        first_bank.ask(Query::Referral { wish: Some(bank), disk: None }).await
+async fn find_bank(banks: Banks, bank: BankId, identity: Arc<Identity>) {
+    if let Ok((_, Answer::Banks(banks))) =
+        banks.ask_any(Query::Referral { wish: Some(bank), disk: None }).await
     {
         identity.with(|state, _| {
             for referred in &banks {

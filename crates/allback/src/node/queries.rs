@@ -1,11 +1,12 @@
 //! Asks one bank questions, through restarts and changes of leader.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use allback_net::{Hub, NetError, Security, Service};
 use allback_protocol::link::{Address, LinkEvent};
-use allback_protocol::message::{Answer, Query};
+use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
 use allback_worker::Reader;
@@ -22,6 +23,11 @@ const PROBE_EVERY: Duration = Duration::from_millis(900);
 /// A replica that was just started may refuse connections for this long.
 const REFUSALS: Duration = Duration::from_millis(2500);
 
+/// The first bank has so long to answer before others are asked too. Only it is sure to know of every bank.
+pub(super) const HEAD_START: Duration = Duration::from_millis(500);
+/// So many orders or frames are taken in one turn. Each turn looks at all the questions that are open.
+const TURN: usize = 256;
+
 /// A line to one bank. It closes when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Queries {
@@ -35,6 +41,9 @@ struct BankNews {
     wait: Option<Wait>,
     estrangement: Option<String>,
     replicas: Vec<Address>,
+    guides: Vec<BankInfo>,
+    /// Its cluster, while its leader answers.
+    cluster: Option<ClusterId>,
 }
 
 enum Instruction {
@@ -64,13 +73,15 @@ impl Queries {
         Queries { orders, news }
     }
 
-    /// Starts a line to the first bank, and makes sure that it works.
+    /// Starts a line to the first bank, and waits until that bank answers or another does: one of `guides`, or
+    /// of those that any replica names.
     ///
     /// A node that has been in `cluster` before knows that its addresses are right, so it waits. One that
     /// `is_hasty` gives up early if every address is unknown or refuses it.
     pub async fn connect(
         options: &ClientOptions,
         cluster: Option<ClusterId>,
+        guides: &[BankInfo],
         security: &Security,
         is_hasty: bool,
     ) -> Result<(Queries, ClusterId), Error> {
@@ -113,10 +124,42 @@ impl Queries {
         let cluster = tokio::select! {
             biased;
             greeting = greeting => greeting.map_err(|_| Error::Protocol)?,
+            cluster = queries.greet_guides(guides, cluster, security) => Ok(cluster),
             error = investigate => Err(error),
             () = tokio::time::sleep(timeout), if cluster.is_none() => Err(unreachable(timeout)),
         };
         Ok((queries, cluster?))
+    }
+
+    /// Gives the cluster's id once the leader of a guide other than the first bank has answered.
+    async fn greet_guides(
+        &self,
+        known: &[BankInfo],
+        cluster: Option<ClusterId>,
+        security: &Security,
+    ) -> ClusterId {
+        let mut lines = BTreeMap::from([(BankId::FIRST, self.clone())]);
+        tokio::time::sleep(HEAD_START).await;
+        loop {
+            for guide in known.iter().cloned().chain(self.guides()) {
+                let start = || Queries::start(guide.id, &[], cluster, security);
+                lines.entry(guide.id).or_insert_with(start).learn_replicas(guide.replicas);
+            }
+            tokio::time::sleep(HEAD_START / 10).await;
+            if let Some(cluster) = lines.values().find_map(|line| line.news.borrow().cluster) {
+                return cluster;
+            }
+        }
+    }
+
+    /// Some banks of the cluster, as a replica has last named them.
+    pub fn guides(&self) -> Vec<BankInfo> {
+        self.news.borrow().guides.clone()
+    }
+
+    /// Whether the bank's leader has answered lately.
+    pub fn has_leader(&self) -> bool {
+        self.news.borrow().cluster.is_some()
     }
 
     /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.
@@ -192,7 +235,10 @@ async fn serve(
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
         let estrangement = revoked.clone().or(reader.estrangement().map(Into::into));
-        let news = BankNews { wait: reader.wait(now), estrangement, replicas: reader.replicas() };
+        let (wait, replicas, guides) =
+            (reader.wait(now), reader.replicas(), reader.guides().into());
+        let cluster = reader.cluster().filter(|_| reader.hears_leader(now));
+        let news = BankNews { wait, estrangement, replicas, guides, cluster };
         if report.borrow().wait != news.wait {
             let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
             news.wait.iter().filter(is_telling).for_each(|wait| tracing::warn!("{wait}"));
@@ -203,24 +249,28 @@ async fn serve(
         std::iter::from_fn(|| reader.poll_link()).for_each(|command| hub.execute(command));
 
         let wake_at = born + reader.poll_timeout().min(now + Duration::from_secs(1));
+        let (mut taken, mut event) = (Vec::new(), None);
         tokio::select! {
             biased;
-            order = orders.recv() => match order {
-                Some(Instruction::Ask(query, asker)) => reader.ask(query, asker, born.elapsed()),
-                Some(Instruction::Learn(replicas)) => reader.learn_replicas(&replicas),
-                Some(Instruction::Greet(asker)) => greeter = Some(asker),
-                None => return,
-            },
-            event = hub.next() => {
-                has_heard |= matches!(event, LinkEvent::Frame(..));
-                if let Some((asker, answer)) = reader.handle_link(&event, born.elapsed()) {
-                    let _ = asker.send(answer);
-                }
-                if let Some(credentials) = reader.take_revoked() {
-                    security.revoke(credentials);
-                }
-            }
+            count = orders.recv_many(&mut taken, TURN) => if count == 0 { return },
+            next = hub.next() => event = Some(next),
             () = tokio::time::sleep_until(wake_at.into()) => {}
+        }
+        for order in taken {
+            match order {
+                Instruction::Ask(query, asker) => reader.ask(query, asker, born.elapsed()),
+                Instruction::Learn(replicas) => reader.learn_replicas(&replicas),
+                Instruction::Greet(asker) => greeter = Some(asker),
+            }
+        }
+        for event in event.into_iter().chain(std::iter::from_fn(|| hub.try_next())).take(TURN) {
+            has_heard |= matches!(event, LinkEvent::Frame(..));
+            if let Some((asker, answer)) = reader.handle_link(&event, born.elapsed()) {
+                let _ = asker.send(answer);
+            }
+            if let Some(credentials) = reader.take_revoked() {
+                security.revoke(credentials);
+            }
         }
 
         // Anybody may listen at a replica's address, and say anything in a handshake. So that ends a

@@ -59,7 +59,7 @@ pub(crate) use self::pool::large_stack;
 pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;
-use crate::node::{Identity, Node, Post, Queries};
+use crate::node::{Banks, Identity, Node, Post, Queries};
 use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
 /// A worker that has left its bank only to even them out goes back if the other has not answered in this time.
@@ -67,7 +67,7 @@ const RELOCATION: Duration = Duration::from_secs(2);
 /// It then stays for this long, and for twice as long each time, since its disk is out of use at each try.
 const FIRST_STAY: Duration = Duration::from_secs(10);
 const LONGEST_STAY: Duration = Duration::from_secs(600);
-/// One that may join any bank takes the first, if the one that it is referred to is silent for this long.
+/// One that may join any bank takes its guide, if the one that it is referred to is silent for this long.
 const REFERRAL: Duration = Duration::from_secs(10);
 /// One that is refused on its way to another bank waits this long.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -279,7 +279,7 @@ impl Worker {
                     new = search => (post, stay) = (new?, Duration::ZERO),
                     () = tokio::time::sleep(RELOCATION), if !is_moving => {
                         stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
-                        tracing::warn!("staying at bank {}: that bank or the first does not answer", post.bank)
+                        tracing::warn!("staying at bank {}: the other does not answer", post.bank)
                     }
                     outcome = notice.runs_out() => return outcome,
                 }
@@ -298,7 +298,7 @@ impl Worker {
     }
 }
 
-/// Asks the first bank who is revoked, and which bank to join.
+/// Asks who is revoked, and which bank to join.
 async fn find_post(
     node: &Node,
     options: &ClientOptions,
@@ -306,46 +306,46 @@ async fn find_post(
     wish: Option<BankId>,
     security: &Security,
 ) -> Result<Post, Error> {
-    let (queries, cluster) =
-        Queries::connect(options, cluster.or(node.store.cluster()), security, false).await?;
+    let cluster = cluster.or(node.store.cluster());
+    let banks = Banks::connect(options, cluster, node.guides.banks(), security, false).await?;
     if security.has_credentials() {
-        let Answer::Membership(membership) = queries.ask(Query::Membership).await else {
-            return Err(Error::Protocol);
-        };
-        security.revoke(membership.revoked);
+        security.revoke(banks.revoked().await?);
     }
     let post_at = async |wish| {
-        let bank = refer(node, &queries, wish).await?;
-        let first_bank = options.join_with(queries.replicas());
-        Ok::<_, Error>(Post { cluster, bank: bank.id, replicas: bank.replicas, first_bank })
+        let (guide, BankInfo { id, replicas, .. }) = refer(node, &banks, wish).await?;
+        let first_bank = options.join_with(banks.first.replicas());
+        Ok::<_, Error>((guide, Post { cluster: banks.cluster, bank: id, replicas, first_bank }))
     };
-    let post = post_at(wish).await?;
+    let (guide, post) = post_at(wish).await?;
     // A bank that no worker can reach always has the fewest, so all would be referred to it.
     // A wish for a bank that is removed counts as none.
     if wish != Some(post.bank)
-        && post.bank != BankId::FIRST
+        && post.bank != guide
         && tokio::time::timeout(REFERRAL, reach(&post, security)).await.is_err()
     {
-        tracing::warn!("bank {} does not answer; joining the first bank", post.bank);
-        return post_at(Some(BankId::FIRST)).await;
+        tracing::warn!("bank {} does not answer; joining bank {guide}", post.bank);
+        return Ok(post_at(Some(guide)).await?.1);
     }
     Ok(post)
 }
 
-async fn refer(node: &Node, queries: &Queries, wish: Option<BankId>) -> Result<BankInfo, Error> {
+/// The bank that has answered, and the one that it names.
+async fn refer(
+    node: &Node,
+    banks: &Banks,
+    wish: Option<BankId>,
+) -> Result<(BankId, BankInfo), Error> {
     let disk = node.store.disk().map(|disk| disk.id);
-    let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
-    let answer = loop {
-        match tokio::time::timeout(Duration::from_secs(5), &mut referral).await {
-            Ok(answer) => break answer,
-            Err(_) => tracing::warn!(
-                "waiting for bank {} to be part of the cluster",
-                wish.unwrap_or(BankId::FIRST)
-            ),
+    let mut referral = std::pin::pin!(banks.ask_any(Query::Referral { wish, disk }));
+    let (guide, answer) = loop {
+        match (tokio::time::timeout(Duration::from_secs(5), &mut referral).await, wish) {
+            (Ok(answer), _) => break answer?,
+            (_, Some(wish)) => tracing::warn!("waiting for bank {wish} to be part of the cluster"),
+            (_, None) => tracing::warn!("waiting for any bank to answer"),
         }
     };
     let Answer::Banks(mut banks) = answer else { return Err(Error::Protocol) };
-    banks.pop().ok_or(Error::Protocol)
+    Ok((guide, banks.pop().ok_or(Error::Protocol)?))
 }
 
 /// Returns once the leader of that bank has answered this machine.

@@ -71,6 +71,13 @@ impl Directory {
         self.routes.iter().map(|route| route.info.clone()).collect()
     }
 
+    /// The banks that a node asks its way when the first does not answer. With three, one can be down
+    /// and another be removed before the node hears anew.
+    pub fn guides(&self) -> Vec<BankInfo> {
+        let staying = self.routes.iter().filter(|it| self.removal(it.info.id).is_none());
+        staying.take(3).map(|route| route.info.clone()).collect()
+    }
+
     pub fn get(&self, bank: BankId) -> Option<&Route> {
         self.find(bank).ok().map(|index| &self.routes[index])
     }

@@ -9,12 +9,12 @@ use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
-use super::Bank;
 use super::identities::Identity;
 use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
+use super::{Bank, Effect};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -44,6 +44,11 @@ impl Bank {
             replies.push(reply);
         }
         self.identities.committing(worker).replies = replies;
+    }
+
+    pub(super) fn serve_reader(&mut self, request: Request) -> Effect {
+        let nobody = WorkerId::reader(self.id);
+        Effect::Replied(self.reply(nobody, request).unwrap_or_else(Reply::Refused))
     }
 
     /// Each client has a limit, but it could join many times, or hide its references inside tables.

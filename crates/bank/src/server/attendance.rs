@@ -34,6 +34,8 @@ pub(super) struct Attendance {
     pub shedding: (u32, Time),
     /// The commit whose summary was last looked at.
     pub mixed_at: u64,
+    /// When it was last sent a receipt.
+    pub committed_at: Option<Time>,
 }
 
 /// A worker's link, and how far what was sent on it has come.
@@ -57,8 +59,8 @@ pub(super) struct WorkerLink {
     pub stuck: u32,
     /// How many revoked credentials it has been told of.
     pub revoked: Option<usize>,
-    /// The version of the first bank's addresses that it has been told.
-    pub first_bank: Option<u64>,
+    /// The version of the directory whose guides it has been told.
+    pub guides: Option<u64>,
 }
 
 impl Attendance {

@@ -57,6 +57,9 @@ impl Story {
             if let Some(entry) = self.server.poll_proposal(self.now) {
                 self.server.apply(&entry, self.now);
             }
+            if self.server.poll_confirm() {
+                self.server.handle_confirmed(self.now);
+            }
         }
         let sent = std::iter::from_fn(|| self.server.poll_link()).filter_map(|it| match it {
             LinkCommand::Send(LinkId::Accepted(link), frame) => {

@@ -24,6 +24,7 @@ mod matching;
 mod mixing;
 mod news;
 mod outgrown;
+mod paces;
 mod peer;
 mod peers;
 mod planner;
@@ -359,6 +360,19 @@ impl Server {
         }
     }
 
+    /// Whether readers wait for proof that it still leads. [`Server::handle_confirmed`] must follow if it does.
+    pub fn poll_confirm(&mut self) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.readers.begin_confirming())
+    }
+
+    /// It still led after the last [`Server::poll_confirm`], so its state has all that was acknowledged before.
+    pub fn handle_confirmed(&mut self, now: Time) {
+        if let Some(leader) = &mut self.leader {
+            leader.readers.handle_confirmed(self.state.replicas.len() > 1);
+            leader.answer_queries(&mut self.state, now);
+        }
+    }
+
     /// Whether the replicas are to be asked anew how they are. [`Server::handle_checked`] must follow.
     pub fn poll_check(&mut self) -> bool {
         let Some(Leader { readers, .. }) = &mut self.leader else { return false };
@@ -431,9 +445,11 @@ impl Server {
             }
             (_, Ok(ToBank::Hello(hello)), _) if hello.bank != state.bank.id => {
                 let reason = format!("this is bank {}, not bank {}", state.bank.id, hello.bank);
+                state.guide(link, &hello.caller);
                 state.links.dismiss(link, &FromBank::WrongBank(reason));
             }
             (_, Ok(ToBank::Hello(hello)), leader) => {
+                state.guide(link, &hello.caller);
                 state.links.open(link, hello, role, now);
                 state.links.send(link, &FromBank::Replicas(state.addresses()));
                 if let Some(leader) = leader {
@@ -511,7 +527,7 @@ impl Server {
 
     /// The next entry for the log.
     pub fn poll_proposal(&mut self, now: Time) -> Option<Bytes> {
-        let unix_ms = (self.state.config.settings.unix_time_at_start + now).as_millis() as u64;
+        let unix_ms = self.state.unix_ms(now);
         self.leader.as_mut()?.proposals.poll(&self.state.bank, unix_ms, now)
     }
 
@@ -534,6 +550,17 @@ impl ServerState {
     /// Whether the bank may deal with others: it is listed and, if it was restored, knows that.
     fn is_open(&self) -> bool {
         self.bank.directory.get(self.bank.id).is_some() && self.bank.lineage == Some(self.lineage)
+    }
+
+    fn unix_ms(&self, now: Time) -> u64 {
+        (self.config.settings.unix_time_at_start + now).as_millis() as u64
+    }
+
+    /// Tells a reader of other banks. It needs them most if this one has no leader, or is not the one it wants.
+    fn guide(&mut self, link: LinkId, caller: &Caller) {
+        if let (Some(cluster), Caller::Reader) = (self.bank.cluster, caller) {
+            self.links.send(link, &FromBank::Guides(cluster, self.bank.directory.guides()));
+        }
     }
 
     fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {

@@ -6,11 +6,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use allback_protocol::codec;
+use allback_protocol::commit::Request;
 use allback_protocol::limits::LINK_BYTES;
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{Lane, PerLane, Query};
+use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::pace::Pace;
+use allback_protocol::{AccountId, codec};
 use bytes::Bytes;
 
 use crate::Bank;
@@ -25,6 +26,9 @@ const ENTRY_BYTES: usize = 512 << 10;
 const MAX_UNTRUSTED_BYTES: usize = 64 << 20;
 /// A commit that is no larger always is, since each link may hold that much anyway.
 const SMALL_COMMIT_BYTES: usize = LINK_BYTES;
+/// A request counts for at least this much of those, so that workers' commits never wait behind more than
+/// a bank applies in a few tenths of a second.
+const LEAST_REQUEST_BYTES: usize = 2 << 10;
 /// For each commit or batch in an entry besides the first, the next entry waits this long. So a caller
 /// that is alone, and may be waiting for each answer before it goes on, never waits.
 const LINGER: Duration = Duration::from_millis(2);
@@ -68,7 +72,10 @@ struct NextEntry {
 /// have led in the meantime, so its state holds everything that was acknowledged before.
 pub(super) enum Waiter {
     Hello(LinkId),
-    Query(LinkId, u64, Query),
+    /// An explanation gives ages by the bank's clock, which only an entry advances.
+    Explain(LinkId, u64, AccountId),
+    /// It waits for the reply to its [`Command::Request`], which is in the same entry.
+    Request(LinkId, u64),
 }
 
 impl Proposals {
@@ -103,6 +110,25 @@ impl Proposals {
         commit.len() <= SMALL_COMMIT_BYTES
             || self.gathering.iter().map(|it| it.untrusted_bytes).sum::<usize>()
                 < MAX_UNTRUSTED_BYTES
+    }
+
+    /// Takes a reader's request, unless too many are gathering. Unlike commits, any number may come on one link.
+    pub fn request(&mut self, link: LinkId, id: u64, request: Request) -> bool {
+        let gathering: usize = self.gathering.iter().map(|it| it.untrusted_bytes).sum();
+        let is_own = |it: &Waiter| matches!(it, Waiter::Request(from, _) if *from == link);
+        let mut waiters = self.gathering.iter().rev().flat_map(|it| &it.waiters);
+        if gathering >= MAX_UNTRUSTED_BYTES
+            && (request.payload_bytes() > SMALL_COMMIT_BYTES || waiters.any(is_own))
+        {
+            return false;
+        }
+        let next_entry = self.next_entry();
+        let before = next_entry.commands.len();
+        codec::append(&mut next_entry.commands, &Command::Request(request));
+        next_entry.untrusted_bytes += (next_entry.commands.len() - before).max(LEAST_REQUEST_BYTES);
+        next_entry.callers += u32::from(!next_entry.waiters.last().is_some_and(is_own));
+        next_entry.waiters.push(Waiter::Request(link, id));
+        true
     }
 
     pub fn wait(&mut self, waiter: Waiter) {

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::commit::Refusal;
+use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
-use allback_protocol::link::Time;
+use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
-use allback_protocol::status::{BankStatus, Explanation, WorkerStatus};
+use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 use allback_protocol::{BankId, codec};
 
 use super::leader::Leader;
+use super::links::Links;
+use super::proposals::Waiter;
 use super::readers::Inquiry;
 use super::{ServerState, waits};
 use crate::bank::explain::QUICK_ITEMS;
@@ -28,6 +30,28 @@ const LEAST_ANSWER_BYTES: usize = 4 << 10;
 const MAX_WAITING: usize = 100_000;
 /// A referred worker that is not on its bank's disk list by now is not coming, or has no disk.
 const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
+
+/// Takes a query that has just arrived.
+pub(super) fn take(leader: &mut Leader, links: &mut Links, link: LinkId, id: u64, query: Query) {
+    let role = links.role(link);
+    match query {
+        Query::Request(request) if !role.may_request(&request) => {
+            let answer = Answer::Reply(Reply::Refused(Refusal::NotAllowed(role)));
+            links.send(link, &FromBank::Answer { id, answer });
+        }
+        Query::Request(request) if request.needs_identity() => {
+            links.refuse(link, "a reader's request that names tables")
+        }
+        Query::Request(request) => {
+            // It calls again, and repeats all that has no answer.
+            if !leader.proposals.request(link, id, *request) {
+                links.close(link);
+            }
+        }
+        Query::Explain(account) => leader.proposals.wait(Waiter::Explain(link, id, account)),
+        query => leader.readers.unconfirmed.push((link, id, query)),
+    }
+}
 
 impl Leader {
     pub fn answer_queries(&mut self, state: &mut ServerState, now: Time) {
@@ -122,7 +146,14 @@ impl Leader {
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
         let jobs = &bank.jobs;
-        let status = |id| bank.job_status(id, true);
+        // The bank's own clock stands still while nothing is logged.
+        let aged = |mut job: JobStatus| {
+            if job.verdict.is_none() {
+                job.elapsed_ms = state.unix_ms(now).saturating_sub(job.submitted_unix_ms);
+            }
+            job
+        };
+        let status = |id| bank.job_status(id, true).map(aged);
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -155,6 +186,7 @@ impl Leader {
                 reliance.short = reliance.short.max(self.lists_a_lost_disk(bank).into());
                 Answer::Reliance(reliance)
             }
+            Query::Request(_) => return None,
             Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
@@ -170,7 +202,9 @@ impl Leader {
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
-                Answer::Jobs(page.filter_map(|(id, _)| bank.job_status(id, false)).collect())
+                Answer::Jobs(
+                    page.filter_map(|(id, _)| bank.job_status(id, false)).map(aged).collect(),
+                )
             }
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())

@@ -14,6 +14,10 @@ use super::links::Links;
 pub(super) struct Readers {
     /// The queries that have no answer yet, each with its reader's number for it.
     pub waiting: Vec<(LinkId, u64, Query)>,
+    /// A leader that has been deposed does not know it, and would answer from an old state. So these wait for
+    /// a round of confirmation to begin, or to end.
+    pub unconfirmed: Vec<(LinkId, u64, Query)>,
+    confirming: Option<Vec<(LinkId, u64, Query)>>,
     /// Those who ask for the status wait until the replicas have been heard from since: an operator
     /// takes `healthy` as leave to stop the next one. These wait for a check to begin, or to end.
     pub unchecked: Vec<(LinkId, u64)>,
@@ -46,6 +50,24 @@ impl Readers {
         self.waiting.push((link, id, query));
     }
 
+    /// Says whether a round of confirmation is to begin.
+    pub fn begin_confirming(&mut self) -> bool {
+        let is_due = self.confirming.is_none() && !self.unconfirmed.is_empty();
+        if is_due {
+            self.confirming = Some(std::mem::take(&mut self.unconfirmed));
+        }
+        is_due
+    }
+
+    pub fn handle_confirmed(&mut self, has_followers: bool) {
+        for (link, id, query) in self.confirming.take().unwrap_or_default() {
+            match query {
+                Query::Status if has_followers => self.unchecked.push((link, id)),
+                query => self.push(link, id, query),
+            }
+        }
+    }
+
     /// Forgets the referrals of those who have arrived at `bank`.
     pub fn handle_disk_list(&mut self, bank: BankId, disk_list: &[(WorkerId, Disk)]) {
         if let Some(referrals) = self.referrals.get_mut(&bank) {
@@ -60,7 +82,9 @@ impl Readers {
 
     pub fn forget_withdrawn(&mut self, links: &Links) {
         let withdrawn = std::mem::take(&mut self.withdrawn);
-        self.waiting.retain(|&(link, id, _)| !withdrawn.contains(&(link, id)));
+        for all in self.confirming.iter_mut().chain([&mut self.unconfirmed, &mut self.waiting]) {
+            all.retain(|&(link, id, _)| !withdrawn.contains(&(link, id)));
+        }
         self.inquiries
             .retain(|it| links.is_open(it.link) && !withdrawn.contains(&(it.link, it.id)));
         let checks = self.in_check.iter_mut().chain([&mut self.unchecked]);

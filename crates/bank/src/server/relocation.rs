@@ -31,7 +31,7 @@ impl Leader {
         let fit = bank.directory.ids().filter(|&id| trades(id) && bank.removal(id).is_none());
         let counts: BTreeMap<_, _> =
             fit.filter_map(|id| Some((id, self.feeds.workers(id)?))).collect();
-        // Only the first bank can tell a worker where its new bank is.
+        // Without the first bank, a worker takes so long to find its new one that it would give up.
         if self.doubts() || !is_heard(BankId::FIRST) || next_move(&counts).is_none() {
             self.relocate_at = None;
             return;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use allback_catalog::Placer;
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{BankInfo, FromBank, Query, ToBank};
+use allback_protocol::message::{Answer, BankInfo, FromBank, Query, ToBank};
 
 use super::ServerState;
 use super::leader::{Leader, Rebalancing};
@@ -14,8 +14,8 @@ use super::news::Feeds;
 use super::planner::Planner;
 use super::proposals::{Proposals, Waiter};
 use super::readers::Readers;
-use super::spread;
 use super::tables::SPREADING;
+use super::{queries, spread};
 use crate::Bank;
 use crate::bank::Effect;
 use crate::command::Command;
@@ -80,7 +80,7 @@ impl Leader {
             }
             (Standing::Bank(bank), message) => self.handle_peer(state, bank, link, message, now),
             (Standing::Reader, ToBank::Query { id, query }) => {
-                self.proposals.wait(Waiter::Query(link, id, query));
+                queries::take(self, &mut state.links, link, id, query)
             }
             (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
             (Standing::Considered, ToBank::Ping) => self.hear_returning(state, link),
@@ -92,13 +92,18 @@ impl Leader {
     /// Tells everyone what the last entry means for them.
     pub fn handle_applied(&mut self, state: &mut ServerState, effects: Vec<Effect>, now: Time) {
         self.drop_removed_peers(state);
+        let mut replies = effects.iter().filter_map(|effect| match effect {
+            Effect::Replied(reply) => Some(reply.clone()),
+            _ => None,
+        });
         for waiter in self.proposals.handle_applied(&state.bank, now) {
             match waiter {
                 Waiter::Hello(link) => self.admit(state, link, now),
-                Waiter::Query(link, id, Query::Status) if state.replicas.len() > 1 => {
-                    self.readers.unchecked.push((link, id));
+                Waiter::Explain(link, id, it) => self.readers.push(link, id, Query::Explain(it)),
+                Waiter::Request(link, id) => {
+                    let answer = Answer::Reply(replies.next().expect("each request has a reply"));
+                    state.links.send(link, &FromBank::Answer { id, answer });
                 }
-                Waiter::Query(link, id, query) => self.readers.push(link, id, query),
             }
         }
         self.update_peers(state, now);
@@ -107,6 +112,7 @@ impl Leader {
         self.answer_queries(state, now);
         for effect in effects {
             match effect {
+                Effect::Replied(_) => {}
                 Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),

@@ -9,13 +9,14 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, ToCatalog};
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, BankId, WorkerId};
-use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
+use allback_protocol::{AccountId, WorkerId};
+use allback_sched::tuning::DELIVERY_BURST;
 
 use super::ServerState;
 use super::attendance::{ABSENCE, WorkerLink};
 use super::leader::Leader;
 use super::news::Follower;
+use super::paces::Paces;
 use crate::bank::vetting::read_commit;
 use crate::command::Command;
 
@@ -48,7 +49,7 @@ impl Leader {
             follower: follows.then(Follower::default),
             stuck: 0,
             revoked: None,
-            first_bank: None,
+            guides: None,
         };
         let held = identity.tasks.accounts_among(state.bank.cancelled.accounts());
         line.watcher.tell(&mut state.links, link, held);
@@ -220,21 +221,21 @@ impl Leader {
     /// Sends each worker whatever the state holds for it that it has not been sent.
     pub fn update_workers(&mut self, state: &mut ServerState, now: Time) {
         let ServerState { bank, links, .. } = state;
-        let workers = bank.identities.live.len() as u32;
-        // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
-        let pace = (COMMIT_COST * workers).min(MAX_COMMIT_INTERVAL);
-        let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
-        let first_bank = bank.directory.get(BankId::FIRST).map(|route| &route.info);
+        let paces = Paces::of(&self.workers, bank, now);
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);
             match (identity, &mut attendance.line) {
                 (Some(identity), Some(line)) => {
-                    // This comes before any order to move, for which it needs the first bank.
-                    if let Some(info) = first_bank
-                        && line.first_bank.replace(info.version) != Some(info.version)
+                    // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
+                    let pace = paces.for_one(identity);
+                    let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
+                    // This comes before any order to move, for which it needs them.
+                    if let Some(cluster) = bank.cluster
+                        && line.guides.replace(bank.directory.version)
+                            != Some(bank.directory.version)
                     {
-                        links.send(line.link, &FromBank::FirstBank(info.replicas.clone()));
+                        links.send(line.link, &FromBank::Guides(cluster, bank.directory.guides()));
                     }
                     let revoked = bank.revoked();
                     if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
@@ -283,7 +284,7 @@ impl Leader {
                             self.balance.idle_percent,
                             identity,
                         );
-                        attendance.shedding.0 = 0;
+                        (attendance.shedding.0, attendance.committed_at) = (0, Some(now));
                     }
                     // After the receipt, which may be the one that puts the request off.
                     let prompts = identity.remote_calls.prompts();

@@ -135,7 +135,7 @@ fn greeting(cluster: &Cluster, slurm: bool, status_page: &str, exports: &str) ->
 
 /// The line of shell that points clients at the cluster.
 fn exports(cluster: &Cluster) -> Result<String> {
-    let mut line = format!("export ALLBACK_JOIN={}", cluster.join.join(","));
+    let mut line = format!("export ALLBACK_JOIN={}", cluster.guides().join(","));
     if let Some(dir) = &cluster.credentials {
         line += &format!(" ALLBACK_CREDENTIALS={}", shlex::try_quote(&dir.to_string_lossy())?);
     }

@@ -269,6 +269,12 @@ impl Cluster {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// The addresses of two banks, if it has so many, so that a node can start while one is down.
+    pub fn guides(&self) -> Vec<String> {
+        let replicas = self.nodes.iter().filter(|node| node.role == Role::Bank);
+        replicas.take(2 * self.join.len()).map(|node| node.address.clone()).collect()
+    }
+
     /// How a client reaches it.
     pub fn client_options(&self) -> ClientOptions {
         ClientOptions { credentials: self.credentials.clone(), ..ClientOptions::new(&self.join) }

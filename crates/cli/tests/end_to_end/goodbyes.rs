@@ -4,8 +4,11 @@ use allback::Client;
 use allback::status::EventKind;
 
 use crate::harness::*;
+use crate::replicas::Site;
 
 const LONG: &str = "bench search --tasks 100000000 --depth 100 --task-ms 10";
+/// Only a command that uses a table joins. Without workers, this one then waits for their disks.
+const SHIP: &str = "submit shipped unknown --program /bin/true";
 
 /// How many identities have joined, left and been fenced.
 fn comings_and_goings(client: &Client) -> [usize; 3] {
@@ -39,16 +42,24 @@ fn every_command_leaves_even_at_ctrl_c() {
     assert_eq!(up.run("cancel long").code, Some(0));
     assert_eq!(up.run("delete long").code, Some(0));
     interrupt(LONG);
-    assert_eq!(comings_and_goings(&client), [7, 6, 0], "only the worker stays");
+    assert_eq!(up.run(SHIP).code, Some(0));
+    assert_eq!(comings_and_goings(&client), [2, 1, 0], "only the worker stays");
+
+    let site = Site::start(&turn, 1);
+    let (client, command) = (connect(&site.join()), Process::capture(&mut site.command(SHIP)));
+    eventually("it has joined", || comings_and_goings(&client)[0] == 1);
+    signal(command.pid(), libc::SIGINT);
+    assert_eq!(command.finish().code, Some(130));
+    assert_eq!(comings_and_goings(&client), [1, 1, 0]);
 }
 
 #[test]
 fn a_killed_client_is_fenced_but_not_counted() {
     let turn = Turn::take();
-    let up = Up::new(&turn, "--banks 1 --workers 1");
-    let (client, bench) = (up.client(), Process::capture(&mut up.command(LONG)));
-    eventually("its job runs", || !client.jobs().unwrap().is_empty());
-    drop(bench);
+    let site = Site::start(&turn, 1);
+    let (client, command) = (connect(&site.join()), Process::capture(&mut site.command(SHIP)));
+    eventually("it has joined", || comings_and_goings(&client)[0] == 1);
+    drop(command);
     eventually("it is fenced", || comings_and_goings(&client)[2] == 1);
     assert_eq!(total(&client, |bank| bank.totals.fenced + bank.fences.len() as u64), 0);
 }

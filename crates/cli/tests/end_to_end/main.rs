@@ -25,6 +25,7 @@ mod goals;
 mod golden;
 mod goodbyes;
 mod harness;
+mod homes;
 mod hostile_callers;
 mod hosts;
 mod kept_jobs;

@@ -295,7 +295,8 @@ fn an_address_that_has_passed_to_another_bank_shuts_nobody_out() {
     let site = Site::start(&turn, 2);
     let other = site.addresses[1].join(",");
     (0..20).for_each(|_| drop(connect(&format!("{other},{}", site.join()))));
-    run(&mut allback(&format!("status --join {other}"))).assert_error("this is bank 1, not bank 0");
+    let status = run(&mut allback(&format!("status --json --join {other}"))).json();
+    assert_eq!(status["banks"][0]["id"], 0, "the other bank shows the way");
 }
 
 #[test]

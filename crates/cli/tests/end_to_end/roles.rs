@@ -357,3 +357,32 @@ fn up_says_at_once_that_its_own_credential_is_revoked_and_resumes_with_another()
     fs::remove_dir_all(&old).and_then(|()| fs::rename(new, &old)).unwrap();
     Up::new(&turn, flags);
 }
+
+#[test]
+fn without_the_first_bank_a_worker_does_not_take_one_other_banks_word_for_who_is_revoked() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 3 --replicas 1 --workers 1 --tls");
+    let (banks, second) = (up.pids("bank"), up.processes()[1]["address"].clone());
+    let send = |to: &[usize], what| to.iter().for_each(|&bank| signal(banks[bank], what));
+    add(&up, "thief", "client");
+    send(&[1], libc::SIGSTOP);
+    revoke(&up, "thief").json();
+    send(&[0, 2], libc::SIGSTOP);
+    send(&[1], libc::SIGCONT);
+
+    let join = format!("{},{}", up.join, second.as_str().unwrap());
+    let mut worker = allback(&format!("worker --bank 1 --join {join} --credentials"));
+    let worker = Process::start(worker.arg(folder(&up, "worker")));
+    let credentials = Some(folder(&up, ""));
+    let watcher = ClientOptions { credentials, ..ClientOptions::new(join.split(',')) };
+    let watcher = Client::connect(watcher).unwrap();
+    let has_joined = || {
+        let mut workers = watcher.status().unwrap().banks.into_iter().flat_map(|it| it.workers);
+        workers.any(|it| it.pid == worker.pid())
+    };
+    // Each look waits 2 s for the banks that are silent.
+    assert!(!has_joined() && !has_joined() && !has_joined());
+    send(&[2], libc::SIGCONT);
+    eventually("it joins once all but the first answer", has_joined);
+    send(&[0], libc::SIGCONT);
+}

@@ -15,6 +15,8 @@ impl Consensus {
         match message {
             Message::Raft(message) => self.handle_raft(from, message),
             Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
+            Message::Confirm { term, round } => super::reads::answer(self, from.id, term, round),
+            Message::Confirmed { term, round } => super::reads::count(self, from.id, term, round),
             Message::Present { term } => self.count_present(from.id, term),
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
             Message::LacksBlob => self.send_in_full(from.id),

@@ -8,6 +8,7 @@ mod fitness;
 mod gone;
 mod hand_over;
 mod messages;
+mod reads;
 mod ready;
 mod roll_call;
 mod seats;
@@ -50,6 +51,7 @@ pub struct Consensus {
     complaint: election::Complaint,
     hand_over: Option<hand_over::HandOver>,
     roll_call: roll_call::RollCall,
+    reads: reads::Reads,
     seats: seats::Seats,
     /// The seats whose disks an operator has declared gone.
     gone: BTreeSet<Address>,
@@ -156,6 +158,7 @@ impl Consensus {
             complaint: Default::default(),
             hand_over: None,
             roll_call: roll_call::RollCall::new(token.map_or(0, |token| token.promised)),
+            reads: Default::default(),
             seats: Default::default(),
             gone: BTreeSet::new(),
             snapshots: snapshots::Snapshots::new(&mut rng),
@@ -214,6 +217,7 @@ impl Consensus {
             self.seats.tick(self.node.raft.raft_log.committed, self.clock.now);
             self.agreement.tick();
             self.repeat_roll_call();
+            reads::ask(self);
             self.outputs.extend(self.complaint.update(self.need(), self.clock.now));
         }
         self.advance();

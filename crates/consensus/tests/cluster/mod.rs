@@ -75,6 +75,8 @@ pub struct Process {
     pub differs_from: Option<usize>,
     /// The most entries on which it has been told that a majority agrees.
     pub agreed: u64,
+    /// How often it has been confirmed as the leader.
+    pub confirmed: usize,
     proposals: VecDeque<u64>,
 }
 
@@ -160,6 +162,7 @@ impl Cluster {
             checked: None,
             differs_from: None,
             agreed: 0,
+            confirmed: 0,
             proposals: VecDeque::new(),
         });
         self.drain(n);
@@ -394,6 +397,7 @@ impl Cluster {
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
                 Output::Agreed(entries) => process.agreed = process.agreed.max(entries),
                 Output::Need(_) => {}
+                Output::Confirmed => process.confirmed += 1,
                 Output::Barrier(_) => unreachable!("none is proposed"),
                 Output::Checked => process.checked = Some(process.healthy_voters.clone()),
                 Output::Replicas(replicas) => {

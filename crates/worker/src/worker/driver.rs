@@ -104,9 +104,7 @@ impl Worker {
             Some(FromBank::Revoked(credentials)) => {
                 self.events.push_back(Event::Revoked(credentials));
             }
-            Some(FromBank::FirstBank(replicas)) => {
-                self.events.push_back(Event::FirstBank(replicas))
-            }
+            Some(FromBank::Guides(_, banks)) => self.events.push_back(Event::Guides(banks)),
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
             // One that had notice before may be about to lose its disk, of which the operator knows nothing.
             Some(FromBank::Stopped) => self.is_cluster_stopped = self.hand_over.is_none(),

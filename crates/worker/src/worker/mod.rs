@@ -141,8 +141,8 @@ pub enum Event {
     TurnedAway(String),
     /// All the credentials that are revoked.
     Revoked(Vec<Credential>),
-    /// Where the first bank's replicas are.
-    FirstBank(Vec<Address>),
+    /// Which banks to ask the way, if its own is lost.
+    Guides(Vec<allback_protocol::message::BankInfo>),
     /// An operator asks this worker to leave for good.
     Notice,
     /// Have the disk take no more copies, and then call [`Worker::handle_closed_disk`].

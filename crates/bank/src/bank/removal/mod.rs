@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_credit::{Credit, Loss, Recount, Share};
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::credential::Credential;
-use allback_protocol::membership::{Membership, Order, Removal};
+use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
 use allback_protocol::tables::DiskId;
@@ -29,9 +29,6 @@ use self::stages::{Departure, Retirees, Stage};
 use super::channel::Item;
 use super::early_payloads::PayloadMessage;
 use super::{Bank, Halt};
-
-/// Every bank keeps all that was ever written off, and sends it in one frame.
-const MAX_WRITTEN_OFF: usize = 100_000;
 
 /// A bank's part in the removals that are under way.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -1,0 +1,44 @@
+//! How long identities are told to wait between their commits.
+//!
+//! Only those that commit share the bank's time. If idle ones counted, a single small job on a large fleet
+//! would be paced as if the bank were full. Clients count apart, so that a busy job does not slow their calls.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::WorkerId;
+use allback_protocol::link::Time;
+use allback_sched::tuning::{COMMIT_COST, MAX_COMMIT_INTERVAL, MAX_LAZY};
+
+use super::attendance::Attendance;
+use crate::Bank;
+use crate::bank::identities::Identity;
+
+pub(super) struct Paces {
+    workers: u32,
+    clients: u32,
+}
+
+impl Paces {
+    /// Counts those who have tasks, and so will commit, and those who have committed lately.
+    pub fn of(attendance: &BTreeMap<WorkerId, Attendance>, bank: &Bank, now: Time) -> Paces {
+        let mut paces = Paces { workers: 0, clients: 0 };
+        let is_recent = |it: &Attendance| it.committed_at.is_some_and(|at| now < at + MAX_LAZY);
+        let mut recent = attendance.iter().filter(|(_, it)| is_recent(it)).peekable();
+        for (id, identity) in &bank.identities.live {
+            while recent.next_if(|(other, _)| *other < id).is_some() {}
+            let is_active =
+                recent.next_if(|(other, _)| *other == id).is_some() || identity.held() > 0;
+            match identity.profile.is_client() {
+                true => paces.clients += u32::from(is_active),
+                false => paces.workers += u32::from(is_active),
+            }
+        }
+        paces
+    }
+
+    pub fn for_one(&self, identity: &Identity) -> Duration {
+        let sharing = if identity.profile.is_client() { self.clients } else { self.workers };
+        (COMMIT_COST * sharing.max(1)).min(MAX_COMMIT_INTERVAL)
+    }
+}
