@@ -28,7 +28,7 @@ one_bank() { # SLOTS FLAGS-OF-THE-BANK...
 }
 # Starts two banks, and a worker of the second that runs `$top/prover`. The way to the first carries only so much.
 narrow_link() { # RATE
-    export ALLBACK_JOIN=127.0.0.1:7400
+    export ALLBACK_JOIN=127.0.0.1:7400 ALLBACK_ONE_HOME=true
     for bank in 0 1; do
         "$ALLBACK" bank create --bank $bank --dir "$top/b$bank" --peers 127.0.0.1:740$bank >/dev/null || exit 2
         "$ALLBACK" bank --bank $bank --dir "$top/b$bank" --listen 127.0.0.1:740$bank 2>/dev/null &

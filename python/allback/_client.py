@@ -8,7 +8,6 @@ import json
 import os
 import threading
 import time
-import uuid
 import warnings
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -77,7 +76,7 @@ class Client(Tables):
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it, as does any other exception."""
-        name = f"{checked(task).name}-{uuid.uuid4().hex}"
+        name = self._native.fresh_name(checked(task).name)
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
         key = os.getpid(), self, threading.get_ident()
@@ -134,7 +133,7 @@ class Client(Tables):
         return self._start(submit, task, args, kwargs)
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
-    # stay on the first bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
+    # stay on their bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
     # journal/lemmas.md.
     def submit_keeping_lemmas(
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs

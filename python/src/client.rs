@@ -160,6 +160,10 @@ impl Client {
         self.call(py, move |client| Ok(Job(client.job(&name)?.id())))
     }
 
+    fn fresh_name(&self, py: Python, prefix: String) -> PyResult<String> {
+        self.call(py, move |client| client.fresh_name(&prefix))
+    }
+
     fn jobs(&self, py: Python) -> PyResult<String> {
         self.call(py, |client| client.jobs().map(json))
     }
@@ -239,13 +243,13 @@ impl Client {
         self.call(py, move |client| client.job_with_id(job.0)?.status().map(json))
     }
 
-    /// Raises `TimeoutError` if the first bank has not answered soon after the `timeout`.
+    /// Raises `TimeoutError` if the job's home has not answered soon after the `timeout`.
     /// Gives the status, and whether the wait has ended because only parked tasks are left.
     fn wait(&self, py: Python, job: Job, timeout: Option<Duration>) -> PyResult<(String, bool)> {
         let (client, began) = (self.open()?, Instant::now());
         let check = || match timeout {
             Some(timeout) if began.elapsed() > timeout.saturating_add(PATIENCE) => {
-                Err(PyTimeoutError::new_err("the cluster's first bank does not answer"))
+                Err(PyTimeoutError::new_err("the job's bank does not answer"))
             }
             _ => self.open().map(drop),
         };

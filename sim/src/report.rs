@@ -153,6 +153,10 @@ report! {
         written_off,
         /// Jobs that failed because work of theirs was lost with a bank.
         lost_jobs,
+        /// Times that a client found its job gone with its home.
+        lost_homes,
+        /// Jobs that got their verdicts after their first home had retired.
+        moved_jobs,
         /// Times that a user was told that a table is lost.
         lost_reads,
         /// A hash of when every turn was taken and of every log entry.

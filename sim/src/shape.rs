@@ -92,6 +92,8 @@ pub struct Shape {
     pub restores_always: bool,
     /// Whether the replicas' wall clocks are hours apart.
     pub has_skewed_clocks: bool,
+    /// Whether jobs and pins have any bank as their home, and not only the first.
+    pub spreads_names: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -139,6 +141,7 @@ impl Default for Shape {
             forces_bursts: true,
             forces_sending_ahead: false,
             restores_always: false,
+            spreads_names: false,
             trace: false,
         }
     }
@@ -196,6 +199,7 @@ impl Shape {
             // It makes a run take twice as long.
             restores_always: (seed >> 24) % 24 == 0,
             has_skewed_clocks: false,
+            spreads_names: true,
             trace: false,
         }
     }

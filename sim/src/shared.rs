@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub runs_on: RefCell<BTreeMap<Machine, u64>>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
+    pub spreads_names: bool,
     pub has_heavy_tasks: bool,
     pub kernel_memory: Option<u32>,
     /// What the next process on each machine is to report.
@@ -58,6 +59,7 @@ impl Shared {
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
+            spreads_names: shape.spreads_names,
             has_heavy_tasks: shape.has_heavy_tasks,
             kernel_memory: shape.kernel_memory,
             wills: RefCell::default(),

@@ -457,7 +457,7 @@ impl World {
             run_keys: 2 + (self.shape.seed % 3) as u32 * 7,
             ..Rules::default()
         };
-        let Shape { spill_above, frontier_mb, .. } = self.shape;
+        let Shape { spill_above, frontier_mb, spreads_names, .. } = self.shape;
         let hours = if self.shape.has_skewed_clocks { machine as u64 } else { 0 };
         let unix_time_at_start = Duration::from_secs(3600 * hours);
         let settings = Settings {
@@ -466,6 +466,7 @@ impl World {
             rules,
             spill_above,
             frontier_mb,
+            spreads_names,
             ..Settings::default()
         };
         (config, ServerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })

@@ -9,7 +9,14 @@ fn every_promise_holds_while_banks_are_removed() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let (report, failures) = run_seeds(0..150 * cores as u64, cores, 5, dwindle);
     assert!(failures.is_empty(), "replay with `allback-sim --removals --seed N`: {failures:#?}");
-    let rare = [report.retired, report.written_off, report.lost_jobs, report.lost_reads];
+    let rare = [
+        report.retired,
+        report.written_off,
+        report.lost_jobs,
+        report.lost_reads,
+        report.lost_homes,
+        report.moved_jobs,
+    ];
     assert!(rare.iter().all(|&times| times > report.seeds / 20), "{report:#?}");
 }
 

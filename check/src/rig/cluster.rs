@@ -527,6 +527,8 @@ impl Cluster {
         // Under the worker's own name, the start of each Python process would pass for a restart.
         let suffix = if role == Role::Worker { PROVER } else { "" };
         node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", node.name.clone() + suffix);
+        // The loads aim their results at the first bank, and the judge takes that for the home of every job and pin.
+        node.command.env("ALLBACK_ONE_HOME", "true");
         if self.layout.load == Load::Rust(Mix::Programs) {
             match role {
                 Role::Client => node.command.env("ALLBACK_JOIN", self.first_bank()),

@@ -96,6 +96,17 @@ pub enum Error {
         /// What is wrong with each address that cannot be dialed.
         causes: Vec<String>,
     },
+    /// No bank has said in time that it is home to a name.
+    #[error(
+        "the bank that keeps that name has not answered within {timeout:.0?}{}",
+        waits.iter().map(|wait| format!("; {wait}")).collect::<String>()
+    )]
+    HomeUnreachable {
+        /// How long it was waited for.
+        timeout: Duration,
+        /// Why banks have no leader, as far as is known.
+        waits: Vec<Wait>,
+    },
     /// The addresses lead to another bank or cluster than was meant, or the cluster has been
     /// restored from a backup since this client connected.
     #[error("turned away: {0}")]

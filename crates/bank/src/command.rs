@@ -85,6 +85,8 @@ pub(crate) enum Command<'a> {
     Lineage(u64),
     /// A reader's request, which the leader has found to be allowed and to need no identity.
     Request(allback_protocol::commit::Request),
+    /// Sends shelves to where they belong, and tells the first bank of new names.
+    TendNames,
     /// The first bank has admitted this one.
     Enroll(ClusterId),
     /// The bank has had to trust its disks, and notes what each worker can have been sent so far.
@@ -203,6 +205,8 @@ pub(crate) enum Command<'a> {
 /// What a bank has no more of.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Shortage<'a> {
+    /// The job's home was written off, so nobody else could end it.
+    Home,
     Memory {
         limit_mb: u32,
     },

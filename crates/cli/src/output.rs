@@ -32,6 +32,8 @@ impl Output {
             let mut json = json!({ "error": format!("{error:#}") });
             if let Some(Error::Unreachable { wait: Some(wait), .. }) = error.downcast_ref() {
                 json["waits"] = allback_monitor::waits_json([&**wait]);
+            } else if let Some(Error::HomeUnreachable { waits, .. }) = error.downcast_ref() {
+                json["waits"] = allback_monitor::waits_json(waits);
             }
             let _ = self.print(json, "");
         }

@@ -71,8 +71,8 @@ function drawHealth() {
   const weak = view.banks.filter((bank) => bank.replicas.some((replica) => !replica.healthy));
   const named = (ids) => `${ids.length > 1 ? "banks" : "bank"} ${ids.join(", ")}`;
   const troubles = [
-    age > STALE_MS && pill("bad", `No news from the first bank for ${duration(age)}`),
-    view.unreachable.length && pill("bad", `No answer from ${named(view.unreachable)}`),
+    age > STALE_MS && pill("bad", `No news from any bank for ${duration(age)}`),
+    view.unreachable.length && pill("bad", `No answer from ${named(view.unreachable)}, whose jobs are not shown`),
     view.waits.length && pill("bad", "Waiting for an operator"),
     view.barred.length && pill("warn", "Some workers are kept from tasks"),
     weak.length && pill("warn", `A replica is down or catching up in ${named(weak.map((bank) => bank.id))}`),

@@ -82,7 +82,7 @@ impl Monitor {
         format!("http://{}/", self.address)
     }
 
-    /// Connects to a cluster. While its first bank waits for an operator, the page says for what.
+    /// Connects to a cluster. While no bank answers, the page says what the first waits for.
     pub fn connect(&self, options: &ClientOptions) -> Result<Client, allback::Error> {
         loop {
             match Client::connect(options.clone()) {
@@ -94,7 +94,7 @@ impl Monitor {
         }
     }
 
-    /// Samples a cluster for ever. While its first bank does not answer, the last sample ages. If
+    /// Samples a cluster for ever. While no bank answers, the last sample ages. If
     /// the cluster is restored from a backup, the history starts afresh.
     pub fn watch(&self, client: &Client) -> ! {
         let mut client = client.clone();
@@ -109,7 +109,7 @@ impl Monitor {
 
     fn watch_until_turned_away(&self, client: &Client) -> allback::Error {
         thread::scope(|scope| {
-            // Sampling stands still without the first bank, which is just when this must not.
+            // Sampling stands still while no bank answers, which is just when this must not.
             let (_sampling, ended) = mpsc::channel::<()>();
             scope.spawn(move || {
                 while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {

@@ -27,7 +27,11 @@ pub(crate) struct Sampler {
 
 impl Sampler {
     pub fn sample(&mut self, client: &Client) -> Result<Sample, Error> {
-        let (cluster, jobs) = (client.status()?, client.jobs()?);
+        let (mut cluster, jobs, missing) = client.status_and_jobs()?;
+        // The page and the metrics then say that some jobs are not shown.
+        cluster.banks.retain(|bank| !missing.contains(&bank.id));
+        cluster.unreachable.retain(|bank| !missing.contains(bank));
+        cluster.unreachable.extend(missing);
         let unix_ms = unix_ms();
         self.jobs = jobs.len();
         let entries = cluster.banks.iter().map(entries).max().unwrap_or(0);

@@ -174,7 +174,7 @@ impl WorkerDemand {
     }
 }
 
-/// Something that a worker or client asks of its bank. Jobs and pins are asked of the first bank.
+/// Something that a worker or client asks of its bank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Opens a table's account, and keeps a handle to it.
@@ -270,6 +270,18 @@ pub enum Request {
     Remove(Order),
     /// Has a job's parked tasks run again.
     Retry(JobId),
+    /// Takes a request about a job or pin to its home, with a share of each table that it names.
+    Forward {
+        /// The bank that the client has found to be that home.
+        home: BankId,
+        /// The position which that bank had then. A later pin stays, so a request that is held up replaces none.
+        made_by: u64,
+        /// Tells it from the sender's other requests.
+        call: u64,
+        /// The request, encoded. If requests could nest, a deep one would overflow the stack of its decoder.
+        #[serde(with = "serde_bytes")]
+        request: Vec<u8>,
+    },
 }
 
 /// What a table holds besides its bytes.
@@ -320,7 +332,9 @@ impl Request {
     /// The size of the task in it, if there is one.
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Request::Submit { payload, .. } => payload.len(),
+            Request::Submit { payload, .. } | Request::Forward { request: payload, .. } => {
+                payload.len()
+            }
             Request::OpenTableWith(Contents { cleanup: Some(task), .. }) => task.payload.len(),
             _ => 0,
         }
@@ -365,16 +379,19 @@ pub enum Refusal {
     /// The task or the references in the request are larger than a task may be.
     #[error("the task is too large, or there are too many references")]
     Oversized,
-    /// The request went to another bank than the first.
-    #[error("jobs and pins are kept by the first bank")]
-    NotFirstBank,
+    /// Another bank is to be asked, perhaps this one. A client does so by itself.
+    #[error("that is for another bank to answer, perhaps for bank {0}")]
+    Elsewhere(BankId),
+    /// The job or pin went with its home. Its name is free for another.
+    #[error("it was lost with bank {0}, which kept it and was written off")]
+    Lost(BankId),
     /// The table's home was written off, and with it the list of what the table contains.
     #[error("the references in table {0} are lost: an operator wrote off its bank")]
     ContentsLost(TableId),
     /// No bank of that number has ever joined.
     #[error("there is no such bank")]
     NoSuchBank,
-    /// It keeps the jobs, and takes over from every bank that is removed.
+    /// It admits the other banks, and takes over from every bank that is removed.
     #[error("the first bank cannot be removed: move its replicas, or restore it from a backup")]
     FirstBankStays,
     /// Every bank keeps the list for good, so it has a limit.

@@ -14,6 +14,7 @@ use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
 use crate::membership::Membership;
+use crate::names::{Matter, Name};
 use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
@@ -378,7 +379,11 @@ pub struct Estate {
     pub memory_bytes: u64,
     /// The same on disk.
     pub disk_bytes: u64,
-    /// Whether it trades with every other bank.
+    /// What its jobs and their results count for.
+    pub jobs_bytes: u64,
+    /// The same for their lemmas.
+    pub lemma_bytes: u64,
+    /// Whether it trades with every other bank, and has nothing that cannot move.
     pub reaches_all: bool,
 }
 
@@ -425,6 +430,15 @@ pub enum Query {
     },
     /// The only one that changes the state. It is harmless to repeat, and [needs no identity](Request::needs_identity).
     Request(Box<Request>),
+    /// The position of the bank that answers for this. Any other refuses, as with every query that has a matter.
+    Home(Matter),
+    /// For the first bank: a page of the names that another has said that it keeps.
+    NamesAt {
+        /// Which bank.
+        bank: BankId,
+        /// The last that has been read.
+        after: Option<Name>,
+    },
     /// Which banks there are.
     Directory,
     /// With which other banks it exchanges batches just now.
@@ -510,6 +524,8 @@ pub enum Query {
 pub enum Answer {
     /// The reply to a request.
     Reply(Reply),
+    /// Names, in order.
+    Names(Vec<Name>),
     /// The banks asked for.
     Banks(Vec<BankInfo>),
     /// What is known of removals.

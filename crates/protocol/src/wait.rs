@@ -226,7 +226,7 @@ impl Wait {
                 format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
             }
             Need::Room => format!(
-                "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks"
+                "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks and its jobs"
             ),
             Need::Link(other) => {
                 format!("banks {bank} and {other} both answer, but one cannot reach the other")
@@ -326,7 +326,7 @@ impl Wait {
             Need::Disks { .. } => format!(
                 "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"
             ),
-            Need::Room => "let the jobs go on, or make room on the disks of bank 0, or raise its \
+            Need::Room => "let the jobs go on, or delete finished ones, or make room on the disks of bank 0, or raise its \
                  limits with `allback bank --frontier-mb MIB --frontier-disk-mb MIB`"
                 .into(),
             Need::Link(_) => "let the replicas of each dial the addresses that \

@@ -43,6 +43,12 @@ pub struct Options {
     /// How many MiB of its waiting tasks may go to disk, once they take a quarter of that. With 0, none do
     #[arg(long, env = "ALLBACK_FRONTIER_DISK_MB", default_value_t = DEFAULT_FRONTIER_DISK_MB, value_name = "MIB")]
     pub frontier_disk_mb: u32,
+    // Gains: no job or pin waits for another bank, or is lost with one. Off by default, since the first bank then
+    // limits the rate of jobs, and no job starts while it is down. Turn it on if the other banks are on
+    // machines that may be taken away for good. See journal/homes.md.
+    /// Keep every job and pin at the first bank. Give it to that bank's replicas, before any other bank joins
+    #[arg(long, env = "ALLBACK_ONE_HOME")]
+    pub one_home: bool,
     /// How long a worker may be silent before it is fenced
     #[arg(long, env = "ALLBACK_LEASE_MS", default_value_t = 2500, value_name = "MS")]
     pub lease_ms: u64,

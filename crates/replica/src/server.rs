@@ -172,6 +172,7 @@ fn new_server(options: &Options) -> Result<Server, Error> {
     let settings = Settings {
         lease: Duration::from_millis(options.lease_ms),
         copies: options.copies.into(),
+        spreads_names: !options.one_home,
         frontier_mb: options.frontier_mb,
         frontier_disk_mb: options.frontier_disk_mb,
         // The rest is for what cannot go to disk, and for what arrives faster than it can.

@@ -5,15 +5,16 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use allback_protocol::JobId;
 use allback_protocol::bound::Bound;
-use allback_protocol::feed::{Changes, Fact, Subject};
+use allback_protocol::feed::{Fact, News, Subject};
+use allback_protocol::{BankId, JobId};
 
 /// Only what the jobs' home has said. An offer that is still on its way may yet be lost, and the
 /// work that it had pruned would be lost with it.
 #[derive(Default)]
 pub(crate) struct Bounds {
-    by_job: Mutex<BTreeMap<JobId, Vec<Bound>>>,
+    /// Each with the bank that has last told of them.
+    by_job: Mutex<BTreeMap<JobId, (BankId, Vec<Bound>)>>,
     /// Rises after each change.
     version: AtomicU64,
 }
@@ -26,15 +27,24 @@ pub struct BoundsView {
 }
 
 impl Bounds {
-    /// Takes changes in the first bank's feed.
-    pub fn handle_changes(&self, changes: &Changes) {
+    /// Takes changes in the banks' feeds. Each speaks only for the jobs that it is home to.
+    pub fn handle_news(&self, news: &News) {
         let mut by_job = self.lock();
-        for (_, fact) in &changes.facts {
-            if let Fact::Bounds(job, bounds) = fact {
-                Bound::merge(by_job.entry(*job).or_default(), bounds.clone());
+        for (bank, changes) in &news.changes {
+            for (_, fact) in &changes.facts {
+                if let Fact::Bounds(job, bounds) = fact {
+                    let (home, known) = by_job.entry(*job).or_insert((*bank, Vec::new()));
+                    *home = *bank;
+                    Bound::merge(known, bounds.clone());
+                }
             }
+            by_job
+                .retain(|&job, (home, _)| home != bank || !changes.withdraws(Subject::Bounds(job)));
         }
-        by_job.retain(|&job, _| !changes.withdraws(Subject::Bounds(job)));
+        // A bank that is removed withdraws nothing.
+        if let Some(banks) = &news.banks {
+            by_job.retain(|_, (home, _)| banks.iter().any(|(bank, _)| bank == home));
+        }
         self.version.fetch_add(1, Relaxed);
     }
 
@@ -46,7 +56,7 @@ impl Bounds {
         self.lock().len()
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<JobId, Vec<Bound>>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<JobId, (BankId, Vec<Bound>)>> {
         self.by_job.lock().expect("nothing panics while it has the lock")
     }
 }
@@ -57,7 +67,7 @@ impl BoundsView {
     pub fn get(&mut self, job: JobId, name: &str) -> Option<&Bound> {
         let wanted = Some((job, self.all.version.load(Relaxed)));
         if self.copied != wanted {
-            self.bounds = self.all.lock().get(&job).cloned().unwrap_or_default();
+            self.bounds = self.all.lock().get(&job).map(|it| it.1.clone()).unwrap_or_default();
             self.copied = wanted;
         }
         self.bounds.iter().find(|bound| bound.name == name)

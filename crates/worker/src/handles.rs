@@ -208,6 +208,10 @@ impl Tables {
         handle
     }
 
+    pub fn are_in_use(&self) -> bool {
+        self.handles.values().any(|handle| !handle.is_last())
+    }
+
     pub fn carriers(&self, table: TableId) -> u32 {
         self.handles.get(&table).map_or(0, Handle::carriers)
     }

@@ -45,7 +45,9 @@ pub struct Reader<T> {
 impl<T> Reader<T> {
     /// A reader of `bank`, which must belong to `cluster` if that is given.
     pub fn new(bank: BankId, replicas: &[Address], cluster: Option<ClusterId>) -> Self {
-        let (dialer, unanswered) = (Dialer::new(replicas, 0), BTreeMap::new());
+        // Readers of different banks can thus share a network.
+        let (dialer, unanswered) =
+            (Dialer::new(replicas, u64::from(bank.0) << 32), BTreeMap::new());
         Reader {
             dialer,
             bank,

@@ -183,7 +183,9 @@ impl Checker {
 
     /// A client looked for a job whose submission was confirmed, or for its results, in vain.
     pub fn missed(&mut self, job: JobId) {
-        let was_deleted = self.job(job).was_deleted;
+        let is_lost = self.is_lost(job.home());
+        self.report.lost_homes += u64::from(is_lost);
+        let was_deleted = self.job(job).was_deleted || is_lost;
         self.demand(was_deleted, format_args!("P7: job {job} is gone, and nobody deleted it"));
     }
 
@@ -241,6 +243,7 @@ impl Checker {
     pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
         let root = name.parse().expect("a job is named after its first task");
         self.check_marks(id, &verdict);
+        self.report.moved_jobs += u64::from(self.is_out(id.home()) && !self.is_lost(id.home()));
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
         let job = self.job(id);

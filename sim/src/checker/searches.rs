@@ -1,8 +1,8 @@
 //! The promises of shared results, held against a search's oracle.
 
+use allback_protocol::JobId;
 use allback_protocol::scope::Closing;
 use allback_protocol::status::JobStatus;
-use allback_protocol::{BankId, JobId};
 
 use super::Checker;
 use crate::{GoalNo, Search, TaskNo};
@@ -55,7 +55,7 @@ impl Checker {
 
     /// A run of the race's premise ends. It has lost if a client can see by now that the scope was cancelled.
     pub fn premise_failed(&mut self, job: JobId) {
-        let has_lost = self.state.bank(BankId::FIRST).has_counter(job, WINS);
+        let has_lost = self.state.ids().any(|bank| self.state.bank(bank).has_counter(job, WINS));
         self.job(job).may_be_refuted |= !has_lost;
     }
 

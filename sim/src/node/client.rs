@@ -6,10 +6,10 @@ use std::rc::Rc;
 use allback_protocol::commit::Request;
 use allback_protocol::goal::Lemma;
 use allback_protocol::membership::Order;
-use allback_protocol::message::{Answer, Query};
+use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
-use allback_protocol::{JobId, TableId, codec};
+use allback_protocol::{JobId, TableId, WorkerId, codec};
 use allback_worker::Outcome;
 
 use super::{Identity, Table};
@@ -67,14 +67,17 @@ impl Identity {
     pub(super) async fn tidy_up(self) {
         loop {
             self.until(|_| self.shared.checker().is_winding_up().then_some(())).await;
-            if let Answer::Jobs(jobs) = self.ask(Query::Jobs { from: None }).await {
-                for job in jobs.into_iter().filter(|job| job.verdict.is_some()) {
-                    self.delete(job.id).await;
+            for BankInfo { id, .. } in self.banks().await {
+                if let Some(Answer::Jobs(jobs)) = self.ask_at(id, &Query::Jobs { from: None }).await
+                {
+                    for job in jobs.into_iter().filter(|job| job.verdict.is_some()) {
+                        self.delete(job.id).await;
+                    }
                 }
-            }
-            if let Answer::Status(status, _) = self.ask(Query::Status).await {
-                for name in status.pins {
-                    self.unpin(name).await;
+                if let Some(Answer::Status(status, _)) = self.ask_at(id, &Query::Status).await {
+                    for name in status.pins {
+                        self.unpin(name).await;
+                    }
                 }
             }
             self.sleep(ms(500)).await;
@@ -98,11 +101,11 @@ impl Identity {
         if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
             self.shared.checker().cancelling(job);
-            self.request(Request::Cancel(job), &[]).await;
+            self.request_of_home(Request::Cancel(job), &[]).await;
         }
         if let Some(time) = mission.retries_at {
             self.sleep(time.saturating_sub(self.shared.now())).await;
-            self.request(Request::Retry(job), &[]).await;
+            self.request_of_home(Request::Retry(job), &[]).await;
         }
 
         let asked_at = self.shared.now();
@@ -134,7 +137,7 @@ impl Identity {
             outputs.extend(lemmas.into_iter().flat_map(|lemma| lemma.results));
         }
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
-            let kept = self.request_table(Request::KeepOutput { job, table }).await;
+            let kept = self.keep(Request::KeepOutput { job, table }).await;
             _ = self.map(&self.unless_deleted(job, kept)?).await;
         }
 
@@ -162,7 +165,7 @@ impl Identity {
             call: Some(self.shared.draw_mark().0.into()),
             extra_slots: 0,
         };
-        match self.request(request, tables).await {
+        match self.request_of_home(request, tables).await.1 {
             Outcome::Job(job) => {
                 self.shared.checker().submitted(mission.root, job);
                 Some(job)
@@ -205,7 +208,7 @@ impl Identity {
 
     async fn delete(&self, job: JobId) {
         self.shared.checker().deleting(job);
-        let outcome = self.request(Request::Delete(job), &[]).await;
+        let (_, outcome) = self.request_of_home(Request::Delete(job), &[]).await;
         let why = format_args!("P6: deleting finished job {job} gave {outcome:?}");
         self.shared.checker().demand(matches!(outcome, Outcome::Ok), why);
     }
@@ -214,27 +217,38 @@ impl Identity {
         let id = table.handle.table();
         let name = format!("pin of {id}");
         let request = Request::Pin { name: name.clone(), table: id, extent: Default::default() };
-        self.request(request, std::slice::from_ref(table)).await;
-        diary.borrow_mut().pin = Some((name, id, self.shared.checker().hold(None, id)));
+        let (home, _) = self.request_of_home(request, std::slice::from_ref(table)).await;
+        // No fence ends this holder, but a write-off of its bank does.
+        let hold = self.shared.checker().hold(Some(WorkerId::reader(home)), id);
+        diary.borrow_mut().pin = Some((name, id, hold));
     }
 
     async fn unpin(&self, name: String) {
-        self.request(Request::Unpin { name, made_by: u64::MAX }, &[]).await;
+        self.request_of_home(Request::Unpin { name, made_by: u64::MAX }, &[]).await;
         self.shared.checker().referenced_until(self.shared.now());
     }
 
     async fn pinned(&self, diary: &RefCell<Diary>) -> Option<Table> {
-        let (name, id, _) = diary.borrow().pin.clone()?;
-        let table = self.request_table(Request::KeepPinned { name }).await;
+        let (name, id, hold) = diary.borrow().pin.clone()?;
+        let table = self.keep(Request::KeepPinned { name }).await;
+        if table.is_none() && hold.is_some_and(|it| self.shared.checker().is_lost(it.bank)) {
+            diary.borrow_mut().pin = None;
+            return None;
+        }
         let is_same = table.as_ref().is_some_and(|table| table.handle.table() == id);
         self.shared.checker().demand(is_same, format_args!("P7: the pin of table {id} is gone"));
         table
     }
 
+    async fn keep(&self, request: Request) -> Option<Table> {
+        let (_, Outcome::Table(handle, _)) = self.request_of_home(request, &[]).await else {
+            return None;
+        };
+        Some(self.hold(handle))
+    }
+
     async fn ask(&self, query: Query) -> Answer {
-        let asker = self.shared.rng().u64(..);
-        self.state().queries.push((asker, query));
-        self.until(|state| state.answers.remove(&asker)).await
+        self.ask_home(query).await.1
     }
 
     fn unless_deleted<T>(&self, job: JobId, found: Option<T>) -> Option<T> {

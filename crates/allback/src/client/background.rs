@@ -21,6 +21,12 @@ impl Background {
         Ok(Background { runtime: handle, _stop })
     }
 
+    /// Like [`Background::run`], but on the calling thread, which saves a hand-over each way.
+    pub fn wait<T>(&self, work: impl Future<Output = T>) -> T {
+        let _timers = self.runtime.enter();
+        crate::blocking::wait(work)
+    }
+
     pub fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
         let result = crate::blocking::wait(self.runtime.spawn(work));
         result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))

@@ -3,19 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_protocol::JobId;
 use allback_protocol::bound::Score;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::goal::{self, GoalKey};
+use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::{Answer, Query};
+use allback_protocol::names::Matter;
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
-use allback_worker::Handles;
+use allback_protocol::{JobId, TableId};
+use allback_worker::{Handles, Outcome};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Client, one_job};
+use super::homes::until_at_home;
+use super::{Client, forward, one_job};
+use crate::node::Identity;
 use crate::{Error, payload};
 
 /// How long a wait that has timed out gives a busy bank to say how the job is.
@@ -124,14 +128,13 @@ impl Job {
 
     /// Waits for the verdict, but after `timeout` settles for the [status](Job::status).
     ///
-    /// If the first bank gives none in 2 s more, that is the last status that this handle has had. Its
+    /// If its home gives none in 2 s more, that is the last status that this handle has had. Its
     /// counts and times are zero if it has had none.
     pub fn wait_timeout(&self, timeout: Duration) -> Result<JobStatus, Error> {
-        let (first_bank, job) = (self.client.0.banks.first.clone(), self.id);
-        let answer = self.client.0.background.run(async move {
-            let ask = |wait, limit| {
-                tokio::time::timeout(limit, first_bank.try_ask(Query::Job { job, wait }))
-            };
+        let (homes, job) = (&self.client.0.homes, self.id);
+        let answer = self.client.0.background.wait(async {
+            let ask =
+                |wait, limit| tokio::time::timeout(limit, homes.ask(Query::Job { job, wait }));
             match ask(true, timeout).await {
                 Err(_) => ask(false, PATIENCE).await,
                 answer => answer,
@@ -261,10 +264,27 @@ impl Job {
             return payload::decode_result(payload, Handles::new());
         }
         let handles = self.client.through_fences(|identity| {
-            let keep = |&table| identity.request_table(Request::KeepOutput { job: self.id, table });
-            tables.iter().map(|table| Ok(keep(table)?.handle)).collect()
+            let mut handles = Handles::new();
+            for some in tables.chunks(MAX_REQUESTS) {
+                handles.extend(until_at_home(|| self.keep(identity, some))?);
+            }
+            Ok(handles)
         })?;
         payload::decode_result(payload, handles)
+    }
+
+    /// Asks for all at once, since each may have to come from another bank.
+    fn keep(&self, identity: &Arc<Identity>, tables: &[TableId]) -> Result<Handles, Error> {
+        let (home, mut answers) = (self.client.locate(Matter::Jobs(self.id.home()))?, Vec::new());
+        for &table in tables {
+            let request = forward(home, &Request::KeepOutput { job: self.id, table })?;
+            answers.push(identity.begin_asking(|it, now| it.request(request, Handles::new(), now)));
+        }
+        let handle = |mut answer| match identity.await_answer(&mut answer)? {
+            Outcome::Table(handle, _) => Ok(handle),
+            _ => Err(Error::Protocol),
+        };
+        answers.into_iter().map(handle).collect()
     }
 
     fn decode_lemma<T: Serialize + DeserializeOwned>(

@@ -2,7 +2,9 @@
 
 mod background;
 mod drain;
+mod homes;
 mod job;
+mod lists;
 mod logs;
 mod removal;
 mod succession;
@@ -12,28 +14,35 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use allback_net::Security;
-use allback_protocol::JobId;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::credential::Role;
 use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
+use allback_protocol::names::Matter;
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::Kind;
+use allback_protocol::{BankId, JobId, codec};
 use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use self::background::Background;
+use self::homes::{Homes, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Banks, Identity, NewTable};
 use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};
+
+/// How long the home of a fresh name has to answer, before another name is drawn. It rises, for slow networks.
+const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A connection to a cluster. Clones share it.
 ///
@@ -56,6 +65,7 @@ struct ClientState {
     /// Set only while `succession` is locked.
     has_left: AtomicBool,
     banks: Banks,
+    homes: Homes,
     options: ClientOptions,
     security: Security,
     /// Last, so that the others can still use it as they are dropped.
@@ -82,7 +92,15 @@ impl Client {
         })?;
         let (succession, has_left) = Default::default();
         Ok(Client(
-            Arc::new(ClientState { succession, has_left, banks, options, security, background }),
+            Arc::new(ClientState {
+                succession,
+                has_left,
+                homes: Homes::new(banks.clone()),
+                banks,
+                options,
+                security,
+                background,
+            }),
             OnFailure::Fail,
         ))
     }
@@ -108,13 +126,13 @@ impl Client {
     ///
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
     /// it began with a different task. Tables are compared by their bytes and by what they contain, so
-    /// a program that starts again may put its own anew.
+    /// a program that starts again may put its own anew. It waits while the name's [home](Client::home_of) is down.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
         self.submit_in_call(name, task, false, new_call()?)
     }
 
     // Gains: finished goals can be read after the job, even a cancelled one. What that saves a
-    // later job was not measured. Off in `submit`, since they stay on the first bank's disks until
+    // later job was not measured. Off in `submit`, since they stay on their bank's disks until
     // the job is deleted: 4.2 GB for 100 million small ones. Use it if a client will read them. See
     // journal/lemmas.md.
     /// Like [`Client::submit`], but each [shared goal](crate::Context::wait_for) that finishes is kept
@@ -148,16 +166,28 @@ impl Client {
         Ok(Job::new(self, one_job(self.ask(Query::Job { job: id, wait: false })?)?))
     }
 
-    /// Every job that has not been deleted, oldest first.
-    pub fn jobs(&self) -> Result<Vec<JobStatus>, Error> {
-        let mut jobs = Vec::<JobStatus>::new();
+    /// The bank that is home to the job or pin of this name, or would be. Calls that use the name wait while
+    /// that bank is down. This one gives [`Error::HomeUnreachable`] after the timeout for connecting.
+    pub fn home_of(&self, name: &str) -> Result<BankId, Error> {
+        check_name(name)?;
+        let limit = self.0.options.connect_timeout;
+        let home = async { timeout(limit, self.0.homes.locate(Matter::of(name))).await };
+        let late = |_| Error::HomeUnreachable { timeout: limit, waits: self.leaderless() };
+        Ok(self.0.background.wait(home).map_err(late)??.0)
+    }
+
+    /// A name that begins with `prefix`, that nobody else will choose, and whose home answers just now. Use it for
+    /// a job whose name does not matter, which can then be submitted whichever bank is down.
+    pub fn fresh_name(&self, prefix: &str) -> Result<String, Error> {
+        let mut patience = FIRST_PATIENCE;
         loop {
-            let from = jobs.last().map(|last| JobId::new(last.id.home(), last.id.serial() + 1));
-            match self.ask(Query::Jobs { from })? {
-                Answer::Jobs(page) if page.is_empty() => return Ok(jobs),
-                Answer::Jobs(page) => jobs.extend(page),
-                _ => return Err(Error::Protocol),
+            let name = format!("{prefix}-{:016x}", new_call()?);
+            check_name(&name)?;
+            let home = async { timeout(patience, self.0.homes.locate(Matter::of(&name))).await };
+            if let Ok(home) = self.0.background.wait(home) {
+                return home.map(|_| name);
             }
+            patience += patience / 4;
         }
     }
 
@@ -227,18 +257,23 @@ impl Client {
     /// Forgets a pin, if it exists. The table is freed once nothing else refers to it.
     pub fn unpin(&self, name: &str) -> Result<(), Error> {
         check_name(name)?;
-        // After a fence the request is repeated, and must then spare what others have pinned since.
-        let Answer::Position(made_by) = self.ask(Query::Position)? else {
-            return Err(Error::Protocol);
-        };
-        self.request(Request::Unpin { name: name.into(), made_by }, Handles::new()).map(drop)
+        self.check_may_change()?;
+        until_at_home(|| {
+            // After an election the request is repeated, and must then spare what others have pinned since.
+            let (home, made_by) = self.locate(Matter::of(name))?;
+            let query = Query::Request(Request::Unpin { name: name.into(), made_by }.into());
+            self.0.background.wait(self.0.homes.ask_at(home, query)).map(drop)
+        })
     }
 
     /// The table that is pinned under `name`.
     pub fn pinned(&self, name: &str) -> Result<TableRef, Error> {
         check_name(name)?;
+        let request = Request::KeepPinned { name: name.into() };
         self.through_fences(|identity| {
-            identity.request_table(Request::KeepPinned { name: name.into() })
+            until_at_home(|| {
+                identity.request_table(forward(self.locate(Matter::of(name))?, &request)?)
+            })
         })
     }
 
@@ -332,14 +367,17 @@ impl Client {
 
     /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
     fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
-        if request.needs_identity() {
-            return self.once(|it| it.request(request, tables));
+        if let Some(matter) = request.matter().filter(|_| request.needs_identity()) {
+            return self.once(|identity| {
+                until_at_home(|| {
+                    identity.request(forward(self.locate(matter)?, &request)?, tables.clone())
+                })
+            });
         }
         self.check_may_change()?;
         match self.ask(Query::Request(request.into()))? {
             Answer::Reply(Reply::Ok) => Ok(Outcome::Ok),
             Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
-            Answer::Reply(Reply::Refused(refusal)) => Err(refusal.into()),
             _ => Err(Error::Protocol),
         }
     }
@@ -385,8 +423,22 @@ impl Client {
     }
 
     fn ask(&self, query: Query) -> Result<Answer, Error> {
-        crate::blocking::wait(self.0.banks.first.try_ask(query))
+        self.0.background.wait(self.0.homes.ask(query))
     }
+
+    fn locate(&self, matter: Matter) -> Result<(BankId, u64), Error> {
+        self.0.background.wait(self.0.homes.locate(matter))
+    }
+}
+
+/// Addresses a request to the home that was just located.
+fn forward((home, made_by): (BankId, u64), request: &Request) -> Result<Request, Error> {
+    Ok(Request::Forward {
+        home,
+        made_by,
+        call: new_call()?,
+        request: codec::encode(request).into(),
+    })
 }
 
 fn new_call() -> Result<u64, Error> {

@@ -20,7 +20,7 @@ const SPREADING: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Starts to take a live bank out of the cluster, while jobs run. Nothing is lost: its workers
-    /// move to other banks, and the first bank takes over its tables and scopes.
+    /// move to other banks, and the first bank takes over its jobs, pins, tables and scopes.
     ///
     /// Once this returns, the cluster goes on with it by itself. Keep the bank running until
     /// [`Client::follow_removal`] has ended.
@@ -40,7 +40,8 @@ impl Client {
         }
     }
 
-    /// Declares a bank lost for good, with the tables whose home it was. **This cannot be undone.**
+    /// Declares a bank lost for good, with the [jobs, pins](Client::lost_with) and tables whose home it was.
+    /// **This cannot be undone.**
     ///
     /// Jobs that had work there fail and say so, and the others carry on. Once this returns, the
     /// cluster goes on with it by itself.

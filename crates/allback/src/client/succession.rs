@@ -1,4 +1,6 @@
-//! A client's identity at the first bank, which holds the shares of its table references.
+//! A client's identity, for which a bank holds the shares of its table references.
+//!
+//! That is the first bank, which is never removed, unless it is down.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -8,15 +10,18 @@ use std::time::Duration;
 
 use allback_net::NetError;
 use allback_protocol::BankId;
+use allback_protocol::message::Query;
 use allback_store::Role;
 use parking_lot::Mutex;
 
 use super::ClientState;
-use crate::node::{Identity, Node, Post};
+use crate::node::{Banks, Identity, Node, Post};
 use crate::{Error, TableOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the client instead.
 const GOODBYE: Duration = Duration::from_secs(1);
+/// An election takes less than this.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// One identity after another, for as long as the client lives.
 pub(super) struct Succession {
@@ -45,11 +50,16 @@ impl Succession {
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
         let fences = Arc::new(AtomicU64::new(0));
         let succession = Succession { current: current.clone(), fences: fences.clone(), left };
-        let first_bank = client.banks.first.clone();
+        let (banks, first_bank) = (client.banks.clone(), client.banks.first.clone());
         client.background.runtime.spawn(async move {
             loop {
+                let (own, mut next) = (post.bank, BankId::FIRST);
                 let driven = tokio::select! {
                     driven = node.drive(&identity, &mut post) => driven,
+                    other = way_out(&identity, own, &banks) => {
+                        next = other;
+                        Ok(())
+                    }
                     // Calls that wait then fail, and learn why when they ask for the next identity.
                     _ = first_bank.estranged() => return identity.end(),
                 };
@@ -61,6 +71,9 @@ impl Succession {
                     }
                     Err(error) => tracing::error!("{error}"),
                     Ok(()) => {}
+                }
+                if let Some(line) = banks.line(next).filter(|_| next != own) {
+                    (post.bank, post.replicas) = (next, line.replicas());
                 }
                 let mut current = current.lock();
                 let Some(current) = current.as_mut() else { return drop(leaving) };
@@ -88,6 +101,25 @@ impl Drop for Succession {
         identity.with(|state, _| state.worker.leave());
         let _ = self.left.recv_timeout(GOODBYE);
         identity.end();
+    }
+}
+
+/// Gives a bank that answers, once its `own` has been silent for a while and the client has no reference that
+/// a move would void.
+async fn way_out(identity: &Arc<Identity>, own: BankId, banks: &Banks) -> BankId {
+    let may_go = || identity.with(|it, now| !it.worker.has_lease(now) && !it.worker.has_handles());
+    let mut could_go = may_go();
+    loop {
+        tokio::time::sleep(SILENCE).await;
+        let could_go_before = std::mem::replace(&mut could_go, may_go());
+        if could_go_before
+            && could_go
+            && let Ok((other, _)) = banks.ask_any(Query::Position).await
+            && other != own
+            && may_go()
+        {
+            return other;
+        }
     }
 }
 

@@ -162,6 +162,11 @@ impl Queries {
         self.news.borrow().cluster.is_some()
     }
 
+    /// Returns once it has no such link.
+    pub async fn loses_leader(&self) {
+        let _ = self.news.clone().wait_for(|news| news.cluster.is_none()).await;
+    }
+
     /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.
     pub async fn ask(&self, query: Query) -> Answer {
         let (asker, answer) = oneshot::channel();

@@ -101,6 +101,7 @@ impl Bank {
             ("jobs", self.jobs.items()),
             ("bytes of jobs", self.jobs.bytes()),
             ("parts of jobs", self.parts.remembered()),
+            ("names", self.names.remembered(&self.directory)),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),
@@ -226,6 +227,7 @@ impl Bank {
         self.jobs
             .shares()
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));
+        all(&mut self.removals.shares(), Spot::InTransit(BankId::FIRST), unknown);
         self.pins
             .iter()
             .for_each(|(name, share, since)| all(&mut once(share), Spot::Pin(name), since));

@@ -51,11 +51,11 @@ const TURNS_PER_WINDOW: usize = 64;
 pub(super) enum Item {
     #[serde(alias = "Claimed")]
     Task(Place, Task),
-    /// For the owner of its key, or for the first bank, which knows who that is.
+    /// For the owner of its key, or for its job's home, which knows who that is.
     Goal(GoalKey, Task),
-    /// From the first bank: the banks among which the job's keys are divided.
+    /// From its home: the banks among which the job's keys are divided.
     Owners(JobId, Vec<BankId>),
-    /// From the first bank: a job that had goals is over.
+    /// From its home: a job that had goals is over.
     ForgetGoals(JobId),
     TaskReport(Box<TaskReport>),
     Return(Return),
@@ -70,6 +70,7 @@ pub(super) enum Item {
     /// After a write-off: a share for the receiver to [hold back](super::epochs).
     HeldBack(Share),
     RemovalMessage(Box<RemovalMessage>),
+    Names(super::homes::NamesMessage),
     /// What the bytes that have arrived at the sender mean for their jobs' [windows](super::windows).
     Windows(WindowNews),
     /// [Pause](super::pauses) the job, so that a cancellation can catch up.
@@ -134,7 +135,7 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
-            Item::Owners(..) | Item::ForgetGoals(_) => Vec::new(),
+            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Spread(..) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),

@@ -97,6 +97,11 @@ impl Directory {
         self.membership.removals.get(&bank).copied()
     }
 
+    /// Whether `bank` has been declared lost, with all that it was home to.
+    pub fn is_lost(&self, bank: BankId) -> bool {
+        self.removal(bank).is_some_and(Removal::is_loss)
+    }
+
     /// The bank that answers for `bank`: the first once its removal is complete, and else itself.
     pub fn successor(&self, bank: BankId) -> BankId {
         if self.removal(bank).is_some_and(Removal::is_complete) { BankId::FIRST } else { bank }

@@ -92,6 +92,17 @@ impl EarlyResults {
         self.by_run.entry(run).and_modify(|it| it.has_ended = true);
     }
 
+    /// Takes out the oldest report of any run, for the successor of a bank that retires.
+    pub(super) fn pop(&mut self) -> Option<(RunId, TaskReport)> {
+        let mut entry = self.by_run.first_entry()?;
+        let (run, report) = (*entry.key(), entry.get_mut().reports.remove(0));
+        entry.get_mut().bytes -= report.results_bytes();
+        if entry.get().reports.is_empty() {
+            entry.remove();
+        }
+        Some((run, report))
+    }
+
     /// The jobs for which this home is full, in order.
     pub(super) fn full_jobs(&self, rules: &Rules) -> Vec<JobId> {
         let mut sizes = SizesByJob::default();

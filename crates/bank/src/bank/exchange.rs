@@ -42,7 +42,7 @@ impl Bank {
             for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
-            for (&job, owners) in self.goals.owners().iter().filter(|_| self.id == BankId::FIRST) {
+            for (&job, owners) in self.goals.owners().iter().filter(|(job, _)| is_home(job)) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
             }
             if let Some(news) = self.windows.said_by(self.id) {
@@ -100,6 +100,8 @@ impl Bank {
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
             Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
+            Item::Names(message) => self.names.handle(self.id, from, message),
+            Item::TaskReport(report) if report.early.is_some() => self.take_early(*report),
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),

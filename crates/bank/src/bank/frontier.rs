@@ -66,6 +66,13 @@ impl Frontier<'_> {
         self.parts.spills().map(move |(job, spill)| (job, bytes(spill)))
     }
 
+    /// The jobs that have tasks here, and are not ending.
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        let all = self.counted_sizes().flat_map(SizesByJob::iter).chain(self.other_sizes());
+        let jobs = std::collections::BTreeSet::from_iter(all.map(|(job, _)| job));
+        jobs.into_iter().filter(|job| *job != CLEANUPS && !self.cancelled.contains(job))
+    }
+
     /// The size of the clean-up tasks that wait for a worker.
     pub fn cleanup_bytes(&self) -> usize {
         self.parts.queues().map(|(.., tasks)| tasks.cleanup_bytes()).sum()
@@ -180,6 +187,9 @@ impl Bank {
                  has the most: {advice} raise `allback bank --frontier-disk-mb`",
                 self.id
             ),
+            Shortage::Home => {
+                format!("its home was lost with bank {}, which was written off", job.home())
+            }
             Shortage::Room { replica } => format!(
                 "bank {} is over the limit of its disk, which is nearly full at {replica}, and \
                  this job has the most on it: {advice} make room there",

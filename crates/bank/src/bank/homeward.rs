@@ -1,6 +1,5 @@
 //! Takes a report to the home of its job or scope.
 
-use allback_protocol::BankId;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
@@ -55,12 +54,17 @@ impl Bank {
         self.sums.add_counts(report, &mut self.ledger);
     }
 
-    /// Takes [early results](super::early_results) to the first bank, where they wait for their run's end.
-    fn send_ahead(&mut self, mut report: TaskReport) {
-        if self.id != BankId::FIRST {
-            let item = Item::TaskReport(Box::new(report));
-            return self.channels.with(BankId::FIRST).push(Lane::Work, &item);
+    /// Takes [early results](super::early_results) to their job's home, where they wait for their run's end.
+    ///
+    /// Even the successor of that home uses the channel, or the end could overtake results that are parked in it.
+    fn send_ahead(&mut self, report: TaskReport) {
+        match report.job.unwrap_or(report.share.account()).home() {
+            home if home == self.id => self.take_early(report),
+            home => self.channels.with(home).push(Lane::Work, &Item::TaskReport(Box::new(report))),
         }
+    }
+
+    pub(super) fn take_early(&mut self, mut report: TaskReport) {
         match report.early.take().expect("only such reports are sent ahead") {
             Early::Results(run) => self.early_results.add(run, report),
             Early::Last(run) => {

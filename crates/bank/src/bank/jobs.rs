@@ -41,6 +41,8 @@ pub(crate) struct Jobs {
     bytes: usize,
     /// How many have no verdict.
     running: usize,
+    #[serde(default)]
+    last_began_ms: u64,
     /// Those whose bounds this entry has changed. Empty between entries.
     news: Vec<JobId>,
 }
@@ -68,6 +70,14 @@ pub(crate) struct Job {
     /// When it was submitted, by the bank's [own clock](super::steady_clock).
     #[serde(default)]
     began_ms: Option<u64>,
+}
+
+/// The parts of a job that may be too large for one message.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Bulk {
+    pub outputs: Outputs,
+    pub offers: Offers,
+    pub tables: BTreeMap<TableId, Share>,
 }
 
 /// Enough to tell a repeated submission from a different one.
@@ -114,6 +124,10 @@ impl FirstTask {
 }
 
 impl Job {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     pub fn verdict(&self) -> Option<&Verdict> {
         match &self.phase {
             Phase::Over(verdict) => Some(verdict),
@@ -250,7 +264,7 @@ impl Jobs {
     }
 
     /// Moves results to files, if the job's latest have made those in memory too many.
-    fn make_room(&mut self, id: JobId, rules: &Rules) {
+    pub(super) fn make_room(&mut self, id: JobId, rules: &Rules) {
         self.by_id.entry(id).and_modify(|job| self.files.note(id, &mut job.outputs, rules));
         while let Some(id) = self.files.due(rules) {
             let job = self.by_id.get_mut(&id).expect("a job that is deleted is forgotten there");
@@ -336,13 +350,47 @@ impl Jobs {
         self.by_id.insert(id, job);
     }
 
+    /// What they and their results count for toward the limit.
+    pub fn counted_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes a job out, for the successor of a bank that retires.
+    pub(super) fn take(&mut self, id: JobId) -> Option<Job> {
+        let job = self.by_id.remove(&id)?;
+        self.by_name.remove(&job.name);
+        self.bytes -= job.bytes();
+        self.running -= usize::from(job.verdict().is_none());
+        Some(job)
+    }
+
+    /// Undoes that, at the successor.
+    pub(super) fn adopt(&mut self, id: JobId, job: Job) {
+        self.by_name.insert(job.name.clone(), id);
+        self.bytes += job.bytes();
+        self.running += usize::from(job.verdict().is_none());
+        self.by_id.insert(id, job);
+        self.news.push(id);
+    }
+
+    /// Exchanges the large parts of a job for `bulk`.
+    pub(super) fn swap_bulk(&mut self, id: JobId, bulk: &mut Bulk) {
+        let Some(job) = self.by_id.get_mut(&id) else { return };
+        self.bytes -= job.bytes();
+        std::mem::swap(&mut job.outputs, &mut bulk.outputs);
+        std::mem::swap(&mut job.offers, &mut bulk.offers);
+        std::mem::swap(&mut job.tables, &mut bulk.tables);
+        self.bytes += job.bytes();
+    }
+
     /// While any job runs, how long ago the last was submitted.
     pub(super) fn least_age_ms(&self, now_ms: u64) -> Option<u64> {
-        self.by_id.values().next_back().filter(|_| self.running > 0).map(|job| job.age_ms(now_ms))
+        (self.running > 0).then(|| now_ms - self.last_began_ms)
     }
 
     pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
         self.by_id.entry(id).and_modify(|job| job.began_ms = Some(now_ms));
+        self.last_began_ms = self.last_began_ms.max(now_ms);
     }
 
     /// Takes what it keeps out of a report, and leaves the shares that are to go back. If the job must

@@ -209,13 +209,51 @@ impl Lemmas {
         self.index.tidy(rules.run_keys as usize, &mut self.parts);
         let full = rules.run_keys as usize * INDEX_BYTES;
         while let Some(job) = self.open_bytes.over(full, OPEN_PAGES) {
-            let log = self.logs.get_mut(&job).expect("it has an open page");
-            let page = std::mem::take(&mut log.open_page);
-            self.open_bytes.change(job, page.len(), 0);
-            self.disk_bytes += page.len();
-            log.disk_bytes += page.len();
-            log.pages.push((self.parts.add(page), self.index.len_of(job)));
+            self.close_page(job);
         }
+    }
+
+    fn close_page(&mut self, job: JobId) {
+        let log = self.logs.get_mut(&job).expect("it has an open page");
+        let page = std::mem::take(&mut log.open_page);
+        self.open_bytes.change(job, page.len(), 0);
+        self.disk_bytes += page.len();
+        log.disk_bytes += page.len();
+        log.pages.push((self.parts.add(page), self.index.len_of(job)));
+    }
+
+    /// The page of a job's log that has this number, for the successor of a bank that retires.
+    pub(super) fn page(&self, job: JobId, number: usize) -> Option<Vec<u8>> {
+        let log = self.logs.get(&job)?;
+        match log.pages.get(number) {
+            Some(&(id, _)) => Some(self.parts.consult(id).read_all().to_vec()),
+            None => {
+                Some(log.open_page.clone()).filter(|it| number == log.pages.len() && !it.is_empty())
+            }
+        }
+    }
+
+    /// Takes the next of those. Lemmas refer to lots by page and offset, so the pages stay as they were.
+    pub(super) fn adopt_page(&mut self, job: JobId, page: Vec<u8>) {
+        let log = self.logs.entry(job).or_default();
+        let mut rest = &page[..];
+        while let Ok((Record { lemma, .. }, bytes)) = codec::decode_first(rest) {
+            if let Some((key, _)) = lemma {
+                let place = (log.pages.len() as u64) << 32 | (page.len() - rest.len()) as u64;
+                self.index.put(job, key, place);
+                log.disk_bytes += INDEX_BYTES;
+                self.disk_bytes += INDEX_BYTES;
+            }
+            rest = &rest[bytes..];
+        }
+        self.open_bytes.change(job, 0, page.len());
+        log.open_page = page;
+        self.close_page(job);
+    }
+
+    /// What all of them count against their limit.
+    pub fn disk_bytes(&self) -> usize {
+        self.disk_bytes
     }
 
     /// Gives the shares of the job's lemmas.

@@ -88,6 +88,16 @@ impl Offers {
         self.0.values_mut().flat_map(|offer| &mut offer.tables).find(|it| it.account() == table)
     }
 
+    /// Takes out any one of them.
+    pub(super) fn pop(&mut self) -> Option<Offers> {
+        self.0.pop_first().map(|offer| Offers([offer].into()))
+    }
+
+    /// Adds offers to other bounds.
+    pub(super) fn append(&mut self, mut others: Offers) {
+        self.0.append(&mut others.0);
+    }
+
     pub(super) fn into_shares(self) -> impl Iterator<Item = Share> {
         self.0.into_values().flat_map(|offer| offer.tables)
     }

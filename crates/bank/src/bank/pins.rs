@@ -1,4 +1,4 @@
-//! Tables that are kept under a name. Only the first bank has any. Each name holds one share.
+//! Tables that are kept under a name. Each name holds one share.
 
 use std::collections::BTreeMap;
 
@@ -33,15 +33,24 @@ impl Pins {
         has_room.then_some(()).ok_or(Refusal::OverLimit(Limit::Pins))
     }
 
-    pub(super) fn pin(&mut self, name: String, pin: Pin, ledger: &mut Ledger) {
-        self.0.insert(name, pin).into_iter().for_each(|old| ledger.give_back(old.share));
+    pub(super) fn is_made_after(&self, name: &str, position: u64) -> bool {
+        self.0.get(name).is_some_and(|pin| pin.position > position)
     }
 
-    /// Forgets a pin, unless it was made after position `made_by`.
-    pub(super) fn unpin(&mut self, name: &str, made_by: u64, ledger: &mut Ledger) {
-        if self.0.get(name).is_some_and(|pin| pin.position <= made_by) {
-            self.0.remove(name).into_iter().for_each(|pin| ledger.give_back(pin.share));
-        }
+    /// Says whether the name is new.
+    pub(super) fn pin(&mut self, name: String, pin: Pin, ledger: &mut Ledger) -> bool {
+        self.0.insert(name, pin).map(|old| ledger.give_back(old.share)).is_none()
+    }
+
+    /// Forgets a pin, unless it was made after position `made_by`. Says whether one has gone.
+    pub(super) fn unpin(&mut self, name: &str, made_by: u64, ledger: &mut Ledger) -> bool {
+        !self.is_made_after(name, made_by)
+            && self.0.remove(name).map(|pin| ledger.give_back(pin.share)).is_some()
+    }
+
+    /// Takes out any pin, for the successor of a bank that retires.
+    pub(super) fn pop(&mut self) -> Option<(String, Pin)> {
+        self.0.pop_first()
     }
 
     /// Another share of the table that has this name.

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
+use allback_protocol::commit::Reply;
 use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{Contents, References};
+use super::homes::forwarding::Forwarded;
 
 /// Tells a worker's remote calls apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub(crate) enum Purpose {
     Fill(TableId),
     /// A share of a table that the worker has borrowed.
     Borrowed(TableId),
+    /// A [forwarded](super::homes::forwarding) request, by its home and its call.
+    Request(BankId, u64),
 }
 
 /// Work at a table's home for a worker of another bank, and the answer with the shares that it gave.
@@ -23,6 +27,8 @@ pub(crate) enum Purpose {
 pub(super) enum RemoteCall {
     Out(WorkerId, TableWork),
     Back(WorkerId, Purpose, References),
+    Request(Box<Forwarded>),
+    Reply(WorkerId, Purpose, Reply, Vec<Share>),
 }
 
 /// What only a table's home can do.
@@ -43,7 +49,7 @@ impl Purpose {
             Purpose::References(table) | Purpose::Fill(table) | Purpose::Borrowed(table) => {
                 table.home()
             }
-            Purpose::ReservedIds(home) => home,
+            Purpose::ReservedIds(home) | Purpose::Request(home, _) => home,
         }
     }
 }
@@ -55,7 +61,10 @@ impl Purpose {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RemoteCalls {
     answers: BTreeMap<Purpose, Option<References>>,
-    /// How many shares are in those.
+    /// The replies that came with those that answer requests.
+    #[serde(default)]
+    replies: BTreeMap<Purpose, Reply>,
+    /// How many shares are in the answers.
     fetched: usize,
     prompts: u64,
 }
@@ -104,6 +113,24 @@ impl RemoteCalls {
         Some(shares)
     }
 
+    /// Like [`RemoteCalls::handle_answer`], for a forwarded request.
+    pub(super) fn handle_reply(
+        &mut self,
+        purpose: Purpose,
+        reply: Reply,
+        shares: References,
+    ) -> References {
+        if let Some(None) = self.answers.get(&purpose) {
+            self.replies.insert(purpose, reply);
+        }
+        self.handle_answer(purpose, shares)
+    }
+
+    pub(super) fn collect_reply(&mut self, purpose: Purpose) -> Option<(Reply, Vec<Share>)> {
+        let reply = self.replies.remove(&purpose)?;
+        Some((reply, self.collect(purpose)?.into_iter().map(|(share, _)| share).collect()))
+    }
+
     /// Forgets the calls that have no answer yet, and has the worker make them again.
     pub(super) fn abandon(&mut self) {
         self.answers.retain(|_, shares| shares.is_some());
@@ -125,6 +152,8 @@ impl RemoteCall {
             RemoteCall::Out(_, TableWork::Split(share)) => vec![share],
             RemoteCall::Out(_, TableWork::Fill(_, contents)) => contents.shares().collect(),
             RemoteCall::Out(_, TableWork::Issue(_) | TableWork::ReserveIds(..)) => Vec::new(),
+            RemoteCall::Request(forwarded) => forwarded.tables.iter().collect(),
+            RemoteCall::Reply(.., tables) => tables.iter().collect(),
             RemoteCall::Back(.., references) => references.iter().map(|(share, _)| share).collect(),
         }
     }

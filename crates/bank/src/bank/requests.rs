@@ -4,17 +4,19 @@ use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
+use allback_protocol::names::{Matter, Name};
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, JobId, TableId, WorkerId};
+use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
 
+use super::homes::forwarding::{self, Envelope};
 use super::identities::Identity;
 use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect};
+use super::{Bank, Effect, homes};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -24,7 +26,10 @@ impl Bank {
         let clients_are_full = is_client && !requests.is_empty() && self.clients_are_full();
         for request in requests {
             let identity = self.identities.committing(worker);
-            let is_for_more = is_for_more(identity, &request);
+            let here = Envelope { home: self.id, made_by: u64::MAX, call: 0 };
+            let (envelope, request) = unwrap(&request).unwrap_or((here, request));
+            let is_for_more = is_for_more(identity, &request)
+                && !identity.remote_calls.has_begun(envelope.purpose());
             let reply = if room == 0 {
                 // Each reply can list 100,000 tables. The server has the worker ask again at once.
                 identity.remote_calls.prompt();
@@ -36,7 +41,7 @@ impl Bank {
             } else if is_for_more && clients_are_full {
                 Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences))
             } else {
-                self.reply(worker, request).unwrap_or_else(Reply::Refused)
+                self.reply(worker, envelope, request).unwrap_or_else(Reply::Refused)
             };
             if let Reply::Tables(tables) = &reply {
                 room = room.saturating_sub(20 * tables.len());
@@ -48,7 +53,8 @@ impl Bank {
 
     pub(super) fn serve_reader(&mut self, request: Request) -> Effect {
         let nobody = WorkerId::reader(self.id);
-        Effect::Replied(self.reply(nobody, request).unwrap_or_else(Reply::Refused))
+        let served = self.serve_at_home(nobody, request, u64::MAX, &mut Vec::new());
+        Effect::Replied(served.map_or_else(Reply::Refused, |(reply, _)| reply))
     }
 
     /// Each client has a limit, but it could join many times, or hide its references inside tables.
@@ -58,7 +64,12 @@ impl Bank {
         kept + self.contents.of_clients() >= self.rules.clients_references
     }
 
-    fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
+    fn reply(
+        &mut self,
+        worker: WorkerId,
+        envelope: Envelope,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
         match request {
             Request::OpenTable => {
                 let share = self.open_table(None);
@@ -81,7 +92,22 @@ impl Bank {
                 self.identities.committing(worker).name_type(kind, &name);
                 Ok(Reply::Ok)
             }
-            _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
+            request => forwarding::ask_home(self, worker, envelope, request),
+        }
+    }
+
+    /// Serves a request about a job, a pin or a removal. It takes the `shares` of its tables unless it is
+    /// refused or a repeat, and gives the share that was asked for.
+    pub(super) fn serve_at_home(
+        &mut self,
+        client: WorkerId,
+        request: Request,
+        made_by: u64,
+        shares: &mut Vec<Share>,
+    ) -> Result<(Reply, Option<Share>), Refusal> {
+        homes::check(self, request.matter().unwrap_or(Matter::Jobs(BankId::FIRST)))?;
+        let with = |share: Share, extent| (Reply::Table(share.account(), extent), Some(share));
+        let reply = match request {
             Request::Submit {
                 name,
                 type_name,
@@ -105,39 +131,51 @@ impl Bank {
                     parks,
                     call,
                 };
-                self.submit(worker, name, task, extra_slots)
+                self.submit(client, name, task, extra_slots, shares)?
+            }
+            Request::Cancel(job) | Request::Retry(job) | Request::KeepOutput { job, .. }
+                if !self.jobs.contains(job) =>
+            {
+                return Err(homes::why_missing(self, job));
             }
             Request::Cancel(job) => {
-                self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
                 self.end_early(job, Verdict::Cancelled);
-                Ok(Reply::Ok)
+                Reply::Ok
             }
-            Request::Retry(job) => self.retry_parked(job),
-            Request::Delete(job) => self.delete(job),
-            Request::Remove(order) => self.take_order(order),
-            Request::Pin { name, table, extent } => {
+            Request::Retry(job) => self.retry_parked(job)?,
+            Request::Delete(job) => self.delete(job)?,
+            Request::Remove(order) => self.take_order(order)?,
+            Request::Pin { name, .. } if self.pins.is_made_after(&name, made_by) => Reply::Ok,
+            Request::Pin { name, extent, .. } => {
                 self.pins.admit(&name)?;
-                let share = self.split_handle(worker, table)?;
+                let share = shares.pop().ok_or(Refusal::NoSuchTable)?;
                 let pin = Pin { share, extent, since: self.events.now(), position: self.position };
-                self.pins.pin(name, pin, &mut self.ledger);
-                Ok(Reply::Ok)
+                if self.pins.pin(name.clone(), pin, &mut self.ledger) {
+                    self.names.add(self.id, Name::Pin(name));
+                }
+                Reply::Ok
             }
             Request::Unpin { name, made_by } => {
-                self.pins.unpin(&name, made_by, &mut self.ledger);
-                Ok(Reply::Ok)
+                match self.pins.unpin(&name, made_by, &mut self.ledger) {
+                    true => self.names.remove(self.id, Name::Pin(name)),
+                    false => self.names.forget_loss(&Name::Pin(name)),
+                }
+                Reply::Ok
             }
             Request::KeepPinned { name } => {
-                let (share, extent) =
-                    self.pins.split(&name, &mut self.ledger).ok_or(Refusal::NoSuchTable)?;
-                Ok(Reply::Table(self.hand_out(worker, share), extent))
+                let found = self.pins.split(&name, &mut self.ledger);
+                let why = || self.names.loss_of(&Name::Pin(name)).unwrap_or(Refusal::NoSuchTable);
+                return found.map(|(share, extent)| with(share, extent)).ok_or_else(why);
             }
             Request::KeepOutput { job, table } => {
                 let of_lemma = self.lemmas.share_of(job, table);
                 let share =
                     self.ledger.split(of_lemma.map_or_else(|| self.jobs.share_of(job, table), Ok)?);
-                Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
+                return Ok(with(share, Extent::default()));
             }
-        }
+            _ => return Err(Refusal::NoSuchTable),
+        };
+        Ok((reply, None))
     }
 
     /// Opens a job's account, and gives all its credit to the first task.
@@ -147,8 +185,8 @@ impl Bank {
         name: String,
         first_task: FirstTask,
         extra_slots: u16,
+        shares: &mut Vec<Share>,
     ) -> Result<Reply, Refusal> {
-        let tables = &first_task.tables;
         if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
             return Ok(Reply::Job(id));
         }
@@ -156,19 +194,13 @@ impl Bank {
         if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
             return Err(Refusal::OverLimit(Limit::Lemmas));
         }
-        let is_held = |table| {
-            let Identity { handles, unfilled, .. } = self.identities.committing(client);
-            handles.contains_key(table) && !unfilled.contains(table)
-        };
-        if !tables.iter().all(is_held) {
-            return Err(Refusal::NoSuchTable);
-        }
-        let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
+        let tables = std::mem::take(shares);
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
                 .with_extra_slots(extra_slots);
         let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
+        self.names.add(self.id, Name::Job(name.clone()));
         self.jobs.open(id, name, first_task, self.events.unix_ms);
         self.jobs.start_clock(id, self.clock.now_ms());
         self.totals.tasks_logged += 1;
@@ -177,7 +209,9 @@ impl Bank {
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
+        let name = self.jobs.get(job).map(|it| Name::Job(it.name().into()));
         self.deferred.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
+        name.into_iter().for_each(|name| self.names.remove(self.id, name));
         Ok(Reply::Ok)
     }
 
@@ -199,6 +233,13 @@ impl Bank {
         identity.keep(share, self.events.now(), &mut self.ledger);
         table
     }
+}
+
+/// The request in a [`Request::Forward`], if that has one for the home of a job or pin.
+fn unwrap(request: &Request) -> Option<(Envelope, Request)> {
+    let &Request::Forward { home, made_by, call, ref request } = request else { return None };
+    let request = codec::decode(request).ok().filter(|it: &Request| it.matter().is_some())?;
+    Some((Envelope { home, made_by, call }, request))
 }
 
 /// Whether the request is for more handles.

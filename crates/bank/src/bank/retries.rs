@@ -132,8 +132,8 @@ impl Bank {
                 history.tries.forgive();
                 self.aim(task, true);
             }
-            _ if job.home() == BankId::FIRST && self.id != BankId::FIRST => {
-                self.send_for(next, BankId::FIRST, task)
+            _ if !history.is_cleanup && self.directory.successor(job.home()) != self.id => {
+                self.send_for(next, job.home(), task)
             }
             Next::Judgement => {
                 history.tries.note_time(self.id, self.clock.now_ms());

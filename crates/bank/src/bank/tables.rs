@@ -178,6 +178,14 @@ impl Bank {
                 let answer = RemoteCall::Back(worker, purpose, references);
                 self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
+            RemoteCall::Request(forwarded) => super::homes::forwarding::answer(self, *forwarded),
+            RemoteCall::Reply(client, purpose, reply, tables) => {
+                let mut tables = tables.into_iter().map(|it| (it, Extent::default())).collect();
+                if let Some(identity) = self.identities.live.get_mut(&client) {
+                    tables = identity.remote_calls.handle_reply(purpose, reply, tables);
+                }
+                tables.into_iter().for_each(|(unwanted, _)| self.ledger.give_back(unwanted));
+            }
             RemoteCall::Back(worker, purpose, references) => {
                 let unwanted = match self.identities.live.get_mut(&worker) {
                     Some(identity) => identity.remote_calls.handle_answer(purpose, references),
@@ -216,7 +224,9 @@ impl Bank {
         if report.ending.is_some() {
             self.cancel_job(report.share.account());
         }
-        if let Some(failure) = report.failure.take() {
+        // What is left of a user's job ends here too, if its home was written off.
+        let is_lost = self.directory.is_lost(report.share.account().home());
+        if let Some(failure) = report.failure.take().filter(|_| !is_lost) {
             self.events.push(EventKind::CleanupFailed { error: failure.error });
         }
         report.discard(&mut self.ledger);

@@ -46,6 +46,7 @@ pub(super) struct Leader {
     /// While the banks have uneven numbers of workers: when to ask some to move.
     pub relocate_at: Option<Time>,
     pub frontier: FrontierWatch,
+    pub homes: super::homes::HomesWatch,
     pub outgrown: Outgrown,
     pub stalls: Stalls,
     pub hand_over: HandOverWatch,

@@ -17,6 +17,7 @@ mod duplicate_banks;
 mod duplicate_disks;
 mod feed;
 mod frontier;
+mod homes;
 mod leader;
 mod links;
 mod lookups;
@@ -110,6 +111,8 @@ pub struct Settings {
     pub frontier_disk_mb: u32,
     /// Once the tasks that wait here count for this many bytes, the worst go to disk.
     pub spill_above: Option<usize>,
+    /// Whether the first bank lends shelves of names to the others. If not, it is home to every job and pin.
+    pub spreads_names: bool,
     /// The wall clock at `Time::ZERO`, for the time stamps of events.
     pub unix_time_at_start: Duration,
     /// Used if this replica is the one that founds the bank.
@@ -125,6 +128,7 @@ impl Default for Settings {
             frontier_mb: DEFAULT_FRONTIER_MB,
             frontier_disk_mb: DEFAULT_FRONTIER_DISK_MB,
             spill_above: None,
+            spreads_names: true,
             unix_time_at_start: Duration::ZERO,
             rules: Rules::default(),
         }

@@ -46,6 +46,8 @@ pub(super) struct Follower {
     epoch: Option<Epoch>,
     domains_per_worker: Option<f32>,
     due_at: Time,
+    /// The last round with new bounds of which it has had them all.
+    bounds_at: Time,
 }
 
 impl Feeds {
@@ -193,11 +195,14 @@ impl Feeds {
         trades: bool,
         now: Time,
     ) -> Option<News> {
-        // Bounds, which are in the first bank's feed, are not held back.
-        let first = self.by_bank.get(&BankId::FIRST).zip(follower.cursors.get(&BankId::FIRST));
-        if now < follower.due_at && first.is_some_and(|(feed, cursor)| !feed.has_bounds_for(cursor))
-        {
-            return None;
+        // Bounds are not held back.
+        let is_behind =
+            |(id, cursor)| self.by_bank.get(id).is_some_and(|it| it.has_bounds_for(cursor));
+        if follower.bounds_at == self.told_bounds_at || !follower.cursors.iter().any(is_behind) {
+            follower.bounds_at = self.told_bounds_at;
+            if now < follower.due_at {
+                return None;
+            }
         }
         let wants = |of, subject| match subject {
             Subject::Bucket(_) => of == self.own && profile.inbox.is_some(),

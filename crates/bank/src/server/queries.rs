@@ -3,21 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::commit::Refusal;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
+use allback_protocol::names::{Matter, Name};
 use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 use allback_protocol::{BankId, codec};
 
 use super::leader::Leader;
-use super::links::Links;
 use super::proposals::Waiter;
 use super::readers::Inquiry;
 use super::{ServerState, waits};
 use crate::bank::explain::QUICK_ITEMS;
+use crate::bank::homes;
 
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
@@ -32,13 +33,25 @@ const MAX_WAITING: usize = 100_000;
 const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 
 /// Takes a query that has just arrived.
-pub(super) fn take(leader: &mut Leader, links: &mut Links, link: LinkId, id: u64, query: Query) {
+pub(super) fn take(
+    leader: &mut Leader,
+    state: &mut ServerState,
+    link: LinkId,
+    id: u64,
+    query: Query,
+) {
+    let ServerState { bank, links, .. } = state;
     let role = links.role(link);
+    let refusal = match &query {
+        Query::Request(request) if !role.may_request(request) => Some(Refusal::NotAllowed(role)),
+        // That only shows the way, so it does no harm if the state is old.
+        _ => query.matter().and_then(|matter| homes::check(bank, matter).err()),
+    };
+    if let Some(refusal) = refusal {
+        links.send(link, &FromBank::Answer { id, answer: Answer::Refused(refusal) });
+        return;
+    }
     match query {
-        Query::Request(request) if !role.may_request(&request) => {
-            let answer = Answer::Reply(Reply::Refused(Refusal::NotAllowed(role)));
-            links.send(link, &FromBank::Answer { id, answer });
-        }
         Query::Request(request) if request.needs_identity() => {
             links.refuse(link, "a reader's request that names tables")
         }
@@ -145,6 +158,9 @@ impl Leader {
 
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
+        if let Err(refusal) = admit(bank, query) {
+            return Some(Answer::Refused(refusal));
+        }
         let jobs = &bank.jobs;
         // The bank's own clock stands still while nothing is logged.
         let aged = |mut job: JobStatus| {
@@ -187,7 +203,10 @@ impl Leader {
                 Answer::Reliance(reliance)
             }
             Query::Request(_) => return None,
-            Query::Position => Answer::Position(bank.position),
+            Query::NamesAt { bank: at, after } => Answer::Names(
+                bank.names.at(*at, after.as_ref()).take(PAGE_ITEMS).cloned().collect(),
+            ),
+            Query::Position | Query::Home(_) => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
                 let trades =
@@ -325,6 +344,26 @@ impl Leader {
             longest_stall: self.stalls.longest(),
             fences: bank.events.fences.clone().into(),
         }
+    }
+}
+
+/// Refuses a query about jobs that are at another bank, or were lost with one.
+fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
+    use Query::{Best, Job, JobNamed, Jobs, Lemma, Lemmas, Outputs};
+    query.matter().map_or(Ok(()), |matter| homes::check(bank, matter))?;
+    match query {
+        Jobs { .. } => homes::check(bank, Matter::Jobs(bank.id)),
+        JobNamed(name) => bank.names.loss_of(&Name::Job(name.clone())).map_or(Ok(()), Err),
+        Job { job, .. }
+        | Outputs { job, .. }
+        | Best { job, .. }
+        | Lemmas { job, .. }
+        | Lemma(job, _)
+            if !bank.jobs.contains(*job) && bank.directory.is_lost(job.home()) =>
+        {
+            Err(Refusal::Lost(job.home()))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -10,6 +10,7 @@ use allback_protocol::message::{Estate, FromBank, ToBank};
 use super::leader::Leader;
 use super::peer::UNREACHABLE;
 use super::{ServerState, Settings};
+use crate::Rules;
 use crate::command::Command;
 
 /// For how long this bank's hand-over may hold up its accounts while it waits for a third bank.
@@ -68,7 +69,8 @@ impl Leader {
         let is_cut_off = !bank.directory.away.is_empty()
             || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
         let is_late = self.hand_over.gives_up(bank.may_call_off() && bank.awaits_third_bank(), now);
-        if (is_cut_off || is_late) && bank.may_call_off() {
+        let is_held = bank.removal(bank.id).is_some() && bank.job_that_cannot_move().is_some();
+        if (is_cut_off || is_late || is_held) && bank.may_call_off() {
             self.proposals.push(&Command::CallOff);
         }
         if bank.directory.membership().at(Removal::Draining).next().is_none() {
@@ -77,6 +79,7 @@ impl Leader {
         let own = Estate {
             reaches_all: !self.doubts()
                 && !is_cut_off
+                && !is_held
                 && now >= self.hand_over.rests_until
                 && self.peers.values().all(|peer| peer.trades(now)),
             ..holdings(state)
@@ -120,6 +123,8 @@ fn holdings(ServerState { bank, .. }: &ServerState) -> Estate {
     Estate {
         memory_bytes: bank.frontier().bytes() as u64,
         disk_bytes: bank.frontier().disk_sizes().map(|(_, bytes)| bytes as u64).sum(),
+        jobs_bytes: bank.jobs.counted_bytes() as u64,
+        lemma_bytes: bank.lemmas.disk_bytes() as u64,
         reaches_all: false,
     }
 }
@@ -128,6 +133,13 @@ fn holdings(ServerState { bank, .. }: &ServerState) -> Estate {
 fn has_room_for(estate: Estate, state: &ServerState) -> bool {
     let Settings { frontier_mb, frontier_disk_mb, spill_above, .. } = state.config.settings;
     let own = holdings(state);
+    let fits = |more, used, limit: usize| more <= (limit as u64).saturating_sub(used) / 2;
+    let Rules { jobs_bytes, lemma_bytes, .. } = state.bank.rules;
+    if !fits(estate.jobs_bytes, own.jobs_bytes, jobs_bytes)
+        || !fits(estate.lemma_bytes, own.lemma_bytes, lemma_bytes)
+    {
+        return false;
+    }
     let spare = |limit_mb: u32, used| (u64::from(limit_mb) << 20).saturating_sub(used) / 2;
     let in_memory = spare(frontier_mb, own.memory_bytes);
     let is_full = state.replicas.iter().any(|it| it.voter && it.is_short_of_room);

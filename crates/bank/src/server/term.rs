@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Placer;
+use allback_protocol::commit::Reply;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query, ToBank};
 
@@ -38,6 +39,7 @@ impl Leader {
             planner: Planner::default(),
             relocate_at: None,
             frontier: Default::default(),
+            homes: Default::default(),
             outgrown: Default::default(),
             stalls: Default::default(),
             hand_over: Default::default(),
@@ -80,7 +82,7 @@ impl Leader {
             }
             (Standing::Bank(bank), message) => self.handle_peer(state, bank, link, message, now),
             (Standing::Reader, ToBank::Query { id, query }) => {
-                queries::take(self, &mut state.links, link, id, query)
+                queries::take(self, state, link, id, query)
             }
             (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
             (Standing::Considered, ToBank::Ping) => self.hear_returning(state, link),
@@ -101,7 +103,10 @@ impl Leader {
                 Waiter::Hello(link) => self.admit(state, link, now),
                 Waiter::Explain(link, id, it) => self.readers.push(link, id, Query::Explain(it)),
                 Waiter::Request(link, id) => {
-                    let answer = Answer::Reply(replies.next().expect("each request has a reply"));
+                    let answer = match replies.next().expect("each request has a reply") {
+                        Reply::Refused(refusal) => Answer::Refused(refusal),
+                        reply => Answer::Reply(reply),
+                    };
                     state.links.send(link, &FromBank::Answer { id, answer });
                 }
             }
@@ -138,6 +143,7 @@ impl Leader {
             self.count_leases(state, listened);
             self.move_workers(state);
             self.frontier.tend(state, &mut self.proposals);
+            self.homes.tend(state, &mut self.proposals, now);
             self.feeds.publish(&state.bank, now);
             self.update_disk_lists(&state.bank, now);
             let (disks, known, proposals) = self.duplicate_disks(state);

@@ -46,9 +46,10 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
         out.print(json, parts.collect::<Vec<_>>().join("\n\n"))?;
         return Ok(Exit::Success);
     }
-    let (cluster, jobs) = (client.status()?, client.jobs()?);
+    let (cluster, jobs, missing) = client.status_and_jobs()?;
     let mut json = json!(cluster);
     json["jobs"] = jobs.iter().map(job::to_json).collect();
+    json["jobs_missing"] = json!(missing);
     let removals = client.membership()?.removals;
     json["removals"] = json!(removals);
     json["waits"] = waits_json(&cluster.waits);
@@ -67,7 +68,11 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let mut tables = vec![banks_table(&cluster)];
     tables[0].extend(removals.iter().map(|(bank, stage)| format!("\nBank {bank} {stage}.")));
     tables.extend(args.workers.then(|| workers_table(&cluster)));
-    tables.push(if jobs.is_empty() { "No jobs.".into() } else { jobs_table(&jobs) });
+    tables.extend((jobs.is_empty() && missing.is_empty()).then(|| "No jobs.".into()));
+    tables.extend((!jobs.is_empty()).then(|| jobs_table(&jobs)));
+    tables.extend(
+        missing.iter().map(|it| format!("The jobs of bank {it} cannot be listed just now.")),
+    );
     tables.extend(cluster.waits.iter().map(wait_text));
     out.print(json, tables.join("\n\n"))?;
     Ok(Exit::Success)

@@ -2,7 +2,7 @@
 
 use allback::status::Suspect;
 use allback::{AccountId, Client, ClientOptions, Error, Refusal};
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
@@ -19,10 +19,18 @@ pub struct Args {
 
 pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     let client = Client::connect(client)?;
-    let account = match client.job(&subject) {
-        Err(Error::Refused(Refusal::NoSuchJob)) => AccountId::parse(&subject)
-            .with_context(|| format!("`{subject}` is neither a job's name nor an id like 1.42"))?,
-        job => job?.id(),
+    // An id is not looked up as a name, or `explain` could wait for the very bank that it is to ask about.
+    let account = match AccountId::parse(&subject) {
+        Some(id) => {
+            let mut jobs = client.jobs_in_reach()?.0.into_iter();
+            jobs.find(|job| job.name == subject).map_or(id, |job| job.id)
+        }
+        None => match client.home_of(&subject).and_then(|_| client.job(&subject)) {
+            Err(Error::Refused(Refusal::NoSuchJob)) => {
+                bail!("`{subject}` is neither a job's name nor an id like 1.42")
+            }
+            job => job?.id(),
+        },
     };
     let explanation = client.explain(account)?;
     let mut json = json!(explanation);

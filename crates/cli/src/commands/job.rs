@@ -86,6 +86,8 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         program = program.map(|program| program.started_by(Start::Command(args.command)));
     }
     with_client(args.job.client, move |client| {
+        // Once the job is on its way, giving up could not tell whether it has started.
+        client.home_of(&args.job.name)?;
         let client = &match args.on_failure {
             OnFailure::Fail => client.clone(),
             OnFailure::Park => client.parking_failures(),
@@ -200,7 +202,10 @@ pub fn delete(Name { name, client }: Name, out: Output) -> Result<Exit> {
 }
 
 pub fn find(client: &Client, name: &str) -> Result<Job> {
-    client.job(name).with_context(|| format!("cannot find job {name}"))
+    client
+        .home_of(name)
+        .and_then(|_| client.job(name))
+        .with_context(|| format!("cannot find job {name}"))
 }
 
 /// Prints a job's status.

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use allback::membership::{Removal, WrittenOff};
-use allback::{BankId, Client, ClientOptions, DiskId, TableId};
+use allback::{BankId, Client, ClientOptions, DiskId, Name, TableId};
+use allback_protocol::text::one_line;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
@@ -24,7 +25,7 @@ pub struct RetireArgs {
 
 #[derive(clap::Subcommand)]
 pub enum WriteOff {
-    /// Go on without a bank that is lost. Jobs that had work there fail
+    /// Go on without a bank that is lost. Its own jobs and pins are lost, and other jobs that had work there fail
     Bank {
         /// The bank's number
         bank: u16,
@@ -55,7 +56,7 @@ pub fn retire(RetireArgs { bank, client }: RetireArgs, out: Output) -> Result<Ex
         client.retire_bank(bank)?;
         let stage = follow(client, bank)?;
         ensure!(stage == Removal::Retired, "bank {bank} {stage}, so it cannot be retired");
-        report(bank, stage, out)
+        report(bank, stage, &[], out)
     })
 }
 
@@ -93,7 +94,7 @@ fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
         "bank {bank} answers, so it is not lost: run `allback retire {bank}`, or stop it first"
     );
     client.write_off_bank(bank)?;
-    report(bank, follow(client, bank)?, out)
+    report(bank, follow(client, bank)?, &client.lost_with(bank)?, out)
 }
 
 /// Waits until the removal is complete, and meanwhile says how far it is and what it may wait for.
@@ -113,9 +114,21 @@ fn follow(client: &Client, bank: BankId) -> Result<Removal> {
     last.context("the first bank has forgotten the order")
 }
 
-fn report(bank: BankId, stage: Removal, out: Output) -> Result<Exit> {
-    let text = format!("Bank {bank} {stage}. Its replicas and their folders are no longer needed.");
-    out.print(json!({ "bank": bank, "stage": stage }), text)?;
+fn report(bank: BankId, stage: Removal, lost: &[Name], out: Output) -> Result<Exit> {
+    let mut text =
+        format!("Bank {bank} {stage}. Its replicas and their folders are no longer needed.");
+    let (mut jobs, mut pins) = (Vec::new(), Vec::new());
+    for name in lost {
+        text += &format!("\nLost with it: {}", one_line(name));
+        match name {
+            Name::Job(name) => jobs.push(name),
+            Name::Pin(name) => pins.push(name),
+        }
+    }
+    if stage.is_loss() {
+        text += "\nAny job or pin that it took after it was last in touch with bank 0 is lost, and not listed.";
+    }
+    out.print(json!({ "bank": bank, "stage": stage, "lost_jobs": jobs, "lost_pins": pins }), text)?;
     Ok(Exit::Success)
 }
 

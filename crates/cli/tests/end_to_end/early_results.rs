@@ -155,7 +155,7 @@ fn emit(cx: &mut Context, mut numbers: Range<u32>) -> Result<(), Error> {
 #[test]
 fn results_that_went_ahead_count_once_and_in_order_or_not_at_all() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 2 {ONE_HOME}"));
     let client = up.client();
     for bank in 0..2 {
         let erring = Emitter::Erring(turn.path(&format!("erred-{bank}")));

@@ -18,6 +18,9 @@ use tempfile::TempDir;
 
 pub const ALLBACK: &str = env!("CARGO_BIN_EXE_allback");
 
+/// For tests that need every job and pin to be at the first bank, such as those that stop another.
+pub const ONE_HOME: &str = "ALLBACK_ONE_HOME=true";
+
 /// Whether this machine is large enough for the sizes that the README quotes.
 pub fn full_size() -> bool {
     cores() >= 16

@@ -1,9 +1,18 @@
 //! No bank is special: workers join, and clients go on, while any one is down.
 
-use allback::BankId;
+use std::time::Duration;
 
+use allback::status::Verdict;
+use allback::{BankId, Client, Error, Job, Refusal, TableRef};
+use allback_protocol::names::Shelf;
+use serde_json::json;
+
+use crate::api::expect_tree;
+use crate::bounds::Bid;
 use crate::harness::*;
 use crate::replicas::Site;
+use crate::shared::Share;
+use crate::tasks::{Do, Gate, pattern};
 
 #[test]
 fn workers_join_and_clients_connect_while_the_first_bank_is_down() {
@@ -45,4 +54,167 @@ fn reads_are_not_logged() {
     eventually("the job ages all the same", || job.status().unwrap().elapsed_ms > 1500);
     // An election, or the bank's own upkeep, may take a few.
     assert!(total(&client, |bank| bank.position) < before + 100);
+}
+
+const THREE_BANKS: &str = "--banks 3 --replicas 1 --workers 6 --slots 4";
+
+#[test]
+fn a_job_of_a_fresh_name_runs_whichever_bank_is_down_and_a_name_of_that_bank_waits() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, THREE_BANKS);
+    let all = up.processes().into_iter().filter(|it| it["role"] == "bank");
+    let join = Vec::from_iter(all.map(|it| it["address"].as_str().unwrap().to_owned())).join(",");
+    for (bank, pid) in (0..2).zip(up.pids("bank")) {
+        let name = name_at(&up.client(), bank, "kept");
+        let kept = done(&up.client().submit(&name, &Do::Count).unwrap()).id;
+        signal(pid, libc::SIGSTOP);
+
+        let status = run(&mut allback(&format!("status --json --join {join}"))).json();
+        assert_eq!(status["jobs_missing"], json!([bank]));
+        run(&mut allback(&format!("status {name} --connect-timeout 5s --join {join}")))
+            .assert_error("the bank that keeps that name has not answered");
+        let client = connect(&join);
+        let repeat = std::thread::spawn({
+            let client = client.clone();
+            move || client.submit(&name, &Do::Count).unwrap().id()
+        });
+        for _ in 0..6 {
+            let task = Do::Read(client.put(pattern(100)).unwrap());
+            let job = client.submit(&client.fresh_name("any").unwrap(), &task).unwrap();
+            assert_eq!(done(&job).counters["bytes"], 100);
+        }
+        assert!(!repeat.is_finished(), "only the bank that is down can know of that name");
+        signal(pid, libc::SIGCONT);
+        assert_eq!(repeat.join().unwrap(), kept);
+        assert_eq!(client.jobs().unwrap().len(), 7 * (usize::from(bank) + 1));
+        eventually("every worker is back", || total(&client, |it| it.workers.len() as u64) == 6);
+    }
+}
+
+#[test]
+fn a_name_means_the_same_job_after_banks_were_added() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 3");
+    let submit = |client: &Client| {
+        Vec::from_iter((0..30).map(|n| client.submit(&n.to_string(), &Do::Count).unwrap().id()))
+    };
+    let before = submit(&up.client());
+    signal(up.process.pid(), libc::SIGTERM);
+    up.process.finish();
+
+    let up = Up::with_test_tasks(&turn, THREE_BANKS);
+    let client = up.client();
+    (1..3).for_each(|bank| drop(name_at(&client, bank, "new")));
+    assert_eq!(submit(&client), before);
+}
+
+#[test]
+fn a_bank_that_retires_hands_over_its_jobs_and_pins() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, THREE_BANKS), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let name = |prefix| name_at(&client, 1, prefix);
+    let pin = name("pin");
+    client.pin(&pin, &client.put(pattern(10)).unwrap()).unwrap();
+    let results = client.submit(&name("results"), &Do::tree(13, 0)).unwrap();
+    let maker = client.submit(&name("maker"), &Do::Put { len: 20 }).unwrap();
+    let bound = client.submit(&name("bound"), &Bid::MinWithTable(7)).unwrap();
+    let goal = Share::Wait("goal".into(), Share::Do(Do::Put { len: 30 }).into());
+    let waits = Share::Scope(Share::Count("end".into()).into(), vec![goal]);
+    let lemmas = client.submit_keeping_lemmas(&name("lemmas"), &waits).unwrap();
+    let finished = [&results, &maker, &bound, &lemmas].map(done);
+    let parked = client.parking_failures().submit(&name("parked"), &Do::Fail).unwrap();
+    eventually("its task is parked", || parked.status().unwrap().parked.tasks == 1);
+    let steps = Do::All(vec![Do::tree(0, 0), Do::Flush(0), Do::Wait(gate.clone()), Do::tree(3, 0)]);
+    let task = At(2, 0, steps);
+    let running = client.submit(&name("running"), &task).unwrap();
+    gate.first_arrival();
+
+    assert_eq!(up.run("retire 1 --json").json()["stage"], "retired");
+    for before in finished {
+        let after = up.client().job(&before.name).unwrap().status().unwrap();
+        assert_eq!(json!(after), json!(before));
+    }
+    expect_tree(&results, 13);
+    let bytes = |table: &TableRef| client.map(table).unwrap().to_vec();
+    assert_eq!(bytes(&client.pinned(&pin).unwrap()), pattern(10));
+    assert_eq!(bytes(&maker.results().next().unwrap().unwrap()), pattern(20));
+    assert_eq!(bytes(&bound.best("best").unwrap().unwrap().result), b"7");
+    assert_eq!(bytes(&lemmas.lemma("goal").unwrap().unwrap().results[0]), pattern(30));
+    assert_eq!(parked.status().unwrap().parked.tasks, 1);
+    parked.cancel().unwrap();
+    assert_eq!(parked.wait().unwrap().verdict, Some(Verdict::Cancelled));
+    assert_eq!(client.submit(running.name(), &task).unwrap().id(), running.id());
+    gate.open();
+    assert_eq!(done(&running).results, 9);
+
+    let jobs = client.jobs().unwrap();
+    assert_eq!(jobs.len(), 6);
+    jobs.iter().for_each(|job| client.job_with_id(job.id).unwrap().delete().unwrap());
+    client.unpin(&pin).unwrap();
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, THREE_BANKS);
+    let client = up.client();
+    let (pin, table) = (name_at(&client, 1, "pin"), client.put(pattern(10)).unwrap());
+    client.pin(&pin, &table).unwrap();
+    let endless =
+        client.submit(&name_at(&client, 1, "job"), &At(2, 0, Do::Forever(table))).unwrap();
+    // The first bank has heard of both by the time that the job has run for a while.
+    eventually("it is under way", || endless.status().unwrap().tally.finished > 1000);
+    signal(up.pids("bank")[1], libc::SIGSTOP);
+
+    eventually("the bank is missed", || !client.bank_answers(BankId(1)).unwrap());
+    let report = up.run("write-off bank 1 --json").json();
+    assert_eq!(
+        [&report["lost_jobs"], &report["lost_pins"]],
+        [&json!([endless.name()]), &json!([pin])]
+    );
+    let is_lost = |error| matches!(error, Error::Refused(Refusal::Lost(BankId(1))));
+    assert!(endless.wait_timeout(Duration::from_secs(60)).is_err_and(is_lost));
+    assert!(client.job(endless.name()).is_err_and(is_lost));
+    assert!(client.pinned(&pin).is_err_and(is_lost));
+    // Its tasks at the other banks would hold the table for ever.
+    up.expect_no_tables(&client);
+
+    let again: Job = client.submit(endless.name(), &Do::Count).unwrap();
+    assert_eq!(client.job(endless.name()).unwrap().id(), done(&again).id);
+}
+
+/// Tries keys until it is at this bank, and does the rest there. An endless task stays there.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct At(u16, u64, Do);
+
+impl allback::Task for At {
+    const NAME: &'static str = "at";
+
+    fn run(self, cx: &mut allback::Context) -> Result<(), allback::TaskError> {
+        match self {
+            At(bank, key, rest) if cx.worker().bank.0 != bank => {
+                Ok(cx.spawn_at(allback::Place::Key(key), &At(bank, key + 1, rest))?)
+            }
+            At(_, _, Do::Forever(_)) => {
+                std::thread::sleep(Duration::from_millis(1));
+                Ok(cx.spawn(&self)?)
+            }
+            At(_, _, rest) => rest.run(cx),
+        }
+    }
+}
+
+/// A name whose home is `bank`, once that has any.
+pub fn name_at(client: &Client, bank: u16, prefix: &str) -> String {
+    let mut name = String::new();
+    eventually("the bank keeps names", || {
+        name = client.fresh_name(prefix).unwrap();
+        // In a cluster's first moments, the first bank also has the shelves that it is about to lend.
+        let banks = client.status().unwrap().banks.into_iter().map(|it| it.id);
+        Shelf::of(&name).best_of(banks) == Some(BankId(bank))
+            && client.home_of(&name).unwrap().0 == bank
+    });
+    name
 }

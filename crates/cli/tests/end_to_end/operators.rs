@@ -51,7 +51,9 @@ fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
 
     // Two of the first bank's three.
     up.pids("bank")[..2].iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
-    browser.expect("#health", "No news from the first bank");
+    browser.expect("#health", "No answer from bank 0, whose jobs are not shown");
+    up.pids("bank")[3..5].iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    browser.expect("#health", "No news from any bank");
     drop(up);
     browser.expect("#health", "The monitor does not answer");
 }

@@ -66,7 +66,7 @@ fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopp
     // A longer run is in `journal/circles.md`.
     let seconds = std::env::var("OUTAGE_SECONDS").map_or(10, |it| it.parse().unwrap());
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 3 --workers 6 --slots 8");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 8 {ONE_HOME}"));
     let client = up.client();
     // A bank that has just started trades with none until it has heard from all.
     eventually("the banks have all met", || {
@@ -165,7 +165,7 @@ fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_another_bank() {
 fn carry_on_without(bank: u16) {
     let periods = std::env::var("OUTAGE_SECONDS").map_or(20, |it| it.parse().unwrap()) / 10;
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 3 --workers 6 --slots 20");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 20 {ONE_HOME}"));
     let client = up.client();
     client.submit("chains", &Unattended::Spread(turn.path(""))).unwrap();
     // A task that has only been lent is still in the first bank's state, and so needs that bank.
@@ -303,7 +303,7 @@ fn replicas_of_second_bank(up: &Up) -> Vec<u32> {
 #[test]
 fn small_puts_whose_home_stops_while_their_copies_are_made_keep_no_slot() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 4 --slots 1 {ONE_HOME}"));
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
     client.submit("tower", &Tower::ForRoofers(0, gate.clone())).unwrap();
     eventually("every slot is taken", || gate.arrived().len() == 4);
@@ -340,7 +340,7 @@ fn more_puts_that_wait_for_a_stopped_bank_than_may_leave_their_slots_stop_no_oth
 
 fn wait_for_a_stopped_home(users: u32, opens: bool) {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 4 --slots 1 {ONE_HOME}"));
     let (client, before, cancelled) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     cancelled.open();
     let gates = [before.clone(), cancelled.clone()];
@@ -386,7 +386,7 @@ fn more_readers_of_a_table_that_is_away_than_may_leave_their_slots_stop_no_other
 #[test]
 fn events_says_which_bank_it_has_left_out() {
     let turn = Turn::take();
-    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 2");
+    let up = Up::new(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
     let last = up.processes().into_iter().find(|it| it["role"] == "bank" && it["bank"] == 1);
     signal(last.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGSTOP);
     let ran = up.run("events --json");
@@ -397,7 +397,7 @@ fn events_says_which_bank_it_has_left_out() {
 #[test]
 fn a_bank_that_is_stopped_does_not_delay_the_word_that_another_can_run_a_task() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 2");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
     let client = up.client();
     signal(up.pids("bank")[1], libc::SIGSTOP);
     // A silent bank is waited for for 2 s, so the best of several shows whether it was.

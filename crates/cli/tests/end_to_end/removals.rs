@@ -60,7 +60,7 @@ fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
 #[test]
 fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, ONE_WORKER_EACH);
+    let up = Up::with_test_tasks(&turn, &format!("{ONE_WORKER_EACH} {ONE_HOME}"));
     let client = up.client();
     let (maker, orphan) = put_at_another_bank(&client);
     let (bank, shared) = (orphan.id().home().0, client.put(pattern(2000)).unwrap());

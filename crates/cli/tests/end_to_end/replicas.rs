@@ -18,7 +18,8 @@ use crate::harness::*;
 #[test]
 fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
     let turn = Turn::take();
-    let mut site = Site::start(&turn, 2);
+    let addresses = (0..2).map(|_| (0..3).map(|_| free_address()).collect()).collect();
+    let mut site = Site::with_flags(&turn, addresses, ONE_HOME);
     let ((page, _monitor), client) = (site.monitor(), connect(&site.join()));
     let browser = Browser::open(&turn, &page);
     browser.expect("#health", "Every bank is healthy");

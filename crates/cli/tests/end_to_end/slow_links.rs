@@ -101,7 +101,7 @@ fn a_bank_that_only_the_operator_cannot_reach_is_not_written_off() {
         let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
         assert_eq!(run(create.arg(&dir)).code, Some(0));
         let args = format!(
-            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} {ONE_HOME} --dir"
         );
         Process::start(allback(&args).arg(&dir))
     });
@@ -222,7 +222,7 @@ fn a_bank_that_no_worker_can_reach_takes_none_away() {
         let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
         assert_eq!(run(create.arg(&dir)).code, Some(0));
         let args = format!(
-            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} {ONE_HOME} --dir"
         );
         Process::start(allback(&args).arg(&dir))
     };
@@ -262,7 +262,7 @@ fn a_worker_whose_own_bank_is_retired_is_not_lost_to_one_that_it_cannot_reach() 
         let mut create = allback(&format!("bank create --bank {bank} --peers {known} --dir"));
         assert_eq!(run(create.arg(&dir)).code, Some(0));
         let args = format!(
-            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} --dir"
+            "bank --bank {bank} --listen {listen} --advertise {known} --join {first} {ONE_HOME} --dir"
         );
         Process::start(allback(&args).arg(&dir))
     };

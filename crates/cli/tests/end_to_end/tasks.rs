@@ -35,6 +35,7 @@ fn worker_program() {
         Worker::new()
             .task::<Do>()
             .task::<crate::estate::Estate>()
+            .task::<crate::homes::At>()
             .task::<Goal>()
             .task::<Share>()
             .task::<Small>()

@@ -67,7 +67,7 @@ impl Task for Producer {
 #[test]
 fn a_run_that_keeps_offering_waits_while_its_home_is_stopped() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 2");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
     let (gate, folder) = (Gate::new(&turn, "gate"), turn.path("offers"));
     fs::create_dir(&folder).unwrap();
     let task = Producer::Abroad(0, Producer::Offering(gate.clone(), folder.clone()).into());
@@ -93,7 +93,7 @@ fn a_run_that_keeps_offering_waits_while_its_home_is_stopped() {
 #[test]
 fn goals_whose_payloads_went_ahead_run_once_and_whole() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 2");
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
     let job =
         up.client().submit("asking", &Producer::Abroad(0, Producer::Asking(3).into())).unwrap();
     let status = done(&job);

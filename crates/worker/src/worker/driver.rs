@@ -60,8 +60,7 @@ impl Worker {
                 }
             }
             Some(FromBank::News(news)) => {
-                let of_first_bank = news.changes.iter().filter(|(bank, _)| *bank == BankId::FIRST);
-                of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
+                self.bounds.handle_news(&news);
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.set_epoch(self.borrower.epoch().unwrap_or_default());
@@ -185,6 +184,11 @@ impl Worker {
     /// Whether the bank has been heard from lately.
     pub fn has_lease(&self, now: Time) -> bool {
         self.session.has_lease(now)
+    }
+
+    /// Whether a handle to any table is in use.
+    pub fn has_handles(&self) -> bool {
+        self.tasks.tables.are_in_use()
     }
 
     /// How much it keeps for tasks, tables and jobs. Once those are gone, this comes down to zero.

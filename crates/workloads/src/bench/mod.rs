@@ -172,7 +172,7 @@ impl<'a> Bench<'a> {
         patience: Duration,
         answer: impl Fn(&JobStatus) -> Answer,
     ) -> Result<Option<Job>, BenchError> {
-        let name = format!("{}-{:012x}", self.report.workload, fastrand::u64(..1 << 48));
+        let name = self.client.fresh_name(self.report.workload)?;
         self.observer.submitting(&name, expected.tasks);
         let began = Instant::now();
         let job = self.client.submit(&name, root)?;

@@ -13,6 +13,7 @@ mod waiting;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
 use allback_protocol::mark::Mark;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
@@ -35,9 +36,9 @@ impl Bank {
         self.route_goal(key, task);
     }
 
-    /// Only the first bank is ever sent a goal that it does not own.
+    /// Only its job's home is ever sent a goal that it does not own.
     pub(super) fn receive_goal(&mut self, key: GoalKey, task: Task) {
-        if self.id == BankId::FIRST {
+        if self.directory.successor(task.job().home()) == self.id {
             self.route_goal(key, task);
         } else {
             self.goals.push(key, task);
@@ -50,7 +51,7 @@ impl Bank {
         }
         match self.goal_owner(task.job(), key) {
             Some(owner) if owner == self.id => self.goals.push(key, task),
-            None if self.id == BankId::FIRST => {
+            None if self.directory.successor(task.job().home()) == self.id => {
                 let error = "a clean-up task spawned a goal, but is in no job".into();
                 let failure = Some(Failure { errors: 0, error });
                 let share = self.ledger.split(&mut task.job);
@@ -58,15 +59,15 @@ impl Bank {
                 self.drop_task(task);
             }
             owner => {
-                let to = owner.unwrap_or(BankId::FIRST);
+                let to = owner.unwrap_or(task.job().home());
                 let item = self.early_payloads.make_lean(to, Item::Goal(key, task));
                 self.channels.with(to).push(Lane::Work, &item);
             }
         }
     }
 
-    /// The bank that owns a key. Another bank than the first may not have heard yet, and must then go
-    /// through the first. The first knows it for every job but one of clean-up tasks.
+    /// The bank that owns a key. Another bank than the job's home may not have heard yet, and must then go
+    /// through that. The home knows it for every job but one of clean-up tasks.
     pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
         if !self.goals.owners().contains_key(&job) && self.jobs.contains(job) {
             // In a cluster's first moments no route is open yet, and this bank would get every key.
@@ -76,7 +77,9 @@ impl Bank {
                 bank != self.id && self.removal(bank).is_none() && !self.directory.is_away(bank)
             };
             let others = routes.map(|route| route.info.id).filter(is_fit);
-            let owners: Vec<_> = [self.id].into_iter().chain(others).collect();
+            let own = Some(self.id).filter(|&own| self.removal(own).is_none());
+            let mut owners: Vec<_> = own.into_iter().chain(others).collect();
+            owners.extend(owners.is_empty().then_some(BankId::FIRST));
             self.broadcast(&Item::Owners(job, owners.clone()));
             self.goals.learn_owners(job, owners);
         }
@@ -90,7 +93,9 @@ impl Bank {
         // The limit on lookups is for the whole entry.
         budget.spend(most, 0);
         for &job in &jobs {
-            if self.cancelled.contains(&job) {
+            if self.cancelled.contains(&job)
+                || self.removal(job.home()) == Some(Removal::WrittenOff)
+            {
                 self.goals
                     .take(job, most.div_ceil(jobs.len()))
                     .for_each(|task| self.drop_task(task));
@@ -124,21 +129,29 @@ impl Bank {
         self.place_here(Place::Anywhere, task);
     }
 
-    /// At the first bank: the job's account has closed.
+    /// At its home: the job's account has closed.
     pub(super) fn close_goals(&mut self, job: JobId) {
         if self.goals.forget(job) {
             self.broadcast(&Item::ForgetGoals(job));
         }
     }
 
-    /// At the first bank: fails the jobs that had seen keys at a lost bank. Their goals could count
-    /// twice.
-    pub(super) fn lose_seen_keys(&mut self, lost: BankId) {
-        let bereft = self.goals.owners().iter().filter(|(_, owners)| owners.contains(&lost));
-        for job in bereft.map(|(&job, _)| job).collect::<Vec<_>>() {
-            let reason =
-                format!("the keys of its goals were lost with bank {lost}, which was written off");
-            self.end_early(job, Verdict::Failed { reason });
+    /// Fails the jobs of this home that had seen keys at a lost bank, since their goals could count twice. Forgets
+    /// the keys of jobs whose home is lost, since nobody will say that those have ended.
+    pub(super) fn lose_seen_keys(&mut self) {
+        // Its jobs are on their way to the first bank, which does this once they have arrived.
+        if self.has_parted_with_tables() {
+            return;
+        }
+        for (job, owners) in self.goals.owners().clone() {
+            if self.removal(job.home()) == Some(Removal::WrittenOff) {
+                self.goals.forget(job);
+            } else if let Some(lost) = owners.iter().find(|&&it| self.directory.is_lost(it)) {
+                let reason = format!(
+                    "the keys of its goals were lost with bank {lost}, which was written off"
+                );
+                self.end_early(job, Verdict::Failed { reason });
+            }
         }
     }
 }

@@ -25,7 +25,7 @@ const SHARED_BLOB_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(in crate::bank) struct Goals {
-    /// The banks among which each job's keys are divided. The first bank decides, and tells the rest.
+    /// The banks among which each job's keys are divided. Its home decides, and tells the rest.
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     seen_keys: Index<()>,

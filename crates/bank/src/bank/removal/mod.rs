@@ -4,6 +4,7 @@
 //! and with all that is addressed to it. Every step follows from replicated state, so one that is
 //! interrupted goes on by itself. `journal/removing-banks.md` has the reasons.
 
+mod bequest;
 mod recounter;
 mod retirement;
 mod stages;
@@ -35,6 +36,8 @@ use super::{Bank, Halt};
 pub(super) struct Removals {
     departure: Departure,
     retirees: Retirees,
+    #[serde(default)]
+    bequests: bequest::Bequests,
     recount: Recounter,
     /// At the first bank: the accounts that stand for what was borrowed from lost banks.
     borrowed: BTreeMap<AccountId, BankId>,
@@ -57,6 +60,8 @@ pub(super) enum RemovalMessage {
     DisksBack(Vec<(DiskId, u64)>),
     /// The same for its tables.
     TablesBack(Vec<(TableId, u64)>),
+    /// From a retiring bank to the first, before its accounts: a pin, or some of a job.
+    Piece(Box<bequest::Piece>),
     /// From a retiring bank to the first: one of its accounts.
     TransferredAccount(Box<TransferredAccount>),
     /// From a retiring bank to the first: all that it ever sent has arrived.
@@ -82,6 +87,11 @@ impl Removals {
         self.recount.awaits(from, lane)
     }
 
+    /// Those of the results of jobs that are being handed over.
+    pub fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.bequests.shares()
+    }
+
     /// The losses that wait for their accounts' books.
     pub fn pending_losses(&self) -> impl Iterator<Item = &Loss> {
         self.pending.iter()
@@ -92,6 +102,7 @@ impl RemovalMessage {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
             RemovalMessage::TransferredAccount(transfer) => transfer.credit_held(),
+            RemovalMessage::Piece(piece) => piece.shares().into_iter().map(Share::credit).collect(),
             RemovalMessage::Loss(loss, _) => loss.credit_held().collect(),
             _ => Vec::new(),
         }
@@ -170,7 +181,6 @@ impl Bank {
                 self.decide(&[bank], Removal::Draining)
             }
             Order::WriteOffBank(bank) if !self.removal(bank).is_some_and(Removal::is_out) => {
-                self.lose_seen_keys(bank);
                 self.decide(&[bank], Removal::Recounting)
             }
             Order::WriteOffBytes(more) => {
@@ -258,15 +268,19 @@ impl Bank {
             self.channels.close(bank);
             self.early_payloads.part_from(bank);
             self.removals.retirees.remove(Stage::Vacated, bank);
+            self.lose_seen_keys();
             self.deferred.add(self.early_results.part_from(bank));
             self.windows.hear(bank, Default::default());
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
+            bequest::inherit(self, bank, stage);
             // Remote calls to that bank now end here, and so do the answers for workers of this one.
             self.channels.park(self.id);
             // The bank may have closed a cancelled scope, and not told everyone.
-            let is_over = |id: &AccountId| id.home() == bank && !self.scopes.contains(*id);
+            let is_over = |id: &AccountId| {
+                id.home() == bank && !self.scopes.contains(*id) && !self.jobs.is_open(*id)
+            };
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
             let scopes =
                 self.cancelled.accounts().iter().copied().filter(|id| id.home() == bank).collect();
@@ -334,6 +348,7 @@ impl Bank {
             RemovalMessage::DisksBack(disks) => self.accept_disks_back(disks),
             RemovalMessage::TablesBack(tables) => self.accept_tables_back(tables),
             RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
+            RemovalMessage::Piece(piece) => bequest::accept(self, *piece),
             RemovalMessage::Finished => self.removals.retirees.add(Stage::Finished, from),
             RemovalMessage::Counted(membership) => {
                 let number = membership.losses();

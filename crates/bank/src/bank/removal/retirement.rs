@@ -9,15 +9,16 @@
 
 use allback_catalog::{Change, Record};
 use allback_credit::{Books, Credit, Share};
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::tables::DiskId;
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, TableId};
+use allback_protocol::{BankId, JobId, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::RemovalMessage;
 use super::stages::Stage;
+use super::{RemovalMessage, bequest};
 use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::contents::Contents;
@@ -38,6 +39,8 @@ pub(in crate::bank) struct TransferredAccount {
     record: Option<Record>,
     contents: Option<Contents>,
     scope: Option<Scope>,
+    #[serde(default)]
+    job: Option<bequest::Record>,
 }
 
 impl TransferredAccount {
@@ -176,7 +179,17 @@ impl Bank {
             && !self.removals.recount.is_on()
             && self.channels.untaken_bytes(BankId::FIRST) <= MAX_UNTAKEN_BYTES
             && departure.may_transfer(self.directory.membership().hand_overs, self.incoming_lanes())
-            && (departure.is_transferring() || self.is_done_with_third_banks())
+            && (departure.is_transferring()
+                || self.is_done_with_third_banks() && self.job_that_cannot_move().is_none())
+    }
+
+    /// A running job that has its graph here, or seen keys. This bank stays until that has its verdict.
+    pub(crate) fn job_that_cannot_move(&self) -> Option<JobId> {
+        let graphs = self.parts.iter().filter(|(_, part)| part.graph.is_some());
+        let keys = self.goals.owners().iter().filter(|(_, owners)| owners.contains(&self.id));
+        let lemmas =
+            self.lemmas.disk_sizes().map(|(job, _)| job).filter(|&job| self.jobs.is_open(job));
+        graphs.map(|(job, _)| job).chain(lemmas).chain(keys.map(|(&job, _)| job)).next()
     }
 
     /// Once accounts leave, no credit moves, so those banks can miss nothing after this.
@@ -205,13 +218,18 @@ impl Bank {
             self.tell_first_bank(RemovalMessage::TablesBack(back));
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
+        if !bequest::send(self, &mut budget) {
+            return false;
+        }
         while !budget.is_spent() {
             let Some(books) = self.ledger.take_books() else { return true };
             let account = books.account();
             let record = self.removals.departure.take_record(account);
             let contents = self.contents.remove(account);
-            let transfer =
-                TransferredAccount { books, record, contents, scope: self.scopes.remove(account) };
+            let (scope, jobs_bytes) = (self.scopes.remove(account), self.jobs.counted_bytes());
+            let job = bequest::take_record(self, account);
+            budget.spend(0, (jobs_bytes - self.jobs.counted_bytes()).min(MAX_PAYLOAD_BYTES));
+            let transfer = TransferredAccount { books, record, contents, scope, job };
             let bytes = transfer.scope.as_ref().map_or(0, Scope::bytes)
                 + transfer.contents.as_ref().map_or(0, Contents::bytes);
             budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
@@ -224,7 +242,9 @@ impl Bank {
     fn send_tasks_away(&mut self, budget: &mut Budget) {
         let mut successor = self.channels.with(BankId::FIRST);
         while !budget.is_spent() {
-            if let Some(task) = self.queues.staying().find_map(|it| it.pop_next(&mut self.parts)) {
+            // Parked tasks stay with their job's record.
+            let mut queues = self.queues.in_place().chain(self.queues.set_aside.pausing());
+            if let Some(task) = queues.find_map(|it| it.pop_next(&mut self.parts)) {
                 budget.spend(1, task.memory_size().1);
                 successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
             } else {
@@ -255,7 +275,7 @@ impl Bank {
     /// The account cannot close here until the retirement is complete: its returns are parked.
     pub(super) fn accept_transfer(
         &mut self,
-        TransferredAccount { books, record, contents, scope }: TransferredAccount,
+        TransferredAccount { books, record, contents, scope, job }: TransferredAccount,
     ) {
         let account = books.account();
         self.ledger.adopt(books);
@@ -263,6 +283,7 @@ impl Bank {
             self.catalog.adopt(account, record);
         }
         contents.into_iter().for_each(|contents| self.contents.adopt(account, contents));
+        job.into_iter().for_each(|job| bequest::accept_record(self, account, job));
         if let Some(scope) = scope {
             self.keep_scope(account, scope);
         }

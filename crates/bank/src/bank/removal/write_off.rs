@@ -66,8 +66,9 @@ impl Bank {
             Err(surplus) => return self.halt_for(surplus),
         };
         for account in losses.iter().map(Loss::account).filter(|id| lost.contains(&id.home())) {
-            // Nobody is left who knows whether it is a table, a scope or a job of clean-ups.
-            if !self.catalog.contains(account) && !self.scopes.contains(account) {
+            // Nobody is left who knows whether it is a table, a scope or a job.
+            let has_arrived = self.scopes.contains(account) || self.jobs.contains(account);
+            if !self.catalog.contains(account) && !has_arrived {
                 self.catalog.adopt(account, None);
             }
         }

@@ -5,6 +5,7 @@
 
 mod job_parts;
 mod local_epochs;
+mod names;
 mod tree;
 mod windows;
 
@@ -23,6 +24,7 @@ pub(super) const STEPS: &[&[Step]] = &[&[
     // Each step has a file of its own.
     local_epochs::forget_other_banks,
     windows::replace_throttles,
+    names::count,
     job_parts::gather,
 ]];
 

@@ -1,0 +1,150 @@
+//! Finds the bank that is home to a job or pin.
+//!
+//! Only that bank answers for it, and any other shows the way. So all that is remembered here is a hint, and
+//! while the home is down, a call waits. It is never told that a job does not exist.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use allback_protocol::BankId;
+use allback_protocol::commit::Refusal;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::names::Matter;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::node::{Banks, Queries};
+
+/// A bank that was written off may live on unawares, and confirm jobs and pins that nobody else will see. So
+/// no call goes by a list of banks that is older than this.
+const FRESH: Duration = Duration::from_secs(1);
+/// How often the other banks are asked, while the one that was thought to be home has no leader.
+const SEARCH_EVERY: Duration = Duration::from_millis(200);
+/// How long to wait if banks point to each other, as they do while a shelf or a job is on its way.
+const IN_TRANSIT: Duration = Duration::from_millis(20);
+/// A call that waits for a bank says so this often.
+pub(super) const WARN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(super) struct Homes {
+    banks: Banks,
+    hints: Arc<Mutex<BTreeMap<Matter, BankId>>>,
+    refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+impl Homes {
+    pub fn new(banks: Banks) -> Homes {
+        Homes { banks, hints: Arc::default(), refreshed_at: Arc::default() }
+    }
+
+    /// Asks the home of a query's matter, or the first bank if it has none. A refusal is an error.
+    pub async fn ask(&self, query: Query) -> Result<Answer, Error> {
+        Ok(self.ask_and_tell(query).await?.1)
+    }
+
+    /// Which bank is home to `matter` just now, and its position.
+    pub async fn locate(&self, matter: Matter) -> Result<(BankId, u64), Error> {
+        match self.ask_and_tell(Query::Home(matter)).await? {
+            (bank, Answer::Position(position)) => Ok((bank, position)),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Asks one bank. It gives [`Refusal::Elsewhere`] if another turns out to be the home.
+    pub async fn ask_at(&self, bank: BankId, query: Query) -> Result<Answer, Error> {
+        let (first, matter) = (&self.banks.first, query.matter());
+        if bank != BankId::FIRST {
+            self.refresh().await?;
+        }
+        let line = self.banks.line(bank).ok_or(Refusal::Elsewhere(BankId::FIRST))?;
+        let answer = tokio::select! {
+            biased;
+            error = first.estranged() => return Err(error),
+            answer = line.try_ask(query) => answer?,
+            other = self.search(bank, &line, matter) => Answer::Refused(Refusal::Elsewhere(other?)),
+        };
+        if let Answer::Refused(refusal) = answer { Err(refusal.into()) } else { Ok(answer) }
+    }
+
+    async fn ask_and_tell(&self, query: Query) -> Result<(BankId, Answer), Error> {
+        let matter = query.matter().unwrap_or(Matter::Jobs(BankId::FIRST));
+        let obvious = if let Matter::Jobs(bank) = matter { bank } else { BankId::FIRST };
+        let (mut bank, mut hops) = (self.hints.lock().get(&matter).copied().unwrap_or(obvious), 0);
+        loop {
+            match self.ask_at(bank, query.clone()).await {
+                Err(Error::Refused(Refusal::Elsewhere(other))) => (bank, hops) = (other, hops + 1),
+                answer => return Ok((bank, answer?)),
+            }
+            self.hints.lock().insert(matter, bank);
+            if self.banks.line(bank).is_none() {
+                *self.refreshed_at.lock().await = None;
+            }
+            if hops > 2 {
+                sleep(IN_TRANSIT).await;
+            }
+        }
+    }
+
+    /// Looks now and then whether `bank` has been removed and, while it has no leader, for another home.
+    async fn search(
+        &self,
+        bank: BankId,
+        line: &Queries,
+        matter: Option<Matter>,
+    ) -> Result<BankId, Error> {
+        let Some(matter) = matter else { return std::future::pending().await };
+        let mut warn_at = None;
+        loop {
+            _ = timeout(2 * FRESH, line.loses_leader()).await;
+            sleep(SEARCH_EVERY).await;
+            if bank != BankId::FIRST || !line.has_leader() {
+                self.refresh().await?;
+            }
+            if self.banks.line(bank).is_none() {
+                return Ok(BankId::FIRST);
+            } else if line.has_leader() {
+                warn_at = None;
+                continue;
+            }
+            let others = self.banks.known().into_iter().filter(|(other, _)| *other != bank);
+            let mut asked = JoinSet::from_iter(others.map(|(other, line)| async move {
+                match line.ask(Query::Home(matter)).await {
+                    Answer::Position(_) => other,
+                    _ => std::future::pending().await,
+                }
+            }));
+            if let Ok(Some(Ok(home))) = timeout(FRESH, asked.join_next()).await {
+                return Ok(home);
+            }
+            if *warn_at.get_or_insert(Instant::now() + WARN_EVERY) < Instant::now() {
+                warn_at = None;
+                let why = line.wait().map_or("it has no leader".into(), |wait| wait.to_string());
+                tracing::warn!(
+                    "waiting for bank {bank}, since no other answers for this job or pin: {why}"
+                );
+            }
+        }
+    }
+
+    async fn refresh(&self) -> Result<(), Error> {
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        if refreshed_at.is_none_or(|at| at.elapsed() > FRESH) {
+            self.banks.refresh().await?;
+            *refreshed_at = Some(Instant::now());
+        }
+        Ok(())
+    }
+}
+
+/// Tries again for as long as the home turns out to be elsewhere.
+pub(super) fn until_at_home<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        match attempt() {
+            Err(Error::Refused(Refusal::Elsewhere(_))) => std::thread::sleep(IN_TRANSIT),
+            result => return result,
+        }
+    }
+}

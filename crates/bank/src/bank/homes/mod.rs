@@ -1,0 +1,46 @@
+//! Which bank is home to a job or pin: the one that keeps its name's shelf.
+//!
+//! The first bank begins with every shelf. It lends the empty ones out, and they come back when they are empty
+//! and belong elsewhere. A shelf travels in a channel, as credit does, so it never has two keepers, and
+//! a name never means two jobs. No job moves until its bank retires. `journal/homes.md` has the reasons.
+
+pub(super) mod forwarding;
+mod names;
+
+use allback_protocol::commit::Refusal;
+use allback_protocol::message::Lane;
+use allback_protocol::names::Matter;
+use allback_protocol::{BankId, JobId};
+
+pub(crate) use self::names::{Names, NamesMessage};
+use super::Bank;
+use super::channel::Item;
+
+/// Refuses a matter that another bank answers for. This one would say that a job does not exist, or start it twice.
+pub(crate) fn check(bank: &Bank, matter: Matter) -> Result<(), Refusal> {
+    let home = match matter {
+        _ if bank.has_parted_with_tables() => BankId::FIRST,
+        Matter::Names(shelf) => bank.names.keeper(shelf),
+        Matter::Jobs(home) if bank.knows(home) => home,
+        Matter::Jobs(_) => BankId::FIRST,
+    };
+    if home == bank.id { Ok(()) } else { Err(Refusal::Elsewhere(home)) }
+}
+
+/// Why the bank that answers for a job does not have it.
+pub(crate) fn why_missing(bank: &Bank, job: JobId) -> Refusal {
+    match bank.directory.is_lost(job.home()) {
+        true => Refusal::Lost(job.home()),
+        false => Refusal::NoSuchJob,
+    }
+}
+
+/// Sends shelves to where they belong, and tells the first bank of new names.
+pub(super) fn tend(bank: &mut Bank) {
+    // Nothing may follow a retiring bank's last word.
+    if !bank.has_parted_with_tables() {
+        for (to, message) in bank.names.tend(bank.id, &bank.directory) {
+            bank.channels.with(to).push(Lane::Credit, &Item::Names(message));
+        }
+    }
+}

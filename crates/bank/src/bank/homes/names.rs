@@ -1,0 +1,186 @@
+//! What a bank knows of shelves, and what the first knows of the names at the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use allback_protocol::BankId;
+use allback_protocol::commit::Refusal;
+use allback_protocol::names::{Name, Shelf};
+use serde::{Deserialize, Serialize};
+
+use crate::bank::directory::Directory;
+
+/// One entry tells the first bank of at most so many names.
+const MOST_TOLD: usize = 8192;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Names {
+    /// The shelves that are not at the first bank. That one lists them all, and any other only its own.
+    lent: BTreeMap<Shelf, BankId>,
+    /// How many jobs and pins here are on each shelf that has any.
+    used: BTreeMap<Shelf, u32>,
+    /// The banks among which shelves were last divided, and whether each was in reach.
+    divided_among: Vec<(BankId, bool)>,
+    /// Whether a shelf that belongs elsewhere has become empty since.
+    has_emptied: bool,
+    /// The names of which the first bank has yet to hear, and whether each is in use now.
+    untold: BTreeMap<Name, bool>,
+    /// At the first bank: the names in use at the others, as last heard. It serves only to say what a
+    /// write-off has lost. Such a name stays until it is used anew.
+    abroad: BTreeMap<Name, BankId>,
+    /// The shelves that have had lost names.
+    with_losses: BTreeSet<Shelf>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NamesMessage {
+    /// To or from the first bank: these are empty, and the receiver keeps them from now on.
+    Shelves(Vec<Shelf>),
+    /// To the first bank: whether each of these is in use at the sender.
+    Uses(Vec<(Name, bool)>),
+}
+
+impl Names {
+    /// Who keeps a shelf, or knows who does. It is certain only if it is this bank.
+    pub fn keeper(&self, shelf: Shelf) -> BankId {
+        self.lent.get(&shelf).copied().unwrap_or(BankId::FIRST)
+    }
+
+    /// A job or pin has been made at this bank, which is `own`.
+    pub(in crate::bank) fn add(&mut self, own: BankId, name: Name) {
+        *self.used.entry(name.shelf()).or_default() += 1;
+        self.note(own, name, true);
+    }
+
+    pub(in crate::bank) fn remove(&mut self, own: BankId, name: Name) {
+        let shelf = name.shelf();
+        let used = self.used.get_mut(&shelf).expect("the name was added");
+        *used -= 1;
+        if *used == 0 {
+            self.used.remove(&shelf);
+            self.has_emptied |= self.destination(own, shelf).is_some();
+        }
+        self.note(own, name, false);
+    }
+
+    /// Why a name that this bank answers for is not in use, if a write-off is the reason.
+    pub fn loss_of(&self, name: &Name) -> Option<Refusal> {
+        self.abroad.get(name).copied().map(Refusal::Lost)
+    }
+
+    /// Stops saying that a name was lost.
+    pub(in crate::bank) fn forget_loss(&mut self, name: &Name) {
+        self.abroad.remove(name);
+    }
+
+    pub fn at(&self, bank: BankId, after: Option<&Name>) -> impl Iterator<Item = &Name> {
+        let rest = self.abroad.range((after.map_or(Unbounded, Excluded), Unbounded));
+        rest.filter(move |(_, at)| **at == bank).map(|(name, _)| name)
+    }
+
+    /// Whether [`Names::tend`] has anything to do.
+    pub fn is_due(&self, directory: &Directory) -> bool {
+        let reaches_first = directory.get(BankId::FIRST).is_some_and(|it| it.reachable);
+        self.has_emptied
+            || reaches_first && !self.untold.is_empty()
+            || !staying(directory).eq(self.divided_among.iter().copied())
+    }
+
+    /// Gives up the empty shelves that belong elsewhere. Gives what is to be sent, and to whom.
+    pub(super) fn tend(
+        &mut self,
+        own: BankId,
+        directory: &Directory,
+    ) -> Vec<(BankId, NamesMessage)> {
+        self.divided_among = staying(directory).collect();
+        let mut messages = Vec::new();
+        if self.reaches(BankId::FIRST) && !self.untold.is_empty() {
+            let uses = std::iter::from_fn(|| self.untold.pop_first()).take(MOST_TOLD).collect();
+            messages.push((BankId::FIRST, NamesMessage::Uses(uses)));
+        }
+        // A shelf must not overtake word that its names are free, or the first bank would call them lost.
+        self.has_emptied = self.reaches(BankId::FIRST) && !self.untold.is_empty();
+        let is_free = |shelf: &Shelf| self.keeper(*shelf) == own && !self.used.contains_key(shelf);
+        let mut leaving = BTreeMap::<_, Vec<_>>::new();
+        for shelf in Shelf::all().filter(|_| !self.has_emptied).filter(is_free) {
+            if let Some(to) = self.destination(own, shelf) {
+                leaving.entry(to).or_default().push(shelf);
+            }
+        }
+        for (to, shelves) in leaving {
+            self.set_keeper(&shelves, to);
+            messages.push((to, NamesMessage::Shelves(shelves)));
+        }
+        messages
+    }
+
+    pub(in crate::bank) fn handle(&mut self, own: BankId, from: BankId, message: NamesMessage) {
+        match message {
+            NamesMessage::Shelves(shelves) => {
+                self.set_keeper(&shelves, own);
+                self.has_emptied = true;
+            }
+            NamesMessage::Uses(uses) => {
+                for (name, is_used) in uses {
+                    match is_used {
+                        true => self.abroad.insert(name, from),
+                        false => self.abroad.remove(&name),
+                    };
+                }
+            }
+        }
+    }
+
+    /// At the first bank: takes back the shelves of a bank whose removal is complete. Those of lost names stay
+    /// here for good, since only this bank can say that they were lost.
+    pub(in crate::bank) fn inherit(&mut self, bank: BankId, is_loss: bool) {
+        self.lent.retain(|_, keeper| *keeper != bank);
+        self.abroad.retain(|_, at| *at != bank || is_loss);
+        let lost = self.abroad.iter().filter(|(_, at)| **at == bank).map(|(name, _)| name.shelf());
+        self.with_losses.extend(lost);
+        self.has_emptied = true;
+    }
+
+    /// How much it keeps for names that are in use, or were until lately.
+    pub(in crate::bank) fn remembered(&self, directory: &Directory) -> usize {
+        let abroad = self.abroad.values().filter(|&&bank| !directory.is_lost(bank));
+        self.used.len() + self.untold.len() + abroad.count()
+    }
+
+    /// A name that comes and goes between two tellings costs the first bank nothing.
+    fn note(&mut self, own: BankId, name: Name, is_used: bool) {
+        if own == BankId::FIRST {
+            self.forget_loss(&name);
+        } else if self.untold.remove(&name).is_none() {
+            self.untold.insert(name, is_used);
+        }
+    }
+
+    /// Where an empty shelf of this bank should go next. None goes toward a bank that is out of reach, since its
+    /// names could not be used until it had arrived.
+    fn destination(&self, own: BankId, shelf: Shelf) -> Option<BankId> {
+        let best = shelf.best_of(self.divided_among.iter().map(|&(bank, _)| bank))?;
+        let next = if own == BankId::FIRST { best } else { BankId::FIRST };
+        let can_go = self.reaches(best) && self.reaches(next) && !self.with_losses.contains(&shelf);
+        (best != own && can_go).then_some(next)
+    }
+
+    fn reaches(&self, bank: BankId) -> bool {
+        self.divided_among.binary_search(&(bank, true)).is_ok()
+    }
+
+    fn set_keeper(&mut self, shelves: &[Shelf], keeper: BankId) {
+        for &shelf in shelves {
+            match keeper {
+                BankId::FIRST => self.lent.remove(&shelf),
+                _ => self.lent.insert(shelf, keeper),
+            };
+        }
+    }
+}
+
+/// The banks that are not being removed, in order, and whether each is in reach.
+fn staying(directory: &Directory) -> impl Iterator<Item = (BankId, bool)> {
+    let routes = directory.routes().iter().map(|route| (route.info.id, route.reachable));
+    routes.filter(|&(bank, _)| directory.removal(bank).is_none())
+}
