@@ -6,6 +6,7 @@ import atexit
 import inspect
 import json
 import os
+import signal
 import threading
 import time
 import warnings
@@ -34,6 +35,7 @@ OnFailure = Literal["fail", "park"]
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], Future[Job]] = {}
 
+ENDING = signal.SIGTERM, signal.SIGHUP
 # How often a wait looks whether its job has a task that no worker can run.
 LOOK_EVERY = 5.0
 # That of a first task in JSON, which a worker has for each of its types.
@@ -75,7 +77,11 @@ class Client(Tables):
         self._choose(ship, data)
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
-        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as does any other exception."""
+        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception."""
+        with _abandoning_at_signals():
+            return self._run(task, args, kwargs)
+
+    def _run(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Outcome:
         name = self._native.fresh_name(checked(task).name)
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
@@ -519,6 +525,29 @@ def _settle(future: Future[T], work: Callable[[], T]) -> None:
 def _close_clients() -> None:
     _abandon_runs(None)
     _native.close_clients()
+
+
+@contextmanager
+def _abandoning_at_signals() -> Iterator[None]:
+    """These would end the program without a word to the cluster. They still end it, but after that."""
+
+    def end(number: int, _: object) -> None:
+        signal.signal(number, signal.SIG_DFL)
+        _abandon_runs(None)
+        signal.raise_signal(number)
+        # The first process of a container is not ended by that.
+        os._exit(128 + number)
+
+    # Only the main thread may set a handler.
+    numbers = ENDING if threading.current_thread() is threading.main_thread() else ()
+    unhandled = [it for it in numbers if signal.getsignal(it) == signal.SIG_DFL]
+    for number in unhandled:
+        signal.signal(number, end)
+    try:
+        yield
+    finally:
+        for number in (it for it in unhandled if signal.getsignal(it) is end):
+            signal.signal(number, signal.SIG_DFL)
 
 
 def _abandon_runs(of: Client | None) -> None:
