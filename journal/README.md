@@ -89,6 +89,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 ## People and other languages
 
 - [Python](python.md): how thin a layer can be.
+- [A warm parent](warm-parent.md): fork before the user's imports, and let few import at once.
 - [A job's process](jobs-process.md): one context for all Python tasks, and a hand-over that wakes nobody.
 - [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
 - [A worker's own output](own-output.md): a relay that drops, and logs that are cut.

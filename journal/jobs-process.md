@@ -46,11 +46,15 @@ The build had the dev profile, and CPython 3.11 was built without its optimizati
 
 | | a tree | with priorities | a flat list | each maps a table |
 |---|---|---|---|---|
-| one worker | 16 | 19 | 18 | 40 |
-| a worker on each core | 22 | 42 | 41 | 58 |
+| one worker, at first | 13.4 | 14.4 | 15.0 | 29 |
+| with less Python around each task | 7.6 | 9.3 | 10.1 | 26 |
+| a worker on each core, at first | 47 | 51 | 47 | 55 |
+| with less Python | 16 | 26 | 25 | 46 |
 
-The goal of 10 µs is not met yet. A profile of the first gives about 9 µs to the interpreter, for pickling and the package's own calls, and 3 to the worker.
-Next to try: less Python around each task, and a `map` that need not ask again. A worker's slots also share the locks of their idle processes, which was not measured with many.
+A profile had given 9 µs to the interpreter and 3 to the worker. Pickling was the smaller part of the 9. The rest was a dozen calls of our own, each for a case that seldom arises: a scope, a table, poison, `ship=False`.
+Each is now behind a test of one flag, and `spawn` passes five values to Rust in place of nested tuples.
+
+So 10 µs is met where the worker's thread has a core beside the process. Without one each task costs two switches, and only a burst inside the process would spare those. A `map` still asks the worker each time.
 
 ## Threads of numerical libraries
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import pickle
 import sys
 import threading
 from collections.abc import Iterator
@@ -11,17 +12,22 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native, _pickling, _threads
 from ._native import PendingTable, TableRef
+from ._pickling import PROTOCOL
 from ._tables import Tables
 from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
-from .errors import AllbackError
+from .errors import AllbackError, UncountedReference
 
 if TYPE_CHECKING:
     from ._tables import TableData
 
 # A forked child has a copy of its task's context, and what it did to that would be lost.
 process = object()
-os.register_at_fork(after_in_child=lambda: globals().update(process=object()))
+os.register_at_fork(
+    after_in_child=lambda: globals().update(process=object(), _lock=threading.RLock())
+)
 _kept: dict[Any, Any] = {}
+# Guards the open scopes. A process runs one task at a time, so one lock does for all.
+_lock = threading.RLock()
 
 
 class _Scope:
@@ -45,14 +51,22 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_lock", "_misuse", "_own_native", "_process", "_proof", "_scopes", "_thread")
+    __slots__ = (
+        "_has_had_scopes",
+        "_misuse",
+        "_own_native",
+        "_process",
+        "_proof",
+        "_scopes",
+        "_thread",
+    )
 
     def __init__(self, native: _native.Context, proof: bytes) -> None:
         self._proof = proof
         self._own_native, self._process, self._thread = native, process, threading.get_ident()
         # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
         self._scopes: list[_Scope] = []
-        self._lock = threading.RLock()
+        self._has_had_scopes = False
         # Why the run must fail. What was raised in another thread may never have been seen.
         self._misuse: str | None = None
 
@@ -64,6 +78,15 @@ class Context(Tables):
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
+        # The usual child takes a short way, since the long one costs as much as the rest of a small task.
+        if not self._has_had_scopes and type(task) is Task:
+            try:
+                arguments = pickle.dumps((args, kwargs), PROTOCOL) + (self._proof or task._origin)
+            except UncountedReference:
+                pass
+            else:
+                spawn = self._own_native.spawn_plain
+                return spawn(task._type, arguments, task._priority, task._key, task._slots)
         self._spawn((call(task, args, kwargs, self._proof), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -240,7 +263,7 @@ class Context(Tables):
 
     def _spawn(self, child: Child) -> None:
         native = self._native
-        with self._lock:
+        with _lock:
             if scope := self._scope_of_caller():
                 # Its members are spawned at its end, which is too late for the task to make a table.
                 _pickling.check_size(len(child[0][1]))
@@ -251,7 +274,8 @@ class Context(Tables):
     @contextmanager
     def _scope(self, then: Call) -> Iterator[None]:
         scope = _Scope(self._scopes, threading.get_ident() == self._thread)
-        with self._lock:
+        with _lock:
+            self._has_had_scopes = True
             self._scope_of_caller()
             self._scopes.append(scope)
         _threads.follow_pools()
@@ -263,7 +287,7 @@ class Context(Tables):
             self._misuse = "a generator was dropped inside `with cx.scope`"
             raise
         finally:
-            with self._lock:
+            with _lock:
                 if self._scopes[-1] is scope:
                     self._scopes.pop()
                 else:

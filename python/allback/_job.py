@@ -10,7 +10,7 @@ import sys
 import traceback
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from . import _copy, _hashes, _modules, _packages, _poison
 from ._sending import State
@@ -19,6 +19,8 @@ from .errors import AllbackError
 
 # The folder with the read-only copy, and the files that a client or `submit --program` has added to it.
 COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
+# The worker passes on what `LAUNCH` has in this.
+LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan or a digest comes to mean something else.
 FORMAT = 2
 # An earlier release has sent a client's state in these.
@@ -26,7 +28,7 @@ EARLIER = "__notebook__.pickle", "__settings__.pickle", "__arguments__.json"
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
-_failure: str | None = None
+failure: str | None = None
 
 
 class Launch(NamedTuple):
@@ -64,46 +66,58 @@ def runtime() -> str:
     return f"Python {sys.version_info.major}.{sys.version_info.minor} and allback's format {FORMAT}"
 
 
-def restart() -> None:
+def take_on_settings() -> None:
     """First of all: starts this interpreter anew with the client's hashes of texts, unless that is done."""
     _copy.hold_root_to_modes()
-    if not (launch := _launch()):
-        return
-    if _hashes.VARIABLE in os.environ:
+    if launch := _launch():
+        if _hashes.VARIABLE not in os.environ:
+            restart([])
         _hashes.tidy_environment(launch.seed)
-        return
-    os.set_inheritable(library := os.open(_hashes.LIBRARY, os.O_RDONLY), True)
-    words = [sys.executable, *["-O"] * launch.optimize, *sys.orig_argv[1:]]
-    os.execve(sys.executable, words, _hashes.environment(bytes.fromhex(launch.secret), library))
 
 
-def load(modules: list[str]) -> list[str]:
+def restart(words: list[str]) -> NoReturn:
+    flags, environment = [], dict(os.environ)
+    if launch := _launch():
+        os.set_inheritable(library := os.open(_hashes.LIBRARY, os.O_RDONLY), True)
+        flags = ["-O"] * launch.optimize
+        environment = _hashes.environment(bytes.fromhex(launch.secret), library)
+    os.execve(
+        sys.executable, [sys.executable, *flags, "-Pm", "allback._prover", *words], environment
+    )
+
+
+def load(folder: str, *modules: str) -> list[str]:
     """Gives the names of the job's tasks. Only `submit --program` names `modules`."""
-    global _failure
+    global failure
     _modules.is_shipped = True
+    _poison.part_from_parent()
+    os.chdir(folder)
     copy, launch = os.path.abspath(COPY), _launch()
+    del os.environ[LAUNCH_VARIABLE]
     if not launch:
-        _load_program(copy, modules)
+        _load_program(copy, [*modules])
     else:
         try:
             _load_clients(copy, launch)
             _poison.check()
         except BaseException as error:  # noqa: BLE001
-            _failure = str(error) if type(error) is AllbackError else traceback.format_exc()
+            failure = str(error) if type(error) is AllbackError else traceback.format_exc()
     AT_START.update(TASKS)
     return [*TASKS]
 
 
 def check() -> None:
     """Before and after each task: raises if its outcome must not count."""
-    if _failure:
-        raise AllbackError(f"this worker cannot load the job: {_failure}")
+    if failure:
+        raise AllbackError(f"this worker cannot load the job: {failure}")
     _poison.check()
 
 
 def _launch() -> Launch | None:
-    path = Path(COPY, LAUNCH)
-    return Launch(*json.loads(path.read_bytes())[: len(Launch._fields)]) if path.exists() else None
+    text = os.environ.get(LAUNCH_VARIABLE)
+    if text is None:
+        sys.exit("error: the `allback` command is of an earlier release than this package")
+    return Launch(*json.loads(text)[: len(Launch._fields)]) if text else None
 
 
 def _load_clients(copy: str, launch: Launch) -> None:

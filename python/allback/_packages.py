@@ -68,7 +68,7 @@ def _distributions(places: Iterable[str | Path]) -> dict[str, tuple[str, Path]]:
     found: dict[str, tuple[str, Path]] = {}
     for place in places:
         with suppress(OSError):
-            for entry in sorted(os.listdir(place or ".")):
+            for entry in sorted(it for it in os.listdir(place or ".") if it.endswith("-info")):
                 stem, ending = os.path.splitext(entry)
                 if ending in (".dist-info", ".egg-info") and "-" in stem:
                     name, version, *_ = stem.split("-")

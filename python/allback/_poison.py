@@ -13,20 +13,26 @@ _METHODS = """getattribute setattr delattr dir call iter next reversed len bool 
 _OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
 
 # Why the running task must fail. It is shared memory, so that a forked child's use counts too.
-_note = mmap.mmap(-1, 2048)
+note = mmap.mmap(-1, 2048)
+
+
+def part_from_parent() -> None:
+    """In a job's new process. With its parent's note, it would fail the tasks of its siblings."""
+    global note
+    note = mmap.mmap(-1, len(note))
 
 
 def fail(why: str) -> NoReturn:
     """Raises, and has the task fail even if it catches that."""
-    text = why.encode(errors="backslashreplace")[: len(_note) - 1] + b"\0"
-    _note[: len(text)] = text
+    text = why.encode(errors="backslashreplace")[: len(note) - 1] + b"\0"
+    note[: len(text)] = text
     raise AllbackError(why)
 
 
 def check() -> None:
     """Raises if `fail` was called since the last check."""
-    if _note[0]:
-        why, _note[0] = _note[: _note.find(b"\0", 0)], 0
+    if note[0]:
+        why, note[0] = note[: note.find(b"\0", 0)], 0
         text, error = why.decode(errors="replace"), sys.exception()
         # The error that is on its way has the better traceback.
         if not (type(error) is AllbackError and error.args == (text,)):

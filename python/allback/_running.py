@@ -4,6 +4,7 @@ import faulthandler
 import gc
 import json
 import os
+import pickle
 import posix
 import reprlib
 import sys
@@ -11,9 +12,9 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _job, _native, _output, _pickling, _threads, _unshipped
+from . import _context, _job, _modules, _native, _output, _pickling, _poison, _threads, _unshipped
 from ._context import Context
-from ._task import named
+from ._task import TASKS, named
 
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
@@ -46,29 +47,38 @@ def run(
     arguments: bytes,
     tables: Sequence[_native.TableRef],
 ) -> str | None:
-    """Returns its traceback if it fails."""
+    """Returns its traceback if it fails. Most checks are asked only if they have a reason: each call
+    costs a tenth of what a small task does.
+    """
     # No JSON begins as a pickle does.
-    is_pickle = arguments.startswith(b"\x80")
+    is_pickle = arguments[:1] == b"\x80"
     process = _context.process
     try:
-        _job.check()
+        if _job.failure or _poison.note[0]:
+            _job.check()
         try:
-            proof, script = _unshipped.check(name, arguments)
-            task = named(name, arguments)
-            args, kwargs, *_ = (
-                _pickling.loads(arguments, tables, script) if is_pickle else from_json(arguments)
+            proof, script = (
+                (b"", None) if _modules.is_shipped else _unshipped.check(name, arguments)
             )
+            task = arguments[-1:] == b"." and TASKS.get(name) or named(name, arguments)
+            if not is_pickle:
+                args, kwargs = from_json(arguments)
+            elif tables or script:
+                args, kwargs = _pickling.loads(arguments, tables, script)[:2]
+            else:
+                args, kwargs = pickle.loads(arguments)[:2]
             cx = Context(native, proof)
             result = task.function(cx, *args, **kwargs)
             if process is not _context.process:
                 end_child(SystemExit())
-            cx._check_scopes()
+            if cx._has_had_scopes:
+                cx._check_scopes()
             if proof:
                 _unshipped.check_after(name, proof)
             if result is not None:
                 native.emit(result)
         finally:
-            if process is _context.process:
+            if _poison.note[0] and process is _context.process:
                 _job.check()
     except BaseException as error:  # noqa: BLE001
         if process is not _context.process:

@@ -225,7 +225,7 @@ class Variables:
         """
         own = {id(it) for it in [*self.modules.values(), sys.modules["__main__"]]}
         by_value = type, FunctionType, BuiltinFunctionType, ModuleType, CodeType, _parts.CACHE
-        skipped = {*ATOMS, id(tuple), id(frozenset), id(Task), *map(id, by_value)}
+        skipped = [*ATOMS, id(tuple), id(frozenset), id(Task), *map(id, by_value)]
         self._held: list[object] = []
         self._of_packages: dict[int, object] = {}
         for name in "stdin", "stdout", "stderr":
@@ -234,13 +234,14 @@ class Variables:
             space = _modules.variables(holder)
             self.named.setdefault(id(holder), f"module {module}")
             self.named.setdefault(id(space), f"globals {module}")
-            for name, it in () if id(holder) in own else space.copy().items():
+            for name, it in () if id(holder) in own else _native.objects_in(space, skipped):
                 # A prompt keeps the user's latest value and error there.
-                if id(cls := type(it)) in skipped or name in ("_", "last_value", "last_exc"):
+                if name in ("_", "last_value", "last_exc"):
                     continue
                 if module == "builtins" and name in self._builtins:
                     continue
                 # A package may have got these from a cache, from which the user gets them too.
+                cls = type(it)
                 is_cached = cls.__module__ in ("typing", "re") and module not in ("typing", "re")
                 if not (is_cached or issubclass(cls, by_value) or cls.__module__ in self.parts.own):
                     self.named.setdefault(id(it), f"variable {module} {name}")

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
-use allback_prover::python::wire::{Body, Closing, Method, Table};
+use allback_prover::python::wire::{self, Body, Closing, Method, Table};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
 use serde::de::DeserializeOwned;
@@ -50,6 +50,22 @@ impl Context {
         let mut most_bytes = 0;
         let method = Method::Spawn(task::child(child, 0, &mut most_bytes)?);
         self.hand_in(child.py(), method, most_bytes)
+    }
+
+    /// The same for a child that is in no `with` block and has no tables, with less to take apart.
+    fn spawn_plain(
+        &self,
+        kind: (String, String),
+        arguments: &Bound<PyBytes>,
+        priority: f64,
+        key: Option<u64>,
+        slots: u32,
+    ) -> PyResult<()> {
+        let (py, (name, shape), tables) = (arguments.py(), kind, Vec::new());
+        let arguments = ByteBuf::from(arguments.as_bytes());
+        let most_bytes = 256 + name.len() + arguments.len();
+        let call = wire::Call { name, shape, arguments, tables, priority, key, slots };
+        self.hand_in(py, Method::Spawn(wire::Child::Plain(call)), most_bytes)
     }
 
     fn limit(&self, py: Python, seconds: f64, instead: Call) -> PyResult<()> {

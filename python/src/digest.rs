@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 
 /// A tuple of up to so many texts and numbers has no place. Python shares those as it sees fit.
@@ -164,6 +164,19 @@ impl Digester {
         }
         Ok(true)
     }
+}
+
+/// A module's variables, but for classes and for objects whose types have these addresses. Few are left, of the
+/// tens of thousands that each `submit` and each of a job's processes must look at.
+#[pyfunction]
+pub(crate) fn objects_in<'py>(
+    space: &Bound<'py, PyDict>,
+    skipped: Vec<usize>,
+) -> Vec<(Bound<'py, PyAny>, Bound<'py, PyAny>)> {
+    let is_skipped = |it: &Bound<PyAny>| {
+        skipped.contains(&(it.get_type_ptr() as usize)) || it.is_instance_of::<PyType>()
+    };
+    space.iter().filter(|(_, it)| !is_skipped(it)).collect()
 }
 
 fn is_atom(value: &Bound<PyAny>) -> bool {

@@ -20,7 +20,10 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client, client::close_clients, context::Context, digest::Digester,
-        program::Program, table::TableRef, worker::connect, worker::serve, writer::PendingTable,
-        writer::Writer,
+        digest::objects_in, program::Program, table::TableRef, worker::connect, worker::serve,
+        writer::PendingTable, writer::Writer,
     };
+
+    #[pymodule_export]
+    const GREETING: &str = allback_prover::python::wire::GREETING;
 }

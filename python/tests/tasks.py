@@ -33,6 +33,13 @@ class Goal:
     lemmas: dict[str, allback.TableRef]
 
 
+def worker_pid():
+    """A shipped task's process is forked by a child of the worker."""
+    if "ALLBACK_SHIPPED" not in os.environ:
+        return os.getppid()
+    return int(Path(f"/proc/{os.getppid()}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 @allback.task
 def call(cx, function, *args):
     """Runs a plain function of this module, or a task, as its own body."""
@@ -68,7 +75,7 @@ def until_cancelled(cx, note):
 
 @allback.task
 def gate(cx, folder):
-    (Path(folder) / str(os.getppid())).touch()
+    (Path(folder) / str(worker_pid())).touch()
     while not (Path(folder) / "open").exists():
         time.sleep(0.01)
     cx.add("passed")
@@ -490,12 +497,12 @@ def map_after_an_alarm(cx, first, second):
     signal.signal(signal.SIGALRM, time_is_up)
     for interrupted in lambda: cx.map(first), lambda: cx.put(bytes(8 << 20)):
         # So that the call is still waiting when the alarm comes.
-        os.kill(os.getppid(), signal.SIGSTOP)
+        os.kill(worker_pid(), signal.SIGSTOP)
         with suppress(TimeoutError):
             signal.setitimer(signal.ITIMER_REAL, 0.05)
             interrupted()
             time.sleep(60)
-        os.kill(os.getppid(), signal.SIGCONT)
+        os.kill(worker_pid(), signal.SIGCONT)
     return bytes(cx.map(second))
 
 
@@ -594,7 +601,7 @@ def fork_and_stay(cx, note):
         if not (child := os.fork()):
             ctypes.PyDLL(None).sleep(60)
             os._exit(0)
-        note.write_text(f"{os.getppid()} {child}")
+        note.write_text(f"{worker_pid()} {child}")
         time.sleep(600)
 
 
@@ -656,14 +663,14 @@ def count_bytes(cx, data):
 @allback.task
 def err_just_before_a_signal(cx, folder):
     """As if the signal had reached its child first. It does so on more workers than a task has tries."""
-    note = folder / str(os.getppid())
+    note = folder / str(worker_pid())
     if note.exists():
         time.sleep(1)
     elif len(list(folder.iterdir())) == 8:
         return "proved"
     else:
         note.touch()
-        threading.Timer(0.02, os.kill, [os.getppid(), signal.SIGTERM]).start()
+        threading.Timer(0.02, os.kill, [worker_pid(), signal.SIGTERM]).start()
     raise RuntimeError("no solver")
 
 
@@ -673,7 +680,7 @@ def stop_on_the_way(cx, folder, left):
     note = folder / str(left)
     if left % 60 == 30 and not note.exists():
         note.touch()
-        os.kill(os.getppid(), signal.SIGTERM)
+        os.kill(worker_pid(), signal.SIGTERM)
         while not cx.is_cancelled():
             pass
         return
@@ -692,7 +699,7 @@ def stop_at_a_void_reference(cx, note):
         note.touch()
         _outside_kept.append(cx.put(b"lemmas"))
         while not cx.is_cancelled():
-            os.system(f"kill -STOP {os.getppid()}; sleep 4; kill -CONT {os.getppid()}")
+            os.system(f"kill -STOP {worker_pid()}; sleep 4; kill -CONT {worker_pid()}")
             time.sleep(1)
         return None
     try:

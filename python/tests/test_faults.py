@@ -16,16 +16,22 @@ from tasks import (
     stop_at_a_void_reference,
     stop_on_the_way,
 )
-from test_scripts import run
+from test_same_when_shipped import join_env
+from test_scripts import run, started
 
 import allback
 
 LEAVES = 4096
 
 
+@pytest.fixture(params=[True, False], ids=["shipped", "installed"])
+def ship(request):
+    return request.param
+
+
 @pytest.fixture
-def cluster():
-    with allback.LocalCluster(3, modules=["tasks"], ship=False) as cluster:
+def cluster(ship):
+    with allback.LocalCluster(3, modules=["tasks"], ship=ship) as cluster:
         yield cluster
 
 
@@ -67,7 +73,9 @@ def test_scopes_are_exact_while_every_worker_is_killed(cluster):
     assert job.status().requeued > 0, "the kills came too late"
 
 
-def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(cluster, tmp_path):
+def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(
+    cluster, ship, tmp_path, tmp_path_factory
+):
     job = cluster.submit("gate", gate, tmp_path)
     [zombie] = within(60, lambda: [int(note.name) for note in tmp_path.iterdir()])
     os.kill(zombie, signal.SIGSTOP)
@@ -76,17 +84,25 @@ def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(clus
     (tmp_path / "open").touch()
     assert job.wait().counters == {"passed": 1}
 
+    # A program is a table, which one disk cannot save. So this job is submitted while all three can.
+    later = tmp_path_factory.mktemp("later")
+    shipped = ship and cluster.submit("later", gate, later)
     for other in set(pids(cluster.dir, "worker")) - {zombie}:
         os.kill(other, signal.SIGSTOP)
-    assert cluster.run(halve, 0, 100).counters["sum"] == 4950
+    if shipped:
+        within(60, (later / str(zombie)).exists)
+        (later / "open").touch()
+        assert shipped.wait().counters == {"passed": 1}
+    else:
+        assert cluster.run(halve, 0, 100).counters["sum"] == 4950
     assert zombie in pids(cluster.dir, "worker")
 
 
-def test_a_cluster_resumes_its_job_from_its_folder(tmp_path):
-    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=False) as cluster:
+def test_a_cluster_resumes_its_job_from_its_folder(ship, tmp_path):
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=ship) as cluster:
         job = start(cluster)
         within(60, lambda: job.status().tasks > 500)
-    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=False) as cluster:
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"], ship=ship) as cluster:
         expect_exact(cluster.job("squares"))
 
 
@@ -106,8 +122,8 @@ def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
     assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
 
 
-def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tmp_path):
-    with allback.LocalCluster(2, modules=["tasks"], ship=False) as cluster:
+def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(ship, tmp_path):
+    with allback.LocalCluster(2, modules=["tasks"], ship=ship) as cluster:
         table = cluster.put(b"outlasts both workers")
         jobs = [cluster.submit(name, spin, tmp_path) for name in "ab"]
         within(60, lambda: len(list(tmp_path.iterdir())) == 2)
@@ -120,8 +136,8 @@ def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tm
         assert bytes(cluster.map(table)) == b"outlasts both workers"
 
 
-def test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged(tmp_path):
-    with allback.LocalCluster(4, modules=["tasks"], ship=False) as cluster:
+def test_a_run_that_errs_just_before_its_worker_is_signalled_is_not_charged(ship, tmp_path):
+    with allback.LocalCluster(4, modules=["tasks"], ship=ship) as cluster:
         assert cluster.run(err_just_before_a_signal, tmp_path).results == ["proved"]
 
 
@@ -170,19 +186,37 @@ def test_a_run_that_is_fenced_as_it_reads_its_results_returns_live_references(tm
     assert ran.stdout.strip() == "b'first'", ran.stderr
 
 
-def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(tmp_path, monkeypatch):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_the_job_of_a_run_ends_with_a_program_that_is_signalled(tmp_path, number):
+    code = """if True:
+        import allback, signal, time
+        signal.signal(signal.SIGHUP, signal.SIG_DFL)
+        @allback.task
+        def search(cx): time.sleep(0.05), cx.spawn(search)
+        allback.Client().run(search)
+    """
+    with allback.LocalCluster(1) as cluster, started("-c", code, env=join_env(cluster)) as program:
+        within(60, lambda: any(job.tasks for job in cluster.jobs()))
+        program.send_signal(number)
+        assert program.wait(60) == -number
+        within(60, lambda: all(job.verdict for job in cluster.jobs()))
+
+
+def test_a_borrowed_run_that_returns_as_its_worker_stops_does_not_count(
+    ship, tmp_path, monkeypatch
+):
     monkeypatch.setenv("ALLBACK_DRAIN_TIMEOUT", "0s")
-    with allback.LocalCluster(4, modules=["tasks"], ship=False) as cluster:
+    with allback.LocalCluster(4, modules=["tasks"], ship=ship) as cluster:
         assert cluster.run(stop_on_the_way, tmp_path, 600).counters["steps"] == 600
 
 
-def test_a_run_that_stops_because_its_reference_is_void_does_not_count(tmp_path):
-    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
+def test_a_run_that_stops_because_its_reference_is_void_does_not_count(ship, tmp_path):
+    with allback.LocalCluster(1, modules=["tasks"], ship=ship) as cluster:
         assert cluster.run(stop_at_a_void_reference, tmp_path / "note").results == ["finished"]
 
 
-def test_a_void_reference_that_stays_in_a_global_does_not_hold_up_its_job(tmp_path):
-    with allback.LocalCluster(1, modules=["tasks"], ship=False) as cluster:
+def test_a_void_reference_that_stays_in_a_global_does_not_hold_up_its_job(ship, tmp_path):
+    with allback.LocalCluster(1, modules=["tasks"], ship=ship) as cluster:
         job = cluster.submit("job", do_without_a_void_reference, tmp_path / "note")
         job.wait(60)
         assert list(job.results()) == [6]

@@ -19,6 +19,8 @@ use tempfile::TempDir;
 
 use crate::process::{Launch, Process};
 use crate::program::{Program, Start, unseal};
+use crate::python::parent::{Parents, Settings};
+use crate::python::starts::Starts;
 use crate::{Error, run};
 
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
@@ -37,6 +39,8 @@ pub(crate) struct Host {
     /// Provers between two tasks, the longest idle first.
     idle: Mutex<Vec<Idle>>,
     most_idle: usize,
+    parents: Parents,
+    most_starting: u32,
 }
 
 /// The lock is held while the program is unpacked, so that its other tasks wait for that.
@@ -51,6 +55,9 @@ struct Idle {
 /// Dropping it removes the files.
 struct Unpacked {
     launch: Launch,
+    /// For Python: what its parent's [`Settings`] have from the program.
+    python: Option<String>,
+    starts: Starts,
     used_at: Mutex<Instant>,
     folder: TempDir,
     /// Tells other workers that the folder is not left over from a crash.
@@ -73,6 +80,8 @@ impl Host {
             programs,
             idle,
             most_idle: 2 * slots + 6,
+            parents: Parents::default(),
+            most_starting: Starts::most_for(options),
         });
         let weak = Arc::downgrade(&host);
         thread::Builder::new().name("programs".into()).spawn(move || {
@@ -90,14 +99,15 @@ impl Host {
         let end = if program.launch.is_own { task.name.rfind('@') } else { task.name.find('@') };
         task.name.truncate(end.unwrap_or(task.name.len()));
         let start = |cx: &mut Context| {
-            let started = Process::start(&program.launch, Some((cx, &task.name)));
+            let started = self.start_prover(&program, &task.name, cx);
             started.inspect_err(|error| match error {
                 Error::Start { cause, .. } if !program.is_to_blame_for(cause) => cx.excuse(),
                 _ => error.excuse(cx),
             })
         };
+        let take_idle = |cx: &Context| self.take_idle(&program, cx.slots());
         let (result, idle) =
-            run::in_prover(self.take_idle(&program, cx.slots()), start, &task, Some(&table), cx);
+            run::in_prover(&program.starts, take_idle, start, &task, Some(&table), cx);
         if result.is_err() && program.has_lost_its_files() {
             cx.excuse();
             self.programs.lock().remove(&(cx.worker(), table.id()));
@@ -112,6 +122,19 @@ impl Host {
             drop((idle, oldest));
         }
         result
+    }
+
+    fn start_prover(
+        &self,
+        program: &Unpacked,
+        task: &str,
+        cx: &mut Context,
+    ) -> Result<Process, Error> {
+        let Some(launch) = program.python.clone() else {
+            return Process::start(&program.launch, Some((cx, task)));
+        };
+        let settings = Settings { launch, slots: cx.slots(), cores_per_slot: self.cores_per_slot };
+        Process::fork(self.parents.get(settings)?, &program.launch, cx, task)
     }
 
     fn take_idle(&self, program: &Arc<Unpacked>, slots: u32) -> Option<Process> {
@@ -155,6 +178,8 @@ impl Host {
         program.unpack(folder.path())?;
         let mut command: Vec<OsString> = Vec::new();
         let is_own = matches!(program.start, Start::Python(_));
+        let python = is_own.then(|| program.launch());
+        let starts = Starts::at_once(if is_own { self.most_starting } else { u32::MAX });
         match program.start {
             Start::Command(words) => {
                 let is_shipped = words[0].contains('/');
@@ -164,7 +189,7 @@ impl Host {
                 }
             }
             Start::Python(modules) => {
-                command.extend(crate::python_module("allback._prover"));
+                command.push("python".into());
                 command.extend(modules.into_iter().map(Into::into));
             }
         }
@@ -176,13 +201,16 @@ impl Host {
             folder: Some(folder.path().into()),
             is_own,
         };
-        Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), folder, lock })
+        Ok(Unpacked { launch, python, starts, used_at: Mutex::new(Instant::now()), folder, lock })
     }
 
     fn tidy(&self) {
         let is_unused = |program: &Unpacked| program.used_at.lock().elapsed() > UNUSED_FOR;
         let ends = |it: &mut Idle| {
-            is_unused(&it.program) || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
+            // One that was killed for its memory would keep its parent.
+            it.process.has_exited()
+                || is_unused(&it.program)
+                || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
         };
         let mut idle = self.idle.lock();
         let ending: Vec<_> = idle.extract_if(.., ends).collect();
@@ -195,6 +223,7 @@ impl Host {
         };
         let over: Vec<_> = self.programs.lock().extract_if(|_, it| is_over(it)).collect();
         drop(over);
+        self.parents.tidy(UNUSED_FOR);
         for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().starts_with(FOLDER_PREFIX.as_bytes()) {
                 _ = remove_if_left_over(&entry.path());

@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 
 use crate::message::Types;
 use crate::process::{Launch, Process};
+use crate::python::starts::Starts;
 use crate::{Error, run};
 
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
 struct Installed {
     launch: Launch,
+    starts: Starts,
     /// What the worker has told its bank of.
     types: Types,
     /// Provers between two tasks, each with the identity that it has worked for. A fence voids its references.
@@ -22,10 +24,10 @@ struct Installed {
 }
 
 /// Starts a prover, and gives `worker` its task types. That prover ends with the calling thread.
-pub(crate) fn add(mut worker: Worker, launch: Launch) -> Result<Worker, Error> {
+pub(crate) fn add(mut worker: Worker, launch: Launch, starts: Starts) -> Result<Worker, Error> {
     let first = Process::start(&launch, None)?;
     let (types, idle) = (first.types.clone(), Mutex::new(vec![(None, first)]));
-    let prover = Arc::new(Installed { launch, types, idle });
+    let prover = Arc::new(Installed { launch, starts, types, idle });
     for (name, version) in &prover.types {
         let prover = prover.clone();
         worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
@@ -43,7 +45,8 @@ pub(crate) fn add(mut worker: Worker, launch: Launch) -> Result<Worker, Error> {
 impl Installed {
     fn run(&self, task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
         let start = |cx: &mut Context| self.start(task, cx).inspect_err(|_| cx.excuse());
-        let (result, idle) = run::in_prover(self.take_idle(cx), start, task, None, cx);
+        let (result, idle) =
+            run::in_prover(&self.starts, |cx| self.take_idle(cx), start, task, None, cx);
         self.idle.lock().extend(idle.map(|process| (Some(cx.worker()), process)));
         Ok(result?)
     }

@@ -23,6 +23,7 @@
 //! ```
 
 mod archive;
+mod child;
 mod family;
 mod gather;
 mod host;
@@ -49,6 +50,7 @@ pub use self::host::FOLDER_PREFIX;
 use self::host::Host;
 use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
+use self::python::starts::Starts;
 
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> {
@@ -78,7 +80,10 @@ pub fn run_within(
         folder: None,
         is_own: false,
     };
-    let worker = for_provers(installed::add(Worker::new(), launch)?, &mut options);
+    let worker = for_provers(
+        installed::add(Worker::new(), launch, Starts::at_once(u32::MAX))?,
+        &mut options,
+    );
     Ok(worker.run(options)?)
 }
 
@@ -98,7 +103,8 @@ pub fn add_python(
     let texts = texts.map_err(|error| allback::Error::Start(error.into()))?.into_raw_fd();
     let variables = vec![("ALLBACK_PYTHON_TEXTS", texts.to_string())];
     let launch = Launch { command, variables, memory, cores_per_slot, folder: None, is_own: true };
-    Ok(for_provers(installed::add(worker, launch)?, options))
+    let starts = Starts::at_once(Starts::most_for(options));
+    Ok(for_provers(installed::add(worker, launch, starts)?, options))
 }
 
 /// The command that runs a module in this machine's Python.
@@ -225,6 +231,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a Python that has ended before its first line. It greets before it runs any of the user's code.
+    fn before_greeting(self) -> Error {
+        if matches!(self, Error::Ended { .. }) { Error::Unfit(self.to_string()) } else { self }
+    }
+
+    /// For a Python whose first line is not that of this release.
+    fn other_greeting(line: &[u8]) -> Error {
+        let (said, wanted) = (process::start_of(line), python::wire::GREETING);
+        Error::Unfit(format!("it said {said:?}, and not {wanted:?}"))
+    }
+
     /// Spares the task any blame, unless it or its prover is at fault.
     fn excuse(&self, cx: &mut Context) {
         if let Error::Worker(allback::Error::Cancelled)

@@ -9,16 +9,16 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus};
-use std::sync::Once;
+use std::process::ExitStatus;
+use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Brood, Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
+use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{
@@ -26,8 +26,10 @@ use rustix::net::{
 };
 
 use crate::Error;
+use crate::child::Child;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
+use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
 use crate::stand_in::StandIn;
@@ -37,8 +39,6 @@ use crate::stderr::Stderr;
 const POLL: Duration = Duration::from_millis(100);
 /// How long a prover that has closed its output may take to exit and to finish its last words.
 const DYING: Duration = Duration::from_millis(500);
-/// How long a program's file may be busy.
-const BUSY: Duration = Duration::from_secs(5);
 /// The numbers of tasks. They fit in any language's integer, and are too long to turn up in a line by chance.
 const NUMBERS: Range<u32> = 100_000_001..1_000_000_000;
 const PIECE_BYTES: u64 = 256 << 10;
@@ -51,6 +51,7 @@ const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
 
 /// How to start a prover.
 pub(crate) struct Launch {
+    /// For a shipped Python program, the words after the first are the modules that it imports.
     pub command: Vec<OsString>,
     /// What it has in its environment beyond the worker's.
     pub variables: Vec<(&'static str, String)>,
@@ -71,8 +72,6 @@ pub(crate) struct Process {
     input: UnixStream,
     /// It is another socket, or it would cease to block when the prover has its input do so.
     output: BufReader<UnixStream>,
-    /// It is gone once the prover has been killed.
-    brood: Option<Brood>,
     pipeline: Option<Pipeline>,
     /// What it has been told, and the socket has had no room for.
     unsent: VecDeque<u8>,
@@ -108,14 +107,14 @@ pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 
 impl Process {
     pub fn pid(&self) -> u32 {
-        self.child.id()
+        self.child.pid
     }
 
     /// Has the copies on disk that it still maps watched, while the result lives. If one can no longer be,
     /// it must be given no more tasks.
     pub fn watch_mappings(&mut self) -> Option<Vec<Mapped>> {
         if !self.lent.is_empty() {
-            let inodes = mapped_inodes(self.child.id());
+            let inodes = mapped_inodes(self.pid());
             self.lent.retain(|copy| inodes.contains(&copy.inode));
         }
         self.lent.iter().map(Lent::watch).collect()
@@ -125,7 +124,7 @@ impl Process {
     pub fn keep_if_mapped(&mut self, stand_ins: impl IntoIterator<Item = StandIn>) {
         self.stand_ins.extend(stand_ins);
         if !self.stand_ins.is_empty() {
-            let inodes = mapped_inodes(self.child.id());
+            let inodes = mapped_inodes(self.pid());
             self.stand_ins.retain(|it| inodes.contains(&it.inode));
         }
     }
@@ -133,34 +132,58 @@ impl Process {
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
     /// the calling thread.
     pub fn start(launch: &Launch, task: Option<(&Context, &str)>) -> Result<Process, Error> {
-        let cannot = |cause| Error::Start { program: launch.command[0].clone(), cause };
-        let mut process = Process::spawn(launch, task).map_err(cannot)?;
+        let slots = task.map_or(1, |(cx, _)| cx.slots());
+        let process = Process::connect(launch, slots, |streams, stderr| {
+            task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
+            Child::spawn(launch, slots, streams).map_err(|cause| launch.cannot(cause))
+        })?;
+        Process::greeted(process, launch, task.map(|it| it.0))
+    }
+
+    /// The same for a shipped Python program, whose process `parent` forks.
+    pub fn fork(
+        parent: Arc<Parent>,
+        launch: &Launch,
+        cx: &mut Context,
+        task: &str,
+    ) -> Result<Process, Error> {
+        let folder = launch.folder.clone().unwrap_or_default();
+        let process = Process::connect(launch, cx.slots(), |streams, stderr| {
+            stderr.attribute_to(task, cx);
+            let pid = parent.fork(&folder, &launch.command[1..], streams, cx)?;
+            Ok(Child::forked(parent, pid))
+        })?;
+        // Otherwise the memory that its imports take would be no task's.
+        cx.runs_in(process.pid());
+        Process::greeted(process, launch, Some(cx))
+    }
+
+    fn greeted(
+        mut process: Process,
+        launch: &Launch,
+        cx: Option<&Context>,
+    ) -> Result<Process, Error> {
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
-        let is_cancelled = || task.is_some_and(|(cx, _)| cx.is_cancelled());
+        let is_cancelled = || cx.is_some_and(|cx| cx.is_cancelled());
         let line = process.hear_any(&|| {
             if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
                 tracing::warn!("waiting for the prover's first line; does it flush its output?");
             }
             is_cancelled()
         });
-        let line = line.map_err(|error| match error {
-            // It greets before it runs any of the user's code.
-            Error::Ended { .. } if launch.is_own => Error::Unfit(error.to_string()),
-            error => error,
-        })?;
+        let line =
+            line.map_err(|error| if launch.is_own { error.before_greeting() } else { error })?;
         if line == GREETING.as_bytes() {
             let (link, types) = Link::open(&mut process, began, &is_cancelled)?;
             (process.link, process.types) = (Some(Box::new(link)), types);
         } else {
+            process.pipeline = Pipeline::of(process.pid());
             process.types =
                 message::parse_greeting(&line).map_err(|problem| match launch.is_own {
-                    true => {
-                        Error::Unfit(format!("it said {:?}, and not {GREETING:?}", start_of(&line)))
-                    }
+                    true => Error::other_greeting(&line),
                     false => breach(&line, problem),
                 })?;
         }
-        process.pipeline = Pipeline::of(process.child.id());
         Ok(process)
     }
 
@@ -169,11 +192,13 @@ impl Process {
         self.link.as_mut().map_or(!self.kept.is_empty(), |link| link.tidy())
     }
 
-    /// Passes it an open file on its standard input.
-    pub fn send_file(&self, file: &impl AsFd) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (files, mut extra) = ([file.as_fd()], SendAncillaryBuffer::new(&mut space));
-        extra.push(SendAncillaryMessage::ScmRights(&files));
+    /// Passes it up to three open files on its standard input, with one byte.
+    pub fn send_files(&self, files: &[BorrowedFd]) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+        let mut extra = SendAncillaryBuffer::new(&mut space);
+        if !files.is_empty() {
+            extra.push(SendAncillaryMessage::ScmRights(files));
+        }
         sendmsg(&self.input, &[io::IoSlice::new(b"\n")], &mut extra, SendFlags::NOSIGNAL)?;
         Ok(())
     }
@@ -264,7 +289,7 @@ impl Process {
     }
 
     /// Reads one line, without its end.
-    fn hear_any(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
+    pub fn hear_any(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
         let mut line = Vec::new();
         while line.pop_if(|last| *last == b'\n').is_none() {
             if line.len() >= MAX_LINE_BYTES {
@@ -296,63 +321,32 @@ impl Process {
         Ok(())
     }
 
-    fn spawn(launch: &Launch, task: Option<(&Context, &str)>) -> io::Result<Process> {
-        let (input, their_input) = UnixStream::pair()?;
-        let (output, their_output) = UnixStream::pair()?;
-        output.set_read_timeout(Some(POLL))?;
-        input.set_write_timeout(Some(POLL))?;
-        let stirrings = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        for (socket, event) in [(&input, epoll::EventFlags::OUT), (&output, epoll::EventFlags::IN)]
-        {
-            let changes = event | epoll::EventFlags::ET;
-            epoll::add(&stirrings, socket, epoll::EventData::new_u64(0), changes)?;
-        }
-        let (mut stderr, their_stderr) = Stderr::listen()?;
-        task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
-        let mut prover = Command::new(&launch.command[0]);
-        prover.args(&launch.command[1..]).envs(launch.variables.clone()).stderr(their_stderr);
-        prover.stdin(OwnedFd::from(their_input)).stdout(OwnedFd::from(their_output));
-        let slots = task.map_or(1, |(cx, _)| cx.slots());
-        // Otherwise OpenMP, OpenBLAS and MKL start a thread for each of the machine's cores, in every slot.
-        if std::env::var_os("OMP_NUM_THREADS").is_none() {
-            prover.env("OMP_NUM_THREADS", (slots * launch.cores_per_slot).to_string());
-        }
-        if let Some(folder) = &launch.folder {
-            prover.current_dir(folder).env("ALLBACK_SHIPPED", "true");
-        }
-        if launch.is_own {
-            crate::share_python_hashes(&mut prover);
-        }
-        // In a group of its own, it does not get the Ctrl-C that asks the worker to drain.
-        prover.process_group(0);
-        #[cfg(target_os = "linux")]
-        // SAFETY: prctl is async-signal-safe, and touches no memory.
-        unsafe {
-            prover.pre_exec(|| {
-                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
-                Ok(())
-            })
-        };
-        let (began, brood) = (Instant::now(), Some(Brood::of(&mut prover)));
-        let child = loop {
-            match prover.spawn() {
-                // Another thread forked while this file was being unpacked, and its child has not yet
-                // closed what it inherited.
-                Err(error)
-                    if error.kind() == ErrorKind::ExecutableFileBusy && began.elapsed() < BUSY =>
-                {
-                    thread::sleep(Duration::from_millis(1))
-                }
-                spawned => break spawned?,
-            }
-        };
+    /// Starts one without waiting for its first line. It ends with the calling thread.
+    pub fn spawn(launch: &Launch, slots: u32) -> Result<Process, Error> {
+        Process::connect(launch, slots, |streams, _| {
+            Child::spawn(launch, slots, streams).map_err(|cause| launch.cannot(cause))
+        })
+    }
+
+    /// Makes the standard streams, with which `start` then starts it.
+    fn connect(
+        launch: &Launch,
+        slots: u32,
+        start: impl FnOnce([OwnedFd; 3], &mut Stderr) -> Result<Child, Error>,
+    ) -> Result<Process, Error> {
+        let cannot = |cause| launch.cannot(cause);
+        let (input, their_input) = UnixStream::pair().map_err(cannot)?;
+        let (output, their_output) = UnixStream::pair().map_err(cannot)?;
+        let stirrings = watch(&input, &output).map_err(cannot)?;
+        let (mut stderr, their_stderr) = Stderr::listen().map_err(cannot)?;
+        let streams = [their_input.into(), their_output.into(), their_stderr.into()];
+        let child = start(streams, &mut stderr)?;
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,
             input,
             output,
             unsent: VecDeque::new(),
-            brood,
             pipeline: None,
             stirrings,
             link: None,
@@ -414,14 +408,8 @@ impl Process {
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
     }
 
-    /// Does not reap it, so that its id still names its group.
     pub fn has_exited(&self) -> bool {
-        let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
-        // SAFETY: siginfo_t is plain integers, and waitid writes only to this local.
-        unsafe {
-            let mut info: libc::siginfo_t = std::mem::zeroed();
-            libc::waitid(libc::P_PID, self.child.id(), &mut info, flags) != 0 || info.si_pid() != 0
-        }
+        self.child.has_exited()
     }
 
     pub fn ended(&mut self) -> Error {
@@ -444,15 +432,27 @@ impl Process {
     }
 
     /// Ends all that it has started, and says how the prover itself ended.
-    fn kill(&mut self) -> io::Result<ExitStatus> {
-        if let Some(brood) = self.brood.take() {
-            // SAFETY: killpg touches no memory. The prover is not reaped, so the id is still its own.
-            unsafe { libc::killpg(self.child.id() as i32, libc::SIGKILL) };
-            let _ = self.child.kill();
-            drop(brood);
-        }
-        self.child.wait()
+    pub fn kill(&mut self) -> io::Result<ExitStatus> {
+        self.child.kill()
     }
+}
+
+impl Launch {
+    fn cannot(&self, cause: io::Error) -> Error {
+        Error::Start { program: self.command[0].clone(), cause }
+    }
+}
+
+/// Gives the sockets their timeouts. The result has an event whenever the other side has read or written.
+fn watch(input: &UnixStream, output: &UnixStream) -> io::Result<OwnedFd> {
+    output.set_read_timeout(Some(POLL))?;
+    input.set_write_timeout(Some(POLL))?;
+    let stirrings = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+    for (socket, event) in [(input, epoll::EventFlags::OUT), (output, epoll::EventFlags::IN)] {
+        let changes = event | epoll::EventFlags::ET;
+        epoll::add(&stirrings, socket, epoll::EventData::new_u64(0), changes)?;
+    }
+    Ok(stirrings)
 }
 
 /// The files that a process and its descendants have mapped, as far as `/proc` shows them.
@@ -470,7 +470,7 @@ impl Drop for Process {
     }
 }
 
-fn start_of(line: &[u8]) -> String {
+pub(crate) fn start_of(line: &[u8]) -> String {
     String::from_utf8_lossy(&line[..line.len().min(200)]).into()
 }
 

@@ -19,6 +19,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 const COPY: &str = "files";
 /// The file that tells Python which folder a program was taken from.
 const ORIGIN: &str = ".allback-origin";
+/// The file in which a Python client says how its job's interpreter must be started.
+const LAUNCH: &str = ".allback-launch";
 /// The only entry of a folder that has stayed behind.
 pub(crate) const LEFT_BEHIND: &str = ".allback-left-behind";
 
@@ -149,6 +151,13 @@ impl Program {
             |name: &PathBuf| name.components().all(|it| matches!(it, Component::Normal(_)));
         let can_start = !matches!(&program.start, Start::Command(words) if words.is_empty());
         (can_start && program.files.keys().all(is_inside)).then_some(program)
+    }
+
+    /// It is empty unless a Python client has made this program, and always fit for a variable of the environment.
+    pub(crate) fn launch(&self) -> String {
+        let file = self.files.get(Path::new(LAUNCH)).map(|it| &it.bytes[..]);
+        let fit = file.filter(|it| it.len() < 4096 && !it.contains(&0));
+        String::from_utf8_lossy(fit.unwrap_or_default()).into()
     }
 
     /// Python's files go into a folder inside `folder`, and are read-only. There a folder that has stayed

@@ -15,22 +15,33 @@ use tempfile::TempDir;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
 use crate::process::{Process, breach};
+use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
 use crate::{Error, program};
 
-/// Runs a task in the `idle` prover, or else in one that it starts. `program` is the table that it came in, if any.
+/// Runs a task in an idle prover, or else in one that it starts. `program` is the table that it came in, if any.
 ///
 /// Gives the prover back only if it saw the task through. After any other end, nobody knows its state.
 pub(crate) fn in_prover(
-    mut idle: Option<Process>,
+    starts: &Starts,
+    take_idle: impl Fn(&Context) -> Option<Process>,
     start: impl Fn(&mut Context) -> Result<Process, Error>,
     task: &DynamicTask,
     program: Option<&TableRef>,
     cx: &mut Context,
 ) -> (Result<(), Error>, Option<Process>) {
+    let (mut idle, mut turn) = match starts.idle_or_turn(|| take_idle(cx), cx) {
+        Ok(either) => either,
+        Err(error) => {
+            error.excuse(cx);
+            return (Err(error), None);
+        }
+    };
     loop {
         let is_new = idle.is_none();
-        let mut process = match idle.take().map_or_else(|| start(cx), Ok) {
+        let started = idle.take().map_or_else(|| start(cx), Ok);
+        drop(turn.take());
+        let mut process = match started {
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };

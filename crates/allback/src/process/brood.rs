@@ -30,11 +30,23 @@ pub struct Brood(u64);
 impl Brood {
     /// That of a command which has yet to be started.
     pub fn of(command: &mut Command) -> Brood {
-        static STARTED: AtomicU64 = AtomicU64::new(0);
-        let mark = own_mark() + 1 + STARTED.fetch_add(1, Relaxed) % SERIALS;
+        let mark = next_mark();
         give_mark(command, Some(mark));
         Brood(mark)
     }
+
+    /// That of a process which runs already, but has started no other.
+    pub fn adopt(pid: u32) -> Brood {
+        let mark = next_mark();
+        // If that fails, `own_mark` has said so already.
+        _ = Pid::from_raw(pid as i32).map(|pid| set_mark(Some(pid), Some(mark)));
+        Brood(mark)
+    }
+}
+
+fn next_mark() -> u64 {
+    static STARTED: AtomicU64 = AtomicU64::new(0);
+    own_mark() + 1 + STARTED.fetch_add(1, Relaxed) % SERIALS
 }
 
 impl Drop for Brood {

@@ -214,12 +214,9 @@ fn a_worker_that_cannot_start_a_sound_program_does_not_fail_its_job() {
         let status = up.run("status job --json").json();
         !status["verdict"].is_null() || status["waits"][0]["kind"] == "hindered"
     });
-    // This one loses its folder too, the first time.
-    let (once, script) = (turn.path("once"), turn.path("script"));
-    let text = format!(
-        "#!/bin/sh\nmkdir {once:?} && rm -r \"$PWD\" && exit 1\n\
-         echo allback 2 tree\nwhile read -r _ id _; do echo $id done; done\n"
-    );
+    let script = turn.path("script");
+    let text = include_str!("unlucky_python.py")
+        .replace("GREETING", allback_prover::python::wire::GREETING);
     fs::write(&script, text).unwrap();
     assert_eq!(run(Command::new("install").arg(&script).arg(&python)).code, Some(0));
     done(&up.client().job("job").unwrap());

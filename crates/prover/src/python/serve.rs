@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::Write;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use allback::{
@@ -51,7 +52,8 @@ impl Link {
         started: Instant,
         is_cancelled: IsCancelled,
     ) -> Result<(Link, Types), Error> {
-        let end = End::create().and_then(|(end, file)| process.send_file(&file).map(|()| end));
+        let end =
+            End::create().and_then(|(end, file)| process.send_files(&[file.as_fd()]).map(|()| end));
         let end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
         let mut link = Link { end, grace: Duration::ZERO, held: Held::default() };
         loop {
