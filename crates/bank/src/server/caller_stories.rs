@@ -124,7 +124,7 @@ fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret
 }
 
 #[test]
-fn a_bank_passes_on_no_secret_that_is_newer_than_a_revocation_which_it_has_yet_to_apply() {
+fn a_bank_passes_on_no_secret_of_another_banks_worker_before_a_revocation_or_after() {
     let apply = |bank: &mut Bank, command| _ = bank.apply(&codec::encode(&command));
     let mut banks = [1, 2].map(|id| Bank::new(BankId(id)));
     let infos =
@@ -151,7 +151,7 @@ fn a_bank_passes_on_no_secret_that_is_newer_than_a_revocation_which_it_has_yet_t
     };
     assert!(!is_told(behind));
     apply(behind, revocation());
-    assert!(is_told(behind));
+    assert!(!is_told(behind));
 }
 
 #[test]

@@ -186,6 +186,11 @@ fn so_is_a_bank_whose_accounts_lose_credit_as_it_hands_over() {
 fn a_bank_with_large_state_is_written_off_a_part_at_a_time() {
     let mut story = Story::with_many_accounts();
     story.lost = Some(REMOVED);
+    // The last bank returns what it has held back only once its server has found the first in reach.
+    story.apply(
+        2,
+        &codec::encode(&Command::Route { bank: BankId::FIRST, reachable: true, open: false }),
+    );
     story.carry_out(Order::WriteOffBank(BankId(REMOVED as u16)), Removal::WrittenOff);
     let handles = &story.banks[2].identities.live.values().next().unwrap().handles;
     assert!(handles.keys().all(|&table| story.banks[0].catalog.is_orphan(table)));
