@@ -48,6 +48,8 @@ Followers used to let entries gather for 20 ms, and now wake for each. The bank 
 
 With folders in memory, so that syncs cost nothing, `bench latency` had its median verdict after 0.36 to 0.49 ms before, and 0.63 to 0.69 after: three runs each in turn, on 4 cores of a busy machine.
 The first was a release build and the second a test build, so 0.23 ms is an upper bound. On a disk, [the sync that went](one-sync.md) pays for it.
+The wait alone was measured against the same build with its gate left open, in four runs each on a machine that was busier still: a verdict took 2.7 ms against 2.5, and `scatter` made 190,000 tasks/s against 195,000, which is within the noise.
+What the followers' wake-ups cost in throughput was not measured by itself. With all nodes on 4 cores, the test build made 285,000 tasks/s where the earlier release build made 352,000.
 
 The notices of commits made an old race likelier: in a hand-over, the successor's plea for votes overtook the leader's resignation, and was refused. The successor now passes that on first.
 
