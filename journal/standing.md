@@ -100,3 +100,4 @@ The simulator's `--weather` and its stories found the first four.
 - In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
 - A slow worker is compared only with those of its own bank, and only after a slow run in each slot and more. One that hangs is found only through time limits.
 - An outage in which tasks crash, and do not merely err, is outlasted for 8 s at most.
+- Evidence of slowness is kept for each type. After a job of two types and 13 to 16 s, a slow worker was still unnamed in 8 simulated runs of 30, and then kept a long task of the next job. Adding up a site's evidence over all types should cure that, and was not tried.

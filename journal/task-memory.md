@@ -75,6 +75,17 @@ These are development builds, with all 12 workers and their banks on four cores 
 `memory` took 1.48 to 1.52 before the last two trials above, and 1.36 after, against the model's 1.30. A real restart costs more than the model's: tables that the worker had not saved are lost, with the work that used them.
 Near the limit a look took 0.6 ms, a sixth of all the processor time. It now asks the control groups only when they could have filled, and only the threads that have runs. What that gained by itself was not measured.
 
+Later runs had the four cores to themselves, one run each, before and after [the rule below](#whom-to-blame). No machine was lost.
+
+| | before | after |
+|---|---|---|
+| `memory`, over its bound | 1.27, 1.32, 1.28 (seeds 21, 22, 7301) | 1.24, 1.30 (22, 23); 1.31, 1.30, 1.32 (7301 to 7303) |
+| `memory,hog`, seed 24 | | 1.34, and the hog failed in 4.6 s |
+| `hog --seconds 10`, until it fails | 4.5, 5.2 s (22, 23) | 5.3 and 4.0, 4.1, 4.0 s (22, 23, 25) |
+
+So the rule changed neither figure. We had taken the 1.39 to 1.66 of seeds 7301 to 7303 for the policy's, but those were measured with ten benchmarks at once.
+A hog runs twice. From its first stop to its second now takes 0.8 s and not 1.4 to 1.7, since no worker has to empty. It needs 0.64 s of that to grow.
+
 ## Whom to blame
 
 A task of 204 MiB failed its job on a worker with 300, where an earlier panic had loaded the symbols for a backtrace. A prover of 8 MiB failed on one with 64, which had kept the buffers of a put.
