@@ -129,9 +129,9 @@ pub fn pester_worker(script: &[u8]) -> Report {
                 link = dialed;
             }
         }
-        for (_, datagram) in worker.take_datagrams() {
+        for (_, datagram) in worker.loans().take_datagrams() {
             report.count_datagram(Some(peer(0)), &datagram);
-            peers.hear(datagram).inspect(|answer| worker.handle_datagram(answer, now));
+            peers.hear(datagram).inspect(|answer| worker.loans().handle_datagram(answer, now));
         }
         while worker.poll_event().is_some() {}
         match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
@@ -150,7 +150,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
                     runs.push(run);
                 }
             }
-            (7, _) => _ = worker.request(Request::OpenTable, Default::default(), now),
+            (7, _) => _ = worker.bank_link().request(Request::OpenTable, Default::default(), now),
             (9..13, _) => {
                 let returned = peers.returns.pop_if(|_| action % 20 == 12).unwrap_or_default();
                 let mut tasks = claimed_in(&returned);
@@ -160,9 +160,13 @@ pub fn pester_worker(script: &[u8]) -> Report {
                 let frame = codec::encode(&FromBank::Deliveries { first, tasks });
                 worker.handle_link(&LinkEvent::Frame(link, frame), now);
             }
-            (15, _) => worker.handle_datagram(&Bytes::copy_from_slice(frame), now),
-            (13 | 16, _) => worker.handle_datagram(&peers.lend(frame).unwrap_or_default(), now),
-            (14, _) => worker.handle_datagram(&peers.give_back(frame).unwrap_or_default(), now),
+            (15, _) => worker.loans().handle_datagram(&Bytes::copy_from_slice(frame), now),
+            (13 | 16, _) => {
+                worker.loans().handle_datagram(&peers.lend(frame).unwrap_or_default(), now)
+            }
+            (14, _) => {
+                worker.loans().handle_datagram(&peers.give_back(frame).unwrap_or_default(), now)
+            }
             // These would end the identity or the link, and with it all that there is to test.
             _ if action != 8
                 && matches!(

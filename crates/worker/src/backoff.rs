@@ -1,6 +1,6 @@
 //! Tasks whose runs got nowhere in their slots.
 //!
-//! A task whose run was [unseated](crate::Worker::unseat_runs) **rests**, for as long as others of its job get nowhere
+//! A task whose run was [unseated](crate::WaitingRuns::unseat_runs) **rests**, for as long as others of its job get nowhere
 //! in this worker's slots. So all the job's other tasks have a turn first, and one of those may be what it waits for.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -39,7 +39,7 @@ impl Backoff {
     /// The run of the task in `tasks[at]` was unseated for this `reason`.
     pub fn rest(&mut self, tasks: &mut Tasks, at: usize, reason: String, now: Time) {
         let Some(task) = tasks[at].id else {
-            return tasks.take_step(at, Step::Fail(Blame::Nobody, reason), now);
+            return tasks.holding().take_step(at, Step::Fail(Blame::Nobody, reason), now);
         };
         let job = tasks[at].call.label.job;
         self.resting.entry(job).or_default().tasks.push_back((at, Hindrance::new(task, reason)));
@@ -68,7 +68,7 @@ impl Backoff {
             };
             for (at, hindrance) in resting.tasks.drain(..most) {
                 self.handed_back.push(hindrance);
-                tasks.take_step(at, Step::PassTo(place), now);
+                tasks.holding().take_step(at, Step::PassTo(place), now);
             }
             (resting.until, resting.batch) = (now + BATCH_INTERVAL, 2 * most);
             !resting.tasks.is_empty()

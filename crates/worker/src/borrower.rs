@@ -151,12 +151,12 @@ impl Borrower {
         );
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (speculation.ends_at, speculation.halts_at) = (after(term_us), after(lead_us));
-        Some(tasks.borrow(speculation, call, keyed))
+        Some(tasks.speculating().borrow(speculation, call, keyed))
     }
 
     /// Lets go of the speculations that have ended, and returns those that were on loan.
     pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
-        for Ended { mut speculation, claimed, unsaved_tables } in tasks.take_ended() {
+        for Ended { mut speculation, claimed, unsaved_tables } in tasks.speculating().take_ended() {
             let (Cover::Loan { id, owner, .. }, Some(claimed)) = (speculation.cover, claimed)
             else {
                 continue;

@@ -39,7 +39,7 @@ pub struct Emitted {
     pub tables: Handles,
     /// The user's value, encoded.
     pub payload: Vec<u8>,
-    /// If it is an [offer](crate::Worker::offer), the bound that it justifies.
+    /// If it is an [offer](crate::Sending::offer), the bound that it justifies.
     pub bound: Option<Box<Bound>>,
 }
 
@@ -60,7 +60,7 @@ pub struct Effects {
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
     pub cancels: bool,
-    /// Whether it has [sent others ahead](crate::Worker::send_ahead), which count only with these.
+    /// Whether it has [sent others ahead](crate::Sending::send_ahead), which count only with these.
     pub has_sent_ahead: bool,
 }
 

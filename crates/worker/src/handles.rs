@@ -117,7 +117,7 @@ impl Handle {
         self.0.is_backed.load(Relaxed)
     }
 
-    /// Whether the table may be an [unsaved table](crate::Worker::unsaved_body). If not, it is saved.
+    /// Whether the table may be an [unsaved table](crate::Puts::unsaved_body). If not, it is saved.
     #[inline]
     pub fn may_be_unsaved(&self) -> bool {
         self.0.standing.load(Relaxed) != SAVED

@@ -115,10 +115,10 @@ impl Lender {
             Cover::Claim(_) | Cover::Hold { .. } => BREADTH,
         };
         if tasks.speculation_of(at).map(breadth_left) == Some(0) {
-            tasks.claim(at, now);
+            tasks.speculating().claim(at, now);
         }
         let breadth = tasks.speculation_of(at).map_or(BREADTH, breadth_left);
-        let unsaved_tables = tasks.pack_tables_of(at, now);
+        let unsaved_tables = tasks.speculating().pack_tables_of(at, now);
         if !unsaved_tables.is_empty() {
             terms.term = (UNSAVED_TERMS * terms.term).min(MAX_LEAD / 4);
         }
@@ -152,7 +152,7 @@ impl Lender {
             unsaved_tables,
         };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
-        if tasks.note_lent(at, id, borrower) {
+        if tasks.speculating().note_lent(at, id, borrower) {
             let (halts_at, due_at) = (now + lead, now + term);
             self.own(
                 id,
@@ -243,14 +243,15 @@ impl Lender {
         if !stays_within(&back, &tasks[at].call, floor) {
             // A loan has only one return, so asking again would not help, and the borrower did no wrong.
             self.taken_back.expired += 1;
-            tasks.take_back(at);
+            tasks.speculating().take_back(at);
             return Vec::new();
         }
         for (claim, task) in &back.claimed {
-            tasks.renew(tasks[at].speculation, *claim, &task.tables, halts_at, now);
+            let speculation = tasks[at].speculation;
+            tasks.renewer().renew(speculation, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
-        for (loan, borrower, at) in tasks.take_return(at, back, now) {
+        for (loan, borrower, at) in tasks.speculating().take_return(at, back, now) {
             self.own(loan, Owned { at, borrower, epoch, due_at: due_at.max(now), ..owned });
             next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
         }
@@ -291,7 +292,7 @@ impl Lender {
                     self.taken_back.silent += 1;
                     fleet.handle_silence(borrower, now);
                 }
-                tasks.take_back(at);
+                tasks.speculating().take_back(at);
                 return false;
             }
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
@@ -299,7 +300,7 @@ impl Lender {
             if count_unsaved(&tasks[at].call.tables) > MAX_SENT_TABLES {
                 return true;
             }
-            let unsaved_tables = tasks.pack_tables_of(at, now);
+            let unsaved_tables = tasks.speculating().pack_tables_of(at, now);
             let (task, lead_us) = (tasks[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,

@@ -52,7 +52,7 @@ fn log_of(work: impl FnOnce()) -> String {
 #[test]
 fn a_worker_says_what_it_could_not_read_and_from_whom() {
     let (mut worker, link) = joined();
-    let log = log_of(|| worker.handle_datagram(&NOISE, NOW));
+    let log = log_of(|| worker.loans().handle_datagram(&NOISE, NOW));
     assert!(log.contains("malformed") && log.contains("another worker"), "{log}");
     let log = log_of(|| worker.handle_link(&LinkEvent::Frame(link, NOISE), NOW));
     assert!(log.contains("malformed") && log.contains("leader:7400"), "{log}");

@@ -86,8 +86,8 @@ impl Story {
     fn wait_again_in(&mut self, serial: u64) -> Run {
         self.job = JobId::new(BankId::FIRST, serial);
         let run = self.start(false, 1);
-        let _wait = self.worker.leave_slot_for(&run, WaitsFor::Home, 0, self.now);
-        self.worker.step_aside();
+        let _wait = self.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 0, self.now);
+        self.worker.waiting_runs().step_aside();
         run
     }
 
@@ -95,7 +95,7 @@ impl Story {
     fn is_unseated_within(&mut self, seconds: u32, run: &Run) -> bool {
         for _ in 0..10 * seconds {
             self.now += Duration::from_millis(100);
-            self.worker.unseat_runs(|_| true, self.now);
+            self.worker.waiting_runs().unseat_runs(|_| true, self.now);
             self.worker.handle_timeout(self.now);
             self.tell(&FromBank::Pong);
         }
@@ -111,8 +111,8 @@ fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_window_is_shut()
     let result = Emitted { tables: Default::default(), payload: vec![0; 600_000], bound: None };
     // No receipt comes for the first commit, so the result stays here.
     assert!(!story.is_unseated_within(1, &run));
-    let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result], story.now);
-    let _seat = story.worker.leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
+    let ticket = story.worker.sending().send_ahead(&run, Vec::new(), vec![result], story.now);
+    let _seat = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
     assert!(!story.is_unseated_within(10, &run));
     story.tell(&FromBank::Windows(WindowNews { shut: vec![job()], full: Vec::new() }));
     assert!(story.is_unseated_within(4, &run));
@@ -125,7 +125,7 @@ fn a_suspect_that_waits_is_unseated_but_later_each_time() {
     for (hindered, seconds) in [(0, 3), (2, 9)] {
         let mut story = Story::new();
         let run = story.start(true, hindered);
-        let _leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+        let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
         assert!(!story.is_unseated_within(seconds - 1, &run));
         assert!(story.is_unseated_within(2, &run));
     }
@@ -135,7 +135,7 @@ fn a_suspect_that_waits_is_unseated_but_later_each_time() {
 fn a_run_that_waits_out_of_its_slot_is_unseated_for_a_suspect() {
     let mut story = Story::new();
     let run = story.start(false, 0);
-    let _leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
     assert!(!story.is_unseated_within(10, &run));
     story.deliver(true, 0);
     assert!(story.is_unseated_within(4, &run));
@@ -146,14 +146,15 @@ fn one_task_that_was_handed_back_outlasts_all_its_waits_for_a_slow_home() {
     let mut story = Story::new();
     let first = story.start(false, 1);
     for _ in 0..3 {
-        let leave = story.worker.leave_slot_for(&first, WaitsFor::Home, 0, story.now);
+        let leave =
+            story.worker.waiting_runs().leave_slot_for(&first, WaitsFor::Home, 0, story.now);
         assert!(!story.is_unseated_within(10, &first));
-        assert!(story.worker.return_to_slot(leave, &first, story.now).is_ok());
+        assert!(story.worker.waiting_runs().return_to_slot(leave, &first, story.now).is_ok());
     }
-    let _leave = story.worker.leave_slot_for(&first, WaitsFor::Home, 0, story.now);
-    story.worker.step_aside();
+    let _leave = story.worker.waiting_runs().leave_slot_for(&first, WaitsFor::Home, 0, story.now);
+    story.worker.waiting_runs().step_aside();
     let second = story.start(false, 1);
-    let _seat = story.worker.leave_slot_for(&second, WaitsFor::Home, 0, story.now);
+    let _seat = story.worker.waiting_runs().leave_slot_for(&second, WaitsFor::Home, 0, story.now);
     assert!(story.is_unseated_within(4, &second));
 }
 
@@ -193,9 +194,13 @@ fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
         let mut story = Story::new();
         let run = story.start(false, 0);
         let result = Emitted { tables: Default::default(), payload: vec![0; 100], bound: None };
-        let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result], story.now);
-        let _wait =
-            story.worker.leave_slot_for(&run, WaitsFor::Bank, (!is_seated).into(), story.now);
+        let ticket = story.worker.sending().send_ahead(&run, Vec::new(), vec![result], story.now);
+        let _wait = story.worker.waiting_runs().leave_slot_for(
+            &run,
+            WaitsFor::Bank,
+            (!is_seated).into(),
+            story.now,
+        );
         let goes_on = |story: &mut Story| {
             let mut events = std::iter::from_fn(|| story.worker.poll_event());
             events.any(|it| matches!(it, Event::Answered(of, Outcome::Ok) if of == ticket))
@@ -216,18 +221,19 @@ fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
 fn a_run_in_a_process_is_handed_back_rather_than_go_on_without_a_slot() {
     let mut story = Story::new();
     let run = story.start(false, 0);
-    let mut leave = story.worker.leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    let mut leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
     leave.insist_on_slot();
-    story.worker.step_aside();
+    story.worker.waiting_runs().step_aside();
     let _in_its_slot = story.start(false, 0);
     for _ in 0..3 {
-        let Err(refused) = story.worker.return_to_slot(leave, &run, story.now) else {
+        let Err(refused) = story.worker.waiting_runs().return_to_slot(leave, &run, story.now)
+        else {
             panic!("two run in one slot")
         };
         leave = refused;
         assert!(!story.is_unseated_within(10, &run));
     }
-    assert!(story.worker.return_to_slot(leave, &run, story.now).is_ok());
+    assert!(story.worker.waiting_runs().return_to_slot(leave, &run, story.now).is_ok());
     assert!(story.worker.is_abandoned(&run));
 }
 
@@ -240,11 +246,11 @@ fn runs_keep_one_window_between_them_and_nobody_waits_for_that() {
     for made in [Made::Children, Made::Goals, Made::Results] {
         let mut story = Story::new();
         let first = story.wait_again_in(0);
-        assert!(story.worker.may_keep(&first, made, 500_000));
+        assert!(story.worker.sending().may_keep(&first, made, 500_000));
         let second = story.start(false, 0);
-        assert!(!story.worker.may_keep(&second, made, 100_000));
+        assert!(!story.worker.sending().may_keep(&second, made, 100_000));
         story.worker.finish(first, &mut Default::default(), story.now);
-        assert!(story.worker.may_keep(&second, made, 100_000));
+        assert!(story.worker.sending().may_keep(&second, made, 100_000));
     }
 }
 
@@ -252,12 +258,13 @@ fn runs_keep_one_window_between_them_and_nobody_waits_for_that() {
 fn results_that_have_not_set_out_go_back_to_their_run_when_their_home_becomes_full() {
     let mut story = Story::new();
     let run = story.start(false, 0);
-    let ticket = story.worker.send_ahead(&run, Vec::new(), vec![result(600_000)], story.now);
+    let ticket =
+        story.worker.sending().send_ahead(&run, Vec::new(), vec![result(600_000)], story.now);
     story.tell(&FromBank::Windows(WindowNews { shut: Vec::new(), full: vec![job()] }));
     assert!(!story.is_unseated_within(1, &run));
     let answer = std::iter::from_fn(|| story.worker.poll_event()).last();
     assert!(
         matches!(answer, Some(Event::Answered(of, Outcome::Unwanted(all))) if (of, all.len()) == (ticket, 1))
     );
-    assert!(story.worker.may_keep(&run, Made::Results, 100 << 20));
+    assert!(story.worker.sending().may_keep(&run, Made::Results, 100 << 20));
 }

@@ -21,7 +21,7 @@ impl Identity {
         let mut offer = Some(Emitted { tables, payload, bound });
         self.until(|State { worker, bursts, .. }| {
             let run = bursts[slot].single_out(worker, self.now());
-            offer = worker.offer(run, offer.take()?, self.now()).err();
+            offer = worker.sending().offer(run, offer.take()?, self.now()).err();
             offer.is_none().then_some(())
         })
         .await

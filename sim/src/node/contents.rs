@@ -64,7 +64,8 @@ impl Identity {
                 }
             };
             let State { worker, bursts, .. } = &mut *self.state();
-            inner = listing.and_then(|it| worker.follow(bursts[slot].run(), &outer.handle, it));
+            inner =
+                listing.and_then(|it| worker.puts().follow(bursts[slot].run(), &outer.handle, it));
             self.shared.checker().report.followed += u64::from(inner.is_some());
         }
         let Some(inner) = inner else { return self.references(outer).await };

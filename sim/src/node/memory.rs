@@ -62,7 +62,8 @@ impl Identity {
             let State { worker, bursts, wants_driver, is_stuck, .. } = state;
             bursts.iter_mut().for_each(|burst| _ = burst.harvest(worker, now));
             let usage = |Burst { run, heap: Heap { mib, is_growing }, .. }: &Burst| {
-                let (run, bytes) = (worker.run_id(run.as_ref()?)?, u64::from(*mib) << 20);
+                let (run, bytes) =
+                    (worker.run_memory().run_id(run.as_ref()?)?, u64::from(*mib) << 20);
                 Some(Usage {
                     run,
                     bytes,
@@ -73,22 +74,22 @@ impl Identity {
             };
             let runs = bursts.iter().filter_map(usage).collect();
             let reading = Reading { used: u64::from(seen) << 20, runs, ..Reading::default() };
-            let orders = worker.handle_reading(&reading, &|_| "task".into(), now);
+            let orders = worker.run_memory().handle_reading(&reading, &|_| "task".into(), now);
             self.shared.checker().report.memory_stops += u64::from(orders.stop.is_some());
             for Burst { run, heap, .. } in bursts {
-                let run = run.as_ref().and_then(|run| worker.run_id(run));
+                let run = run.as_ref().and_then(|run| worker.run_memory().run_id(run));
                 heap.is_growing = run.is_some_and(|run| orders.hold.contains(&run));
             }
             if orders.restart {
                 *is_stuck = true;
-                worker.leave();
+                worker.departure().leave();
             }
             *wants_driver = true;
         }
     }
 
     fn kill(&self, state: &mut State) {
-        let words = state.worker.last_words(&|_| "task".into());
+        let words = state.worker.run_memory().last_words(&|_| "task".into());
         let will = words.map(|[outgrowth, _]| Box::new(Killed { nonce: self.nonce, outgrowth }));
         self.shared.wills.borrow_mut().extend(will.map(|will| (self.machine, will)));
         self.shared.checker().killed_for_memory(state.id);

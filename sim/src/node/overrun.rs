@@ -50,9 +50,9 @@ impl Identity {
             let state = &mut *self.state();
             what(&mut state.worker, state.bursts[slot].run(), self.now());
         };
-        tell(Worker::hold_limit);
+        tell(|worker, run, now| worker.time_limits().hold_limit(run, now));
         let result = wait.await;
-        tell(Worker::resume_limit);
+        tell(|worker, run, now| worker.time_limits().resume_limit(run, now));
         result
     }
 }

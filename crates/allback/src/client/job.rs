@@ -278,7 +278,10 @@ impl Job {
         let (home, mut answers) = (self.client.locate(Matter::Jobs(self.id.home()))?, Vec::new());
         for &table in tables {
             let request = forward(home, &Request::KeepOutput { job: self.id, table })?;
-            answers.push(identity.begin_asking(|it, now| it.request(request, Handles::new(), now)));
+            answers.push(
+                identity
+                    .begin_asking(|it, now| it.bank_link().request(request, Handles::new(), now)),
+            );
         }
         let handle = |mut answer| match identity.await_answer(&mut answer)? {
             Outcome::Table(handle, _) => Ok(handle),

@@ -98,7 +98,7 @@ impl Drop for Succession {
     fn drop(&mut self) {
         let identity = self.current.lock().take();
         let identity = identity.expect("it is emptied only here");
-        identity.with(|state, _| state.worker.leave());
+        identity.with(|state, _| state.worker.departure().leave());
         let _ = self.left.recv_timeout(GOODBYE);
         identity.end();
     }

@@ -49,9 +49,9 @@ impl Housekeeping {
             let is_stale =
                 usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0;
             if self.usage.replace(usage) != Some(usage) || is_stale {
-                state.worker.send_usage(usage, now);
+                state.worker.bank_link().send_usage(usage, now);
             }
-            state.worker.set_neighbours(neighbours);
+            state.worker.readers().set_neighbours(neighbours);
             state.worker.has_lease(now)
         });
         self.banks.iter().for_each(|banks| post.move_first_bank(banks.first.replicas()));
@@ -81,8 +81,8 @@ async fn find_bank(banks: Banks, bank: BankId, identity: Arc<Identity>) {
         identity.with(|state, _| {
             for referred in &banks {
                 match referred.id == bank {
-                    true => state.worker.learn_replicas(&referred.replicas),
-                    false => state.worker.desert(),
+                    true => state.worker.bank_link().learn_replicas(&referred.replicas),
+                    false => state.worker.departure().desert(),
                 }
             }
         });

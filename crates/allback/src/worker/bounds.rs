@@ -83,7 +83,8 @@ impl Context {
         let mut offer = Emitted { bound, ..payload::encode_result(result)? };
         self.watch(self.identity.check(&offer.tables))?;
         let may_have_to_wait = self.spending.offer(&offer);
-        while let Err(refused) = self.with_own_run(|worker, run, now| worker.offer(run, offer, now))
+        while let Err(refused) =
+            self.with_own_run(|worker, run, now| worker.sending().offer(run, offer, now))
         {
             offer = refused;
             if self.identity.has_ended() {

@@ -63,7 +63,11 @@ impl Kinds {
                 let is_known = state.worker.can_run(kind);
                 if !is_known {
                     // Perhaps no worker knows it, and then `status` could not name it.
-                    state.worker.request(Request::NameType(kind, name.into()), Handles::new(), now);
+                    state.worker.bank_link().request(
+                        Request::NameType(kind, name.into()),
+                        Handles::new(),
+                        now,
+                    );
                 }
                 Spawned { kind, layout, is_known }
             })

@@ -251,13 +251,14 @@ impl Worker {
             if let Some(outcome) = notice.outcome(&identity) {
                 return outcome;
             }
-            post.replicas = identity.with(|state, _| state.worker.replicas());
+            post.replicas = identity.with(|state, _| state.worker.bank_link().replicas());
             if (is_restarting || is_out_of_memory) && !notice.is_given() {
                 return Err(restart::replace_process(warden.bequeath(restart), &post).into());
             }
             lookout.note_ended(&identity);
-            let (is_moving, to) =
-                identity.with(|state, _| (state.worker.is_moving(), state.worker.destination()));
+            let (is_moving, to) = identity.with(|state, _| {
+                (state.worker.departure().is_moving(), state.worker.departure().destination())
+            });
             if is_moving || to.is_some() {
                 match to {
                     Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
@@ -285,7 +286,7 @@ impl Worker {
                 }
                 continue;
             }
-            if identity.with(|state, _| state.worker.must_leave()) {
+            if identity.with(|state, _| state.worker.departure().must_leave()) {
                 tracing::info!(
                     "joining anew: a credential was revoked, or copies are left to hand over"
                 );
@@ -357,7 +358,7 @@ async fn reach(post: &Post, security: &Security) {
 /// Lets the worker's bank send it to another, once it has been there for its `stay`.
 async fn allow_relocation(identity: &Arc<Identity>, stay: Duration) -> Infallible {
     tokio::time::sleep(stay).await;
-    identity.with(|state, _| state.worker.allow_relocation());
+    identity.with(|state, _| state.worker.departure().allow_relocation());
     std::future::pending().await
 }
 
@@ -384,11 +385,11 @@ async fn find_next_post(
 
 /// If the worker is told to leave its bank, gives the running tasks as long to finish as a signal would.
 async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible {
-    while !identity.with(|state, _| state.worker.must_leave()) {
+    while !identity.with(|state, _| state.worker.departure().must_leave()) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     tokio::time::sleep(timeout).await;
-    identity.with(|state, _| state.worker.leave());
+    identity.with(|state, _| state.worker.departure().leave());
     identity.stir();
     std::future::pending().await
 }

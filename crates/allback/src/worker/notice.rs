@@ -91,8 +91,8 @@ impl Notice {
         tracing::info!("draining");
         let copies = self.store.copies();
         identity.with(|state, _| {
-            state.worker.await_orphans();
-            state.worker.give_notice(copies);
+            state.worker.departure().await_orphans();
+            state.worker.departure().give_notice(copies);
         });
         identity.stir();
         let has_nothing_to_stay_for = async {
@@ -141,7 +141,7 @@ impl Notice {
 /// Returns only if the bank does not hear that.
 pub(super) async fn drain(identity: &Arc<Identity>, patience: Duration) {
     tracing::info!("draining");
-    identity.with(|state, _| state.worker.drain());
+    identity.with(|state, _| state.worker.departure().drain());
     identity.stir();
     if timeout(patience, out_of_touch(identity)).await.is_err() {
         say_goodbye(identity).await;
@@ -149,7 +149,7 @@ pub(super) async fn drain(identity: &Arc<Identity>, patience: Duration) {
 }
 
 async fn say_goodbye(identity: &Arc<Identity>) {
-    identity.with(|state, _| state.worker.leave());
+    identity.with(|state, _| state.worker.departure().leave());
     _ = timeout(GOODBYE, out_of_touch(identity)).await;
 }
 
@@ -160,11 +160,11 @@ async fn out_of_touch(identity: &Arc<Identity>) {
 }
 
 fn is_cluster_stopped(identity: &Arc<Identity>) -> bool {
-    identity.with(|state, _| state.worker.is_cluster_stopped())
+    identity.with(|state, _| state.worker.departure().is_cluster_stopped())
 }
 
 fn awaited(identity: &Arc<Identity>) -> usize {
-    identity.with(|state, _| state.worker.copies_awaited())
+    identity.with(|state, _| state.worker.departure().copies_awaited())
 }
 
 /// Says why the worker is still there, for as long as it gets no further.

@@ -28,7 +28,8 @@ impl Context {
     /// Like [`Context::on_failure`], if `instead` should run in a certain place.
     pub fn on_failure_at(&mut self, place: Place, instead: &impl Task) -> Result<(), Error> {
         let instead = self.replacement(place, instead)?;
-        let is_over = self.with_own_run(|worker, run, now| worker.on_failure(run, instead, now));
+        let is_over = self
+            .with_own_run(|worker, run, now| worker.time_limits().on_failure(run, instead, now));
         self.watch(if is_over { Err(Error::Cancelled) } else { Ok(()) })
     }
 }

@@ -129,7 +129,7 @@ impl Reporter {
     }
 
     fn send(&self, report: Report) {
-        self.identity.with(|state, now| state.worker.send_report(report, now));
+        self.identity.with(|state, now| state.worker.bank_link().send_report(report, now));
         self.identity.stir();
     }
 }

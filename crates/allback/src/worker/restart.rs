@@ -46,7 +46,9 @@ impl Lookout {
         let mut void_looks = 0;
         loop {
             tokio::time::sleep(INTERVAL).await;
-            if let Some(run) = identity.with(|it, _| it.worker.stuck_run(options.stop_timeout)) {
+            if let Some(run) =
+                identity.with(|it, _| it.worker.time_limits().stuck_run(options.stop_timeout))
+            {
                 let (task, job) = (types.name(run.kind), run.job);
                 return tracing::warn!(task, %job, "restarting: a task was stopped, and does not return");
             }

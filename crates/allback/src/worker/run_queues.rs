@@ -1,7 +1,7 @@
 //! A queue each way between the worker's state and its busy threads.
 //!
 //! When runs end every few microseconds, threads would mostly be waiting for the state's lock. So some
-//! runs [start ahead](Worker::start_ahead) of their slots. A thread that has finished one run swaps it
+//! runs [start ahead](allback_worker::RunsAhead::start_ahead) of their slots. A thread that has finished one run swaps it
 //! for one of those and goes straight on. Now and then one that finds the lock free reports all that
 //! have finished, and starts more.
 
@@ -48,12 +48,12 @@ impl RunQueues {
 
     /// Reports the runs that were handed in, and gives their emptied effects.
     pub fn report(&self, worker: &mut Worker, now: Time) -> Vec<Effects> {
-        if !worker.has_runs_ahead() {
+        if !worker.runs_ahead().has_runs_ahead() {
             return Vec::new();
         }
         let report = |Finished { run, label, mut effects, mapped }| {
-            worker.note_mapped(&label, mapped);
-            worker.finish_late(run, &mut effects, now);
+            worker.readers().note_mapped(&label, mapped);
+            worker.runs_ahead().finish_late(run, &mut effects, now);
             effects
         };
         // This ends, since the threads run out of ready runs.
@@ -62,8 +62,8 @@ impl RunQueues {
 
     /// Starts as many runs ahead as the worker wants.
     pub fn refill(&self, mut spare: Vec<Effects>, worker: &mut Worker, now: Time) {
-        while worker.wants_run_ahead()
-            && let Some(run) = worker.start_ahead(now)
+        while worker.runs_ahead().wants_run_ahead()
+            && let Some(run) = worker.runs_ahead().start_ahead(now)
         {
             let (call, effects) = (worker.call(&run).clone(), spare.pop().unwrap_or_default());
             self.ready.push(Ready { run, call, effects });
@@ -73,8 +73,9 @@ impl RunQueues {
     /// Reports what was handed in, and puts back the ready runs if no thread has wanted one for a while.
     pub fn harvest(&self, worker: &mut Worker, now: Time) {
         self.report(worker, now);
-        if worker.has_stale_runs_ahead(now) {
-            std::iter::from_fn(|| self.take()).for_each(|ready| worker.put_back(ready.run, now));
+        if worker.runs_ahead().has_stale_runs_ahead(now) {
+            std::iter::from_fn(|| self.take())
+                .for_each(|ready| worker.runs_ahead().put_back(ready.run, now));
         }
     }
 }

@@ -129,7 +129,7 @@ impl Context {
         let answer = self.identity.begin_asking(|worker, now| {
             let mut burst = self.burst.lock();
             let run = burst.single_out(worker, now);
-            worker.end_scope(run, rest, end, now)
+            worker.sending().end_scope(run, rest, end, now)
         });
         self.await_bank(answer).map(drop)
     }

@@ -17,9 +17,10 @@ pub(super) fn await_save(
 ) -> Result<(), Error> {
     identity.check(std::slice::from_ref(table))?;
     let is_stub =
-        || table.may_be_unsaved() && identity.with(|state, _| state.worker.is_stub(table));
+        || table.may_be_unsaved() && identity.with(|state, _| state.worker.stubs().is_stub(table));
     while is_stub() && !can_go_on()? {
-        identity.ask(|worker, now| worker.await_save(burst.lock().running(), table, now))?;
+        identity
+            .ask(|worker, now| worker.stubs().await_save(burst.lock().running(), table, now))?;
     }
     Ok(())
 }

@@ -44,7 +44,7 @@ impl Context {
     ) -> Result<(), Error> {
         let instead = self.replacement(place, instead)?;
         self.spending.has_limit = true;
-        self.with_own_run(|worker, run, now| worker.limit(run, time, instead, now));
+        self.with_own_run(|worker, run, now| worker.time_limits().limit(run, time, instead, now));
         Ok(())
     }
 
@@ -65,7 +65,9 @@ impl Context {
     /// If it is spawning the members of a scope.
     pub fn exceed_limit(&mut self) -> bool {
         assert!(self.spending.open_scopes == 0, "a limit cannot be exceeded inside `scope`");
-        let Some(instead) = self.with_own_run(|worker, run, _| worker.instead(run).cloned()) else {
+        let Some(instead) =
+            self.with_own_run(|worker, run, _| worker.time_limits().instead(run).cloned())
+        else {
             return false;
         };
         self.youngest.clear();
@@ -82,9 +84,9 @@ impl Context {
         if !self.spending.has_limit {
             return wait(self);
         }
-        self.with_own_run(Worker::hold_limit);
+        self.with_own_run(|worker, run, now| worker.time_limits().hold_limit(run, now));
         let result = wait(self);
-        self.with_own_run(Worker::resume_limit);
+        self.with_own_run(|worker, run, now| worker.time_limits().resume_limit(run, now));
         result
     }
 

@@ -50,7 +50,7 @@ impl Context {
 
 /// An offer leaves at once, whatever the window. So its run waits afterwards, if that is used up.
 pub(super) fn wait_after_offers(cx: &mut Context) -> Result<(), Error> {
-    if cx.identity.with(|state, _| state.worker.has_used_up_window(cx.label.job)) {
+    if cx.identity.with(|state, _| state.worker.sending().has_used_up_window(cx.label.job)) {
         send_ahead(cx, Vec::new(), Vec::new())?;
     }
     Ok(())
@@ -72,7 +72,7 @@ fn ask_for_children(cx: &mut Context) -> Result<(), Error> {
 }
 
 fn may_keep(cx: &Context, made: Made, bytes: usize) -> bool {
-    cx.with_own_run(|worker, run, _| worker.may_keep(run, made, bytes))
+    cx.with_own_run(|worker, run, _| worker.sending().may_keep(run, made, bytes))
 }
 
 fn send_ahead(
@@ -83,7 +83,7 @@ fn send_ahead(
     let answer = cx.identity.begin_asking(|worker, now| {
         let mut burst = cx.burst.lock();
         let run = burst.single_out(worker, now);
-        worker.send_ahead(run, children, results, now)
+        worker.sending().send_ahead(run, children, results, now)
     });
     cx.await_bank(answer)
 }

@@ -40,14 +40,26 @@ impl Renewals {
     }
 }
 
+/// Sends and takes renewals for the speculations.
+pub(crate) struct Renewer<'a> {
+    tasks: &'a mut Tasks,
+}
+
 impl Tasks {
+    #[inline]
+    pub fn renewer(&mut self) -> Renewer<'_> {
+        Renewer { tasks: self }
+    }
+}
+
+impl Renewer<'_> {
     /// Learns the current epoch, in which renewals begin.
     pub fn set_epoch(&mut self, epoch: Epoch) {
-        self.renewals.epoch = epoch;
+        self.tasks.renewals.epoch = epoch;
     }
 
     pub fn send_renewals(&mut self, fleet: &mut Fleet) {
-        while let Some(((borrower, _), renewal)) = self.renewals.outbox.pop_first() {
+        while let Some(((borrower, _), renewal)) = self.tasks.renewals.outbox.pop_first() {
             fleet.send(borrower, codec::encode(&Datagram::Renewal(renewal)));
         }
     }
@@ -62,35 +74,35 @@ impl Tasks {
         halts_at: Time,
         now: Time,
     ) {
-        let speculation = speculation.map(|no| &self.speculations[no]);
+        let speculation = speculation.map(|no| &self.tasks.speculations[no]);
         let lead = speculation.map_or(MAX_LEAD, |it| it.halts_at.saturating_sub(now).min(MAX_LEAD));
         let claimed = speculation.filter(|speculation| !speculation.is_hold());
         // Any other table may be kept by nothing but the claim's old epoch.
         let is_covered = |&table: &TableId| {
-            self.tables.get(table).is_some_and(|it| it.is_backed())
+            self.tasks.tables.get(table).is_some_and(|it| it.is_backed())
                 || claimed.is_some_and(|speculation| {
                     speculation.borrowed.iter().any(|it| it.table() == table)
                 })
         };
-        let (epoch, catch_up) =
-            claimed.map_or((self.renewals.epoch, MAX_CATCH_UP), |it| (it.epoch, Duration::ZERO));
+        let (epoch, catch_up) = claimed
+            .map_or((self.tasks.renewals.epoch, MAX_CATCH_UP), |it| (it.epoch, Duration::ZERO));
         if halts_at + RENEW_AFTER < now + lead {
             let epoch = if tables.iter().all(is_covered) { epoch } else { 0 };
-            self.renewals.add(claim, epoch, lead, catch_up);
+            self.tasks.renewals.add(claim, epoch, lead, catch_up);
         }
     }
 
     /// Renews the claims in a speculation that has just been confirmed.
     pub fn renew_confirmed(&mut self, no: SpeculationId, now: Time) {
-        self.renew_all(no, None, self.speculations[no].halts_at, now);
+        self.renew_all(no, None, self.tasks.speculations[no].halts_at, now);
     }
 
     /// Keeps the lines below the holds going, for as long as the holds' own tasks may run. After that the
     /// renewals give no lead, and only keep the claims: a slow save must not have all below it run again.
     pub fn renew_holds(&mut self, now: Time) {
-        if now >= self.renewals.due_at {
-            self.renewals.due_at = now + RENEW_AFTER / 2;
-            for no in self.speculations.select(Speculation::is_hold) {
+        if now >= self.tasks.renewals.due_at {
+            self.tasks.renewals.due_at = now + RENEW_AFTER / 2;
+            for no in self.tasks.speculations.select(Speculation::is_hold) {
                 self.renew_all(no, Some(no), Time::ZERO, now);
             }
         }
@@ -110,13 +122,17 @@ impl Tasks {
     ) {
         let lead = Duration::from_micros(renewal.lead_us.into()).min(MAX_LEAD);
         let catch_up = Duration::from_micros(renewal.catch_up_us.into()).checked_sub(stride);
-        let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
+        let (current, epoch) =
+            (self.tasks.renewals.epoch, renewal.epoch.min(self.tasks.renewals.epoch));
         for serial in renewal.claims {
-            let Some(no) = self.speculations.claimed_as(serial) else { continue };
-            let is_draining = is_draining && self.running_in(no).is_empty();
-            let is_blocked =
-                self.holds.staging().any(|it| self.held[it.parent].speculation == Some(no));
-            let speculation = &mut self.speculations[no];
+            let Some(no) = self.tasks.speculations.claimed_as(serial) else { continue };
+            let is_draining = is_draining && self.tasks.running_in(no).is_empty();
+            let is_blocked = self
+                .tasks
+                .holds
+                .staging()
+                .any(|it| self.tasks.held[it.parent].speculation == Some(no));
+            let speculation = &mut self.tasks.speculations[no];
             if epoch > speculation.epoch && speculation.is_renewable() {
                 speculation.epoch = epoch;
             } else if now + lead < speculation.halts_at + RENEW_AFTER / 2 {
@@ -131,13 +147,13 @@ impl Tasks {
             }
             for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&speculation.changes.claimed)
             {
-                self.renewals.add(*claim, speculation.epoch, lead, *catch_up);
+                self.tasks.renewals.add(*claim, speculation.epoch, lead, *catch_up);
             }
             // A line that went on in an old epoch would soon have its loans and returns refused.
             if speculation.epoch == current {
-                self.postpone_halt(no, now + lead, now);
+                self.tasks.speculating().postpone_halt(no, now + lead, now);
             } else if !speculation.is_renewable() {
-                speculation.reached.iter().for_each(|table| self.tables.want(table));
+                speculation.reached.iter().for_each(|table| self.tasks.tables.want(table));
             }
         }
     }
@@ -149,7 +165,7 @@ impl Tasks {
         halts_at: Time,
         now: Time,
     ) {
-        let claimed = self.speculations[no].changes.claimed.iter();
+        let claimed = self.tasks.speculations[no].changes.claimed.iter();
         for (claim, tables) in
             Vec::from_iter(claimed.map(|(claim, it)| (*claim, it.spawn().tables)))
         {

@@ -31,15 +31,15 @@ pub(crate) struct Failure {
     pub was_late: bool,
 }
 
-impl Tasks {
-    /// The run of the task in `held[at]` has failed after this `time`.
-    pub fn note_failure(&mut self, at: usize, time: Duration) {
-        self.held[at].failure.ran_ms = time.as_millis().try_into().unwrap_or(u32::MAX);
-    }
+/// Notes how runs have fared, for the bank to judge this worker by.
+pub(crate) struct Reporting<'a> {
+    tasks: &'a mut Tasks,
+}
 
-    /// The run of the task in `held[at]` has named a task to take its place.
-    pub fn note_replaceable(&mut self, at: usize) {
-        self.held[at].failure.is_replaceable = true;
+impl Tasks {
+    #[inline]
+    pub fn reporting(&mut self) -> Reporting<'_> {
+        Reporting { tasks: self }
     }
 
     /// Whether such a task must go to the bank, and not start here.
@@ -47,23 +47,41 @@ impl Tasks {
     pub fn is_barred(&self, label: &Label) -> bool {
         self.standing.barred.iter().any(|&sort| sort == Sort::of(label.job, label.kind))
     }
+}
+
+impl Reporting<'_> {
+    /// The run of the task in `held[at]` has failed after this `time`.
+    pub fn note_failure(&mut self, at: usize, time: Duration) {
+        self.tasks.held[at].failure.ran_ms = time.as_millis().try_into().unwrap_or(u32::MAX);
+    }
+
+    /// The run of the task in `held[at]` has named a task to take its place.
+    pub fn note_replaceable(&mut self, at: usize) {
+        self.tasks.held[at].failure.is_replaceable = true;
+    }
 
     /// Learns all the sorts that are barred here, and gives up their tasks that wait.
     pub fn set_barred(&mut self, sorts: Vec<Sort>) {
-        let has_more = sorts.iter().any(|sort| !self.standing.barred.contains(sort));
-        self.standing.barred = sorts;
+        let has_more = sorts.iter().any(|sort| !self.tasks.standing.barred.contains(sort));
+        self.tasks.standing.barred = sorts;
         let mut kept = Vec::new();
-        while has_more && let Some(at) = self.queue.pop_next() {
-            if self.is_barred(&self.held[at].call.label) { self.give_up(at) } else { kept.push(at) }
+        while has_more && let Some(at) = self.tasks.queue.pop_next() {
+            if self.tasks.is_barred(&self.tasks.held[at].call.label) {
+                self.tasks.shedding().give_up(at)
+            } else {
+                kept.push(at)
+            }
         }
-        kept.into_iter().rev().for_each(|at| self.queue.push(&self.held[at].call.label, at));
+        kept.into_iter()
+            .rev()
+            .for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
     }
 
     /// The run of the task in `held[at]` has finished so many `tasks` in this `time`.
     #[inline]
     pub fn note_success(&mut self, at: usize, tasks: u64, time: Duration) {
         let (Label { job, kind, .. }, all) =
-            (self.held[at].call.label, &mut self.standing.successes);
+            (self.tasks.held[at].call.label, &mut self.tasks.standing.successes);
         let more = Successes::new(job, kind, tasks.try_into().unwrap_or(u32::MAX), time);
         match all.iter().position(|it| (it.job, it.kind) == (job, kind)) {
             Some(known) => all[known].merge(more),
@@ -75,7 +93,7 @@ impl Tasks {
     /// Abandons at `most` so many runs that are `late`, and hands their tasks back.
     pub fn give_up_late(&mut self, late: Late, most: usize, now: Time) {
         let after = Duration::from_millis(late.after_ms.into());
-        let runs = self.held.iter().filter(|(_, task)| {
+        let runs = self.tasks.held.iter().filter(|(_, task)| {
             matches!(task.state, State::Running { since } if now >= since + after)
                 && (task.call.label.job, task.call.label.kind.without_results())
                     == (late.job, late.kind)
@@ -83,11 +101,12 @@ impl Tasks {
         });
         for at in Vec::from_iter(runs.map(|(at, _)| at).take(most)) {
             // Handing one back may have ended the speculation that the next is in.
-            if matches!(self.held[at].state, State::Running { .. }) && self.can_part(at) {
-                self.held[at].failure.was_late = true;
-                let task = self.part_from_run(at);
-                self.stopwatch.abandon_with_grace(at, LATE_GRACE);
-                self.take_step(
+            if matches!(self.tasks.held[at].state, State::Running { .. }) && self.tasks.can_part(at)
+            {
+                self.tasks.held[at].failure.was_late = true;
+                let task = self.tasks.stopping().part_from_run(at);
+                self.tasks.stopwatch.abandon_with_grace(at, LATE_GRACE);
+                self.tasks.holding().take_step(
                     task,
                     Step::Fail(Blame::Slowness, "its machine was slow".into()),
                     now,

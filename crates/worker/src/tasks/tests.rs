@@ -1,8 +1,12 @@
 //! What a commit is told of tasks, and which of them may start.
 
 use allback_protocol::commit::Commit;
+use allback_protocol::queue::End;
+use allback_protocol::task::Delivery;
 use allback_protocol::{BankId, WorkerId, codec};
+use allback_sched::Outlets;
 
+use super::finishing::STAGE_BYTES;
 use super::*;
 use crate::backoff::Backoff;
 
@@ -38,19 +42,19 @@ fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
         tables,
         payload,
     };
-    tasks.deliver(TaskId::delivered(serial), delivery);
+    tasks.starting().deliver(TaskId::delivered(serial), delivery);
 }
 
 fn start(tasks: &mut Tasks) -> Run {
-    tasks.start(|_, _| End::Next, Time::ZERO).unwrap()
+    tasks.starting().start(|_, _| End::Next, Time::ZERO).unwrap()
 }
 
 /// Runs the next task to its end. Its children stay here.
 fn run(tasks: &mut Tasks, mut effects: Effects) {
     let run = start(tasks);
-    let (at, _) = tasks.stop(run, None).unwrap();
+    let (at, _) = tasks.stopping().stop(run, None).unwrap();
     let outlets = Outlets { room: usize::MAX, ..Outlets::NONE };
-    tasks.finish_or_stage(at, &mut effects, outlets, Time::ZERO);
+    tasks.finishing().finish_or_stage(at, &mut effects, outlets, Time::ZERO);
 }
 
 #[test]
@@ -68,7 +72,7 @@ fn a_child_that_ends_before_the_next_commit_is_never_logged() {
     run(&mut tasks, Effects { children: vec![child.clone(), child], ..Effects::default() });
     run(&mut tasks, Effects::default());
 
-    let cut = tasks.cut(Commit::default());
+    let cut = tasks.cutter().cut(Commit::default());
     let commit: Commit = codec::decode(&cut.encoded).unwrap();
     assert_eq!((&commit.finished[..], commit.logged.len()), (&[TaskId::delivered(0)][..], 1));
 }
@@ -78,11 +82,11 @@ fn a_cancelled_run_keeps_its_slot_and_never_finishes() {
     let mut tasks = Tasks::new(0, TaskTypes::default());
     (0..2).for_each(|n| deliver(&mut tasks, n, label(job(0), 0)));
     let run = start(&mut tasks);
-    tasks.drop_cancelled(&[job(0)]);
+    tasks.stopping().drop_cancelled(&[job(0)]);
     assert_eq!((tasks.running(), tasks.abandoned(), tasks.startable(1)), (1, 1, 0));
     assert!(tasks.is_drained());
 
-    assert_eq!(tasks.stop(run, None), None);
+    assert_eq!(tasks.stopping().stop(run, None), None);
     assert_eq!((tasks.running(), tasks.abandoned()), (0, 0));
     assert_eq!((tasks.changes.given_up.len(), tasks.changes.finished.len()), (2, 0));
 }
@@ -95,11 +99,11 @@ fn a_task_that_rests_does_not_wait_behind_cancelled_ones() {
     for (n, label) in (0..).zip([inside, inside, inside, outside]) {
         deliver(&mut tasks, n, label);
         let run = start(&mut tasks);
-        let at = tasks.part_from_run(run.0);
-        tasks.stop(run, None);
+        let at = tasks.stopping().part_from_run(run.0);
+        tasks.stopping().stop(run, None);
         backoff.rest(&mut tasks, at, String::new(), Time::ZERO);
     }
-    tasks.drop_cancelled(&[scope]);
+    tasks.stopping().drop_cancelled(&[scope]);
 
     let me = WorkerId { bank: BankId::FIRST, serial: 0 };
     backoff.end_rests(&mut tasks, Some(me), backoff.poll_timeout());
@@ -112,7 +116,7 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     for (n, (of, priority)) in (0..).zip([(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)]) {
         deliver(&mut tasks, n, label(job(of), priority));
     }
-    tasks.spill(3);
+    tasks.shedding().spill(3);
     assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
 }
 
@@ -123,7 +127,7 @@ fn a_worker_keeps_no_more_readers_than_other_tasks() {
         deliver(&mut tasks, n, label(job(0), 0));
         tasks.held[n as usize].is_reader = true;
     }
-    tasks.spill(3);
+    tasks.shedding().spill(3);
     assert_eq!(tasks.queue.len(), 3);
 }
 
@@ -152,7 +156,7 @@ fn a_reader_that_must_stay_keeps_no_other_task_from_being_shed() {
     (1..4).for_each(|n| deliver(&mut tasks, n, other));
     tasks.held[0].is_reader = true;
 
-    assert_eq!(tasks.shed(2, false), Some(reader));
+    assert_eq!(tasks.shedding().shed(2, false), Some(reader));
     assert_eq!((tasks.changes.given_up.len(), tasks.queue.len()), (2, 2));
     assert!(!tasks.changes.given_up.contains(&TaskId::delivered(0)));
 }
@@ -167,7 +171,7 @@ fn a_commit_says_which_results_are_those_of_the_first_task_to_cancel_a_scope() {
         let result = Emitted { payload: vec![0; bytes], tables: Default::default(), bound: None };
         run(&mut tasks, Effects { emitted: vec![result], cancels, ..Effects::default() });
     }
-    let cut = tasks.cut(Commit::default());
+    let cut = tasks.cutter().cut(Commit::default());
     let commit: Commit = codec::decode(&cut.encoded).unwrap();
     let report = commit.reports.iter().find(|it| it.account == job(1)).unwrap();
     assert_eq!((report.cancels, report.outputs.len()), (Some(2), 3));

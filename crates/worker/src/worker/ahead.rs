@@ -10,58 +10,77 @@ use super::Worker;
 
 use crate::{Effects, Run};
 
+/// The runs that have started ahead of their slots.
+pub struct RunsAhead<'a> {
+    worker: &'a mut Worker,
+}
+
 impl Worker {
+    /// The runs that have started ahead of their slots.
+    #[inline]
+    pub fn runs_ahead(&mut self) -> RunsAhead<'_> {
+        RunsAhead { worker: self }
+    }
+}
+
+impl RunsAhead<'_> {
     /// Whether another run should start ahead. None does while a slot is free, or a run will want one back.
     pub fn wants_run_ahead(&self) -> bool {
-        self.slots.ahead() < self.timing.runs_ahead(self.on_threads())
-            && self.free_slots() == 0
-            && self.out_of_slots() == 0
+        self.worker.slots.ahead() < self.worker.timing.runs_ahead(self.worker.on_threads())
+            && self.worker.free_slots() == 0
+            && self.worker.out_of_slots() == 0
     }
 
     /// Whether any run has started ahead, and is not yet known to have a slot.
     pub fn has_runs_ahead(&self) -> bool {
-        self.slots.ahead() > 0
+        self.worker.slots.ahead() > 0
     }
 
     /// Starts the next task without a slot.
     pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
-        let is_working = self.lifecycle.is_working() && self.session.has_lease(now);
-        if !is_working || !self.tasks.room().is_empty() || self.tasks.startable(1) == 0 {
+        let is_working = self.worker.lifecycle.is_working() && self.worker.session.has_lease(now);
+        if !is_working
+            || !self.worker.tasks.room().is_empty()
+            || self.worker.tasks.startable(1) == 0
+        {
             return None;
         }
-        let run = self.start_next(now)?;
-        self.slots.start_ahead(now);
+        let run = self.worker.start_next(now)?;
+        self.worker.slots.start_ahead(now);
         Some(run)
     }
 
     /// Gives a free slot to a run that has started ahead, if `take` still finds one.
     pub fn seat_run_ahead<T>(&mut self, take: impl FnOnce() -> Option<T>) -> Option<T> {
-        let run = (self.slots.ahead() > 0 && self.free_slots() > 0).then(take)??;
-        self.slots.end_ahead();
+        let run = (self.worker.slots.ahead() > 0 && self.worker.free_slots() > 0).then(take)??;
+        self.worker.slots.end_ahead();
         Some(run)
     }
 
     /// Like [`Worker::finish`], for a run that ended a moment ago, and whose slot a run ahead has taken.
     pub fn finish_late(&mut self, run: Run, effects: &mut Effects, now: Time) {
-        self.slots.end_ahead();
+        self.worker.slots.end_ahead();
         // Its waits before and after say nothing of how long such tasks take.
         if let Some(took) = effects.took {
-            self.tasks.move_start(&run, |since| now.saturating_sub(took).max(since));
+            self.worker
+                .tasks
+                .starting()
+                .move_start(&run, |since| now.saturating_sub(took).max(since));
         }
-        self.finish(run, effects, now);
+        self.worker.finish(run, effects, now);
     }
 
-    /// Whether it is time to [put back](Worker::put_back) the runs ahead. It is then not due again for a while.
+    /// Whether it is time to [put back](RunsAhead::put_back) the runs ahead. It is then not due again for a while.
     pub fn has_stale_runs_ahead(&mut self, now: Time) -> bool {
-        self.slots.take_stale(now)
+        self.worker.slots.take_stale(now)
     }
 
     /// Has a task wait again that started ahead, and whose code has not run.
     pub fn put_back(&mut self, run: Run, now: Time) {
-        self.slots.end_ahead();
-        if let Some((at, _)) = self.tasks.stop(run, None) {
-            self.tasks.enqueue(at, self.tasks[at].keyed);
+        self.worker.slots.end_ahead();
+        if let Some((at, _)) = self.worker.tasks.stopping().stop(run, None) {
+            self.worker.tasks.enqueue(at, self.worker.tasks[at].keyed);
         }
-        self.settle_loans(now);
+        self.worker.loans().settle_loans(now);
     }
 }

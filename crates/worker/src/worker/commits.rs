@@ -13,7 +13,17 @@ use crate::ticket::Ticket;
 /// A worker with more held tasks than this asks for no others in their place.
 const MAX_HELD: usize = 1024;
 
+/// Makes a worker's next commit.
+pub(super) struct Committer<'a> {
+    worker: &'a mut Worker,
+}
+
 impl Worker {
+    #[inline]
+    pub(super) fn committer(&mut self) -> Committer<'_> {
+        Committer { worker: self }
+    }
+
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
         if self.lifecycle.stage() == Stage::Ended || !self.session.is_ready() {
@@ -56,67 +66,6 @@ impl Worker {
         })
     }
 
-    /// Others are short of work, and the bank wants no more tasks to run or wait here than `keep`.
-    pub(super) fn handle_shed(&mut self, keep: u32, now: Time) {
-        self.keep = Some(keep);
-        if self.policy.sheds_at_once(&self.situation()) {
-            self.shed(now);
-        }
-    }
-
-    fn shed(&mut self, now: Time) {
-        let Some(keep) = self.keep.take() else { return };
-        let asked = self.load().saturating_sub(keep as usize).min(self.spare());
-        let (policy, here) = self.consult();
-        let Shed { tasks, even_keyed } = policy.shed(asked, &here, now);
-        if self.tasks.shed(tasks, even_keyed).is_some() {
-            self.poll_takers(now);
-        }
-        self.settle_loans(now);
-    }
-
-    pub(super) fn commit(&mut self, now: Time) {
-        self.shed(now);
-        let mut commit = Commit {
-            demand: self.demand(),
-            summary: self.summary(now),
-            leaving: self.can_leave(),
-            cleared: self.borrower.cleared(),
-            taken_back: self.lender.take_counts(),
-            hindrances: self.backoff.take_hindrances(),
-            outgrowths: std::mem::take(&mut self.outgrowths),
-            reserved_ids: self.reserved_ids.len(),
-            saved: self.saves.take_for_commit(),
-            requests: self.take_requests(),
-            ..Commit::default()
-        };
-        for (ticket, results) in self.tasks.withdraw_unwanted() {
-            self.waits.remove_sender(ticket);
-            self.events.push_back(Event::Answered(ticket, Outcome::Unwanted(results)));
-        }
-        self.tasks.shed_shut();
-        self.poll_takers(now);
-        self.tasks.spill(commit.demand.most_waiting());
-        let Commit { demand, cleared, reserved_ids, .. } = commit;
-        self.told = Told { demand, load: self.load(), reserved_ids, cleared };
-        commit.extra_load = self.extra_load() + self.tasks.room().waiting_for_slots() as i32;
-        let cut = self.tasks.cut(commit);
-        self.requests.await_flushes(cut.flushes);
-        (self.was_fed, self.can_drop) = (false, false);
-        let (policy, here) = self.consult();
-        policy.record_commit(&here, now);
-        self.bank_stats.record_commit(now);
-        self.session.commit(cut.encoded, now);
-    }
-
-    fn take_requests(&mut self) -> Vec<Request> {
-        for table in self.tasks.tables.take_wanted() {
-            // These keep no handle. One that waited for a bank that is down would keep its epoch too.
-            self.requests.add(Ticket::OWN, Request::KeepBorrowed(table), Default::default());
-        }
-        self.requests.take_for_commit()
-    }
-
     fn demand(&self) -> WorkerDemand {
         self.timing.demand(self.width(), self.policy.horizon(&self.situation()))
     }
@@ -126,26 +75,95 @@ impl Worker {
         (self.tasks.running() - self.tasks.abandoned()) as usize + self.tasks.queue().len()
     }
 
+    fn demand_changed(&self) -> bool {
+        let (now, told) = (self.demand(), self.told.demand);
+        now.width != told.width || now.want < told.want / 2
+    }
+}
+
+impl Committer<'_> {
+    /// Others are short of work, and the bank wants no more tasks to run or wait here than `keep`.
+    pub(super) fn handle_shed(&mut self, keep: u32, now: Time) {
+        self.worker.keep = Some(keep);
+        if self.worker.policy.sheds_at_once(&self.worker.situation()) {
+            self.shed(now);
+        }
+    }
+
+    fn shed(&mut self, now: Time) {
+        let Some(keep) = self.worker.keep.take() else { return };
+        let asked = self.worker.load().saturating_sub(keep as usize).min(self.worker.spare());
+        let (policy, here) = self.worker.consult();
+        let Shed { tasks, even_keyed } = policy.shed(asked, &here, now);
+        if self.worker.tasks.shedding().shed(tasks, even_keyed).is_some() {
+            self.worker.readers().poll_takers(now);
+        }
+        self.worker.loans().settle_loans(now);
+    }
+
+    pub(super) fn commit(&mut self, now: Time) {
+        self.shed(now);
+        let mut commit = Commit {
+            demand: self.worker.demand(),
+            summary: self.summary(now),
+            leaving: self.worker.can_leave(),
+            cleared: self.worker.borrower.cleared(),
+            taken_back: self.worker.lender.take_counts(),
+            hindrances: self.worker.backoff.take_hindrances(),
+            outgrowths: std::mem::take(&mut self.worker.outgrowths),
+            reserved_ids: self.worker.reserved_ids.len(),
+            saved: self.worker.saves.take_for_commit(),
+            requests: self.take_requests(),
+            ..Commit::default()
+        };
+        for (ticket, results) in self.worker.tasks.stopping().withdraw_unwanted() {
+            self.worker.waits.remove_sender(ticket);
+            self.worker.events.push_back(Event::Answered(ticket, Outcome::Unwanted(results)));
+        }
+        self.worker.tasks.shedding().shed_shut();
+        self.worker.readers().poll_takers(now);
+        self.worker.tasks.shedding().spill(commit.demand.most_waiting());
+        let Commit { demand, cleared, reserved_ids, .. } = commit;
+        self.worker.told = Told { demand, load: self.worker.load(), reserved_ids, cleared };
+        commit.extra_load = self.extra_load() + self.worker.tasks.room().waiting_for_slots() as i32;
+        let cut = self.worker.tasks.cutter().cut(commit);
+        self.worker.requests.await_flushes(cut.flushes);
+        (self.worker.was_fed, self.worker.can_drop) = (false, false);
+        let (policy, here) = self.worker.consult();
+        policy.record_commit(&here, now);
+        self.worker.bank_stats.record_commit(now);
+        self.worker.session.commit(cut.encoded, now);
+    }
+
+    fn take_requests(&mut self) -> Vec<Request> {
+        for table in self.worker.tasks.tables.take_wanted() {
+            // These keep no handle. One that waited for a bank that is down would keep its epoch too.
+            self.worker.requests.add(Ticket::OWN, Request::KeepBorrowed(table), Default::default());
+        }
+        self.worker.requests.take_for_commit()
+    }
+
     /// How far that is from the number of tasks that the bank will have here after this commit.
     fn extra_load(&self) -> i32 {
-        let stuck = self.tasks.holds().len().saturating_sub(MAX_HELD);
-        (self.load() + stuck) as i32 - self.tasks.outside_speculations() as i32
+        let stuck = self.worker.tasks.holds().len().saturating_sub(MAX_HELD);
+        (self.worker.load() + stuck) as i32 - self.worker.tasks.outside_speculations() as i32
     }
 
     /// What waits here, if it is time to say so.
     fn summary(&mut self, now: Time) -> Option<QueueSummary> {
         // The last word before a silence must be that nothing waits.
-        if now < self.summary_at && !self.tasks.queue().is_empty() {
+        if now < self.worker.summary_at && !self.worker.tasks.queue().is_empty() {
             return None;
         }
-        self.summary_at = now + SUMMARY_INTERVAL;
+        self.worker.summary_at = now + SUMMARY_INTERVAL;
 
-        let WorkerDemand { width, want } = self.timing.demand(self.width(), 3 * SUMMARY_INTERVAL);
-        Some(self.tasks.summarize((want - width).clamp(1, MAX_SUMMARY_DEPTH.max(width))))
-    }
-
-    fn demand_changed(&self) -> bool {
-        let (now, told) = (self.demand(), self.told.demand);
-        now.width != told.width || now.want < told.want / 2
+        let WorkerDemand { width, want } =
+            self.worker.timing.demand(self.worker.width(), 3 * SUMMARY_INTERVAL);
+        Some(
+            self.worker
+                .tasks
+                .starting()
+                .summarize((want - width).clamp(1, MAX_SUMMARY_DEPTH.max(width))),
+        )
     }
 }

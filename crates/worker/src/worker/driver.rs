@@ -2,16 +2,11 @@
 
 use std::time::Duration;
 
-use allback_protocol::activity::Report;
-use allback_protocol::commit::Reply;
-use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
+use allback_protocol::link::{LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
-use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
-use allback_protocol::task::Delivery;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::tables::FromCatalog;
 
-use super::{Event, Outcome, Stage, Worker};
-use crate::Ticket;
+use super::{Event, Stage, Worker};
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -28,14 +23,14 @@ impl Worker {
                 self.cancellations = Default::default();
                 self.is_cluster_stopped = false;
                 self.tasks.windows.handle_news(Default::default());
-                self.tasks.set_barred(Vec::new());
+                self.tasks.reporting().set_barred(Vec::new());
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
-                    self.tasks.shuffle_turns(worker.serial);
+                    self.tasks.starting().shuffle_turns(worker.serial);
                     self.tasks.tables.unsaved_tables.me = Some((worker, self.session.disk()));
                     if self.timing.slots() > 0 {
-                        self.order_reserved_ids(worker.bank, now);
+                        self.puts().order_reserved_ids(worker.bank, now);
                     }
                 }
                 if self.session.has_inbox() {
@@ -47,7 +42,7 @@ impl Worker {
                 if let LinkEvent::Frame(_, frame) = event {
                     self.session.handle_read(frame.len(), now);
                 }
-                self.handle_deliveries(tasks, now);
+                self.bank_link().handle_deliveries(tasks, now);
             }
             Some(FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
@@ -56,47 +51,51 @@ impl Worker {
                     self.bank_stats.record_receipt(interval, now);
                     self.bank_stats.record_idle(idle_percent);
                     self.tasks.windows.handle_receipt(room);
-                    self.handle_replies(replies);
+                    self.bank_link().handle_replies(replies);
                 }
             }
             Some(FromBank::News(news)) => {
                 self.bounds.handle_news(&news);
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
-                    self.tasks.set_epoch(self.borrower.epoch().unwrap_or_default());
+                    self.tasks.renewer().set_epoch(self.borrower.epoch().unwrap_or_default());
                     self.fleet.handle_news(news);
                 }
             }
             Some(FromBank::Shed { keep, idle_percent }) => {
                 self.bank_stats.record_idle(idle_percent);
-                self.handle_shed(keep, now);
+                self.committer().handle_shed(keep, now);
             }
-            Some(FromBank::ShedLarge) if !self.can_start_large(now) => self.tasks.shed_large(),
-            Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::ShedLarge) if !self.can_start_large(now) => {
+                self.tasks.shedding().shed_large()
+            }
+            Some(FromBank::Cancelled(accounts)) => self.bank_link().handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Windows(news)) => {
                 self.tasks.windows.handle_news(news);
-                self.tasks.shed_shut();
+                self.tasks.shedding().shed_shut();
             }
-            Some(FromBank::Barred(sorts)) => self.tasks.set_barred(sorts),
+            Some(FromBank::Barred(sorts)) => self.tasks.reporting().set_barred(sorts),
             Some(FromBank::GiveUpLate { late, runs })
                 if self.lifecycle.stage() < Stage::Leaving =>
             {
-                self.tasks.give_up_late(late, runs as usize, now);
-                self.settle_loans(now);
+                self.tasks.reporting().give_up_late(late, runs as usize, now);
+                self.loans().settle_loans(now);
             }
             Some(FromBank::Pass(pass)) => {
-                self.tasks.pass(pass);
+                self.tasks.shedding().pass(pass);
                 self.summary_at = now;
             }
-            Some(FromBank::Recall(labels)) => labels.iter().for_each(|it| self.tasks.recall(it)),
-            Some(FromBank::Deal(message)) => self.handle_deal(message, true, now),
+            Some(FromBank::Recall(labels)) => {
+                labels.iter().for_each(|it| self.tasks.shedding().recall(it))
+            }
+            Some(FromBank::Deal(message)) => self.readers().handle_deal(message, true, now),
             Some(FromBank::AskAgain) => self.requests.ask_again(),
             Some(FromBank::Catalog(message)) => {
                 if let FromCatalog::Answer(table, answer) = &message {
-                    self.handle_answer(*table, answer);
+                    self.stubs().handle_answer(*table, answer);
                 }
-                self.note_releases(&message);
+                self.departure().note_releases(&message);
                 self.events.push_back(Event::Catalog(message));
             }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
@@ -124,35 +123,35 @@ impl Worker {
         self.session.handle_timeout(now);
         self.timing.handle_timeout(self.tasks.running(), self.on_threads(), now);
         if now >= self.sweep_at {
-            self.sweep_tables(now);
+            self.puts().sweep_tables(now);
             self.sweep_at = now + SWEEP;
         }
-        self.enforce_limits(now);
-        self.tasks.tend_room(|at| !self.waits.is_out(at), now);
+        self.time_limits().enforce_limits(now);
+        self.tasks.starting().tend_room(|at| !self.waits.is_out(at), now);
         self.tasks.windows.handle_timeout(now);
         self.events.extend(self.waits.resume_senders(&self.tasks));
         let me = self.session.id().filter(|_| self.lifecycle.is_working());
         self.backoff.end_rests(&mut self.tasks, me, now);
         self.lifecycle.handle_timeout(now);
         if self.lifecycle.is_draining() {
-            self.tasks.shed_all(|table| self.spread.successor(table));
-            self.tasks.shed_large();
+            self.tasks.shedding().shed_all(|table| self.spread.successor(table));
+            self.tasks.shedding().shed_large();
         }
-        self.tend_loans(now);
+        self.loans().tend_loans(now);
         if let Some(accounts) = self.watch.poll(self.tasks.speculations().labels(), now) {
             self.session.send(&ToBank::Watch(accounts), now);
         }
-        self.tend_tables(now);
+        self.puts().tend_tables(now);
         if self.lifecycle.is_draining() {
             let is_saving = self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
             if self.tasks.is_drained() && !is_saving && !has_orphans {
-                self.end_drain();
+                self.departure().end_drain();
             }
         }
-        self.tend_hand_over(now);
+        self.departure().tend_hand_over(now);
         if self.commit_at() <= now {
-            self.commit(now);
+            self.committer().commit(now);
         }
     }
 
@@ -196,107 +195,13 @@ impl Worker {
         let loans = self.lender.remembered() + self.borrower.remembered();
         self.tasks.remembered() + loans + self.cancellations.len() + self.bounds.remembered()
     }
-
-    /// Where the bank's replicas are, as far as is known.
-    pub fn replicas(&self) -> Vec<Address> {
-        self.session.replicas()
-    }
-
-    /// Adds replicas to try.
-    pub fn learn_replicas(&mut self, addresses: &[Address]) {
-        self.session.learn_replicas(addresses);
-    }
-
-    /// Sends a message toward the catalog of `home`. It may be lost.
-    pub fn send_to_catalog(&mut self, home: BankId, message: ToCatalog, now: Time) {
-        self.session.send(&ToBank::ForCatalog { home, message }, now);
-    }
-
-    /// Tells the bank how many table bytes this node holds. It may be lost.
-    pub fn send_usage(&mut self, usage: Usage, now: Time) {
-        self.session.send(&ToBank::Usage(usage), now);
-    }
-
-    /// Tells the bank what tasks have printed and done. It may be lost.
-    pub fn send_report(&mut self, report: Report, now: Time) {
-        self.session.send(&ToBank::Report(report), now);
-    }
-
-    fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {
-        for task in tasks {
-            let id = self.session.next_delivery();
-            if let Some(speculation) = self.tasks.claimant(&task) {
-                self.tasks.confirm(speculation, id, now);
-                continue;
-            }
-            if let Some(serial) = task.claim {
-                // The speculation that ran it is lost, but what that lent to others may be running still.
-                let lost = self.tasks.speculations().claimed_as(serial);
-                let flushes = self.tasks.give_up_speculations(lost.into_iter().collect());
-                self.refuse_flushes(flushes);
-                self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
-            }
-            self.was_fed |= !task.keyed;
-            let is_too_wide = u32::from(task.label.extra_slots) >= self.timing.slots();
-            if is_too_wide
-                || self.cancellations.covers(&task.label)
-                || self.tasks.is_barred(&task.label)
-            {
-                self.tasks.refuse(id);
-            } else {
-                self.tasks.deliver(id, task);
-            }
-        }
-        self.tasks.shed_shut();
-    }
-
-    fn handle_replies(&mut self, replies: Vec<Reply>) {
-        let (flushes, answered) = self.requests.handle_replies(replies);
-        for table in self.saves.handle_receipt() {
-            self.tasks.tables.set_recorded(table, true);
-        }
-        let due = flushes.into_iter().filter(|&ticket| !self.waits.keeps_back(ticket));
-        self.events.extend(due.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
-        for (asked, reply) in answered {
-            if asked.ticket == Ticket::OWN {
-                self.handle_own_reply(asked.request, reply);
-                continue;
-            }
-            let outcome = match reply {
-                Reply::Ok => Outcome::Ok,
-                Reply::Job(job) => Outcome::Job(job),
-                Reply::Table(table, extent) => {
-                    Outcome::Table(self.tasks.tables.keep(table), extent)
-                }
-                Reply::Tables(tables) => {
-                    let keep = |(table, extent)| (self.tasks.tables.keep(table), extent);
-                    Outcome::Tables(tables.into_iter().map(keep).collect())
-                }
-                Reply::Later => unreachable!("that is no answer"),
-                Reply::Refused(refusal) => Outcome::Refused(refusal),
-            };
-            self.events.push_back(Event::Answered(asked.ticket, outcome));
-        }
-    }
-
-    fn handle_cancelled(&mut self, mut accounts: Vec<AccountId>) {
-        accounts.sort();
-        let flushes = self.tasks.drop_cancelled(&accounts);
-        self.cancellations.add(accounts);
-        self.refuse_flushes(flushes);
-    }
-
-    /// Tells runs that will not count that their flushes will not either.
-    pub(super) fn refuse_flushes(&mut self, flushes: Vec<Ticket>) {
-        self.events
-            .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
-    }
 }
 
 #[test]
 fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
     use allback_protocol::message::Profile;
     use allback_protocol::task::{Kind, Label, Place};
+    use allback_protocol::{AccountId, BankId};
 
     use crate::speculation::{Cover, Speculation};
 
@@ -328,20 +233,20 @@ fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
         };
         let mut claim = Speculation::new(Cover::Claim(1), label, Default::default(), 0);
         claim.halts_at = Time::from_secs(1);
-        let at = worker.tasks.borrow(claim, call, false);
+        let at = worker.tasks.speculating().borrow(claim, call, false);
         worker.tasks.enqueue(at, false);
         let run = worker.start_next(now).unwrap();
 
         if is_signalled {
-            worker.await_orphans();
+            worker.departure().await_orphans();
         }
-        worker.drain();
-        worker.tasks.end_speculations(now);
-        worker.tasks.take_ended().for_each(drop);
+        worker.departure().drain();
+        worker.tasks.speculating().end_speculations(now);
+        worker.tasks.speculating().take_ended().for_each(drop);
         worker.handle_timeout(now);
         assert!(worker.is_abandoned(&run));
         assert_eq!(worker.lifecycle.is_draining(), is_signalled);
-        worker.tasks.stop(run, None);
+        worker.tasks.stopping().stop(run, None);
         worker.handle_timeout(now);
         assert_eq!(worker.lifecycle.stage(), Stage::Leaving);
     }

@@ -1,6 +1,7 @@
 //! One identity's state, and what it can ask of its bank.
 
 mod ahead;
+mod bank_link;
 mod commits;
 mod driver;
 mod loans;
@@ -14,12 +15,10 @@ mod tables;
 mod time_limits;
 mod waiting;
 
-pub use waiting::WaitsFor;
-
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use allback_protocol::commit::{Refusal, Request, WorkerDemand};
+use allback_protocol::commit::{Refusal, WorkerDemand};
 use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
@@ -27,13 +26,24 @@ use allback_protocol::loan::Cleared;
 use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
 use allback_protocol::size::Outgrowth;
-use allback_protocol::tables::{Copies, FromCatalog};
+use allback_protocol::tables::FromCatalog;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 use bytes::Bytes;
 
-pub use self::tables::Put;
+pub use self::ahead::RunsAhead;
+pub use self::bank_link::BankLink;
+pub use self::loans::Loans;
+pub use self::memory::RunMemory;
+pub use self::notice::Departure;
+pub use self::offers::Sending;
+pub use self::readers::Readers;
+pub use self::stubs::Stubs;
+pub use self::tables::{Put, Puts};
+pub use self::time_limits::TimeLimits;
+pub use self::waiting::{WaitingRuns, WaitsFor};
+use crate::Handle;
 use crate::backoff::Backoff;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
@@ -50,7 +60,6 @@ use crate::slots::Slots;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::watch::Watch;
-use crate::{Handle, Handles, Origin};
 
 /// One identity's state. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
@@ -124,7 +133,7 @@ pub enum Event {
     Joined(ClusterId, WorkerId),
     /// The bank has replicated a flush or a request.
     Answered(Ticket, Outcome),
-    /// Save the bytes of this table, for as long as that takes, and then call [`Worker::handle_saved`].
+    /// Save the bytes of this table, for as long as that takes, and then call [`crate::Puts::handle_saved`].
     Save {
         /// Which table.
         table: TableId,
@@ -145,7 +154,7 @@ pub enum Event {
     Guides(Vec<allback_protocol::message::BankInfo>),
     /// An operator asks this worker to leave for good.
     Notice,
-    /// Have the disk take no more copies, and then call [`Worker::handle_closed_disk`].
+    /// Have the disk take no more copies, and then call [`crate::Departure::handle_closed_disk`].
     CloseDisk,
 }
 
@@ -235,83 +244,9 @@ impl Worker {
         self.tasks.can_run(kind)
     }
 
-    /// Asks something of the bank. `tables` are those that the request names.
-    pub fn request(&mut self, request: Request, tables: Handles, now: Time) -> Ticket {
-        let ticket = self.requests.new_ticket();
-        tables.iter().for_each(|table| self.tasks.tables.unsaved_tables.save(table, now));
-        self.ask(ticket, request, tables);
-        ticket
-    }
-
-    /// Has the next commit record the copies of a new table whose home is this worker's bank.
-    ///
-    /// Nobody need wait for that: until then, a reference to it leaves the worker only in a commit.
-    pub fn record(&mut self, copies: Copies) {
-        self.tasks.tables.set_recorded(copies.table, false);
-        self.saves.record(copies);
-    }
-
-    /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
-    pub fn drain(&mut self) {
-        self.lifecycle.advance(Stage::Draining);
-    }
-
-    /// Has a drain wait for orphans too. They cannot count, but nobody has asked for them to be cut short.
-    pub fn await_orphans(&mut self) {
-        self.awaits_orphans = true;
-    }
-
-    /// Leaves without waiting for running tasks. They will run again elsewhere.
-    pub fn leave(&mut self) {
-        self.lifecycle.advance(Stage::Leaving);
-    }
-
-    /// Whether its bank is being removed, so that the next identity must be at another.
-    pub fn is_moving(&self) -> bool {
-        self.lifecycle.is_moving()
-    }
-
-    /// Whether it has been told to leave, for that reason or because a credential was revoked.
-    pub fn must_leave(&self) -> bool {
-        self.lifecycle.must_leave()
-    }
-
-    /// Lets its bank send it to another that has fewer workers.
-    pub fn allow_relocation(&mut self) {
-        self.lifecycle.allow_relocation();
-    }
-
-    /// The bank that the next identity should join, if it was sent to one.
-    pub fn destination(&self) -> Option<BankId> {
-        self.lifecycle.destination()
-    }
-
-    /// Ends the identity without a word from its bank, which is out of reach and being removed.
-    pub fn desert(&mut self) {
-        self.lifecycle.move_out(Stage::Ended);
-        self.events.push_back(Event::Fenced);
-    }
-
-    /// The process is crashing. Like [`Worker::leave`], but tells the bank who may be to blame.
-    ///
-    /// A bank can blame only a task that it knows. So a suspect that is here on loan is claimed, and
-    /// the last commit waits until it has been passed here, or is known to be an orphan.
-    pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
-        self.leave();
-        self.tasks.crash(cause, origin, now);
-        self.settle_loans(now);
-    }
-
     /// Whether the next commit may be its last.
     fn can_leave(&self) -> bool {
         self.lifecycle.stage() == Stage::Leaving && self.tasks.can_testify()
-    }
-
-    fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {
-        if !tables.iter().all(Handle::is_settled) {
-            tables.iter().for_each(|table| self.tasks.tables.want(table));
-        }
-        self.requests.add(ticket, request, tables);
     }
 
     fn free_slots(&self) -> usize {

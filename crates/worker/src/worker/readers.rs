@@ -20,50 +20,65 @@ use crate::{Call, Run};
 /// How many tasks it looks at, at most, for each that it deals out.
 const LOOKS: usize = 16;
 
+/// A worker's tasks that read large tables, and its dealings with those who could take some.
+pub struct Readers<'a> {
+    worker: &'a mut Worker,
+}
+
 impl Worker {
+    /// A worker's tasks that read large tables, and its dealings with those who could take some.
+    #[inline]
+    pub fn readers(&mut self) -> Readers<'_> {
+        Readers { worker: self }
+    }
+}
+
+impl Readers<'_> {
     /// Notes the largest table that a run has read, or is waiting to.
     pub fn note_mapped(&mut self, label: &Label, largest: Option<Access>) {
-        self.tasks.read_stats.note(label, largest);
+        self.worker.tasks.read_stats.note(label, largest);
     }
 
     /// `run` wants to map a table that this machine lacks. Says whether it was abandoned for that, and its
     /// task sent to where the table's other readers go. A short run costs far less than a large fetch.
     pub fn follow_table(&mut self, run: &Run, access: Access, now: Time) -> bool {
-        let task = &self.tasks[run.0];
-        let (State::Running { since }, Some(me)) = (task.state, self.session.id()) else {
+        let task = &self.worker.tasks[run.0];
+        let (State::Running { since }, Some(me)) = (task.state, self.worker.session.id()) else {
             return false;
         };
-        let (label, cost) = (task.call.label, now.saturating_sub(since) + self.bank_stats.detour());
-        let home = self.fleet.worker_for(Spread::key_of(access.table), me, false);
+        let (label, cost) =
+            (task.call.label, now.saturating_sub(since) + self.worker.bank_stats.detour());
+        let home = self.worker.fleet.worker_for(Spread::key_of(access.table), me, false);
         let is_far = home.is_some_and(|home| match home {
-            Addressee::Worker(it) => it != me && !self.spread.neighbours.contains(&it),
+            Addressee::Worker(it) => it != me && !self.worker.spread.neighbours.contains(&it),
             Addressee::Key(..) => true,
         });
-        let follows =
-            is_far && !task.is_reader && self.tasks.read_stats.should_follow(&label, access, cost);
+        let follows = is_far
+            && !task.is_reader
+            && self.worker.tasks.read_stats.should_follow(&label, access, cost);
         follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
     }
 
     /// Abandons `run`, and has its task start anew at `place`. Says whether that could be done.
     pub fn restart_at(&mut self, run: &Run, place: Place, now: Time) -> bool {
         let Some(task) = self.take_from_run(run) else { return false };
-        self.tasks.take_step(task, Step::PassTo(place), now);
-        self.settle_loans(now);
+        self.worker.tasks.holding().take_step(task, Step::PassTo(place), now);
+        self.worker.loans().settle_loans(now);
         true
     }
 
     /// Abandons `run` if that can be done now, and says where its task is held then.
     fn take_from_run(&mut self, run: &Run) -> Option<usize> {
-        let can = !self.is_abandoned(run)
-            && !self.tasks.room().needs(run.0).is_large()
-            && self.lifecycle.is_working()
-            && self.tasks.can_part(run.0);
-        can.then(|| self.tasks.part_from_run(run.0))
+        let can = !self.worker.is_abandoned(run)
+            && !self.worker.tasks.room().needs(run.0).is_large()
+            && self.worker.lifecycle.is_working()
+            && self.worker.tasks.can_part(run.0);
+        can.then(|| self.worker.tasks.stopping().part_from_run(run.0))
     }
 
     /// Learns which other workers share its cache.
     pub fn set_neighbours(&mut self, neighbours: Vec<WorkerId>) {
-        self.spread.neighbours = neighbours;
+        self.worker.spread.neighbours = neighbours;
     }
 
     /// Makes ordinary keyed tasks of the children that will only pass their large tables on. The more
@@ -72,7 +87,7 @@ impl Worker {
         let runs = children.len().min(ENOUGH_RUNS as usize) as u32;
         for child in children {
             if let Place::Reader(key) = child.place
-                && self.tasks.read_stats.passes_on(&child.label, runs)
+                && self.worker.tasks.read_stats.passes_on(&child.label, runs)
             {
                 child.place = Place::Key(key);
             }
@@ -81,8 +96,15 @@ impl Worker {
 
     /// Asks those who could take the readers that wait here whether they are running out.
     pub(super) fn poll_takers(&mut self, now: Time) {
-        let (Some(me), read_stats) = (self.session.id(), &self.tasks.read_stats) else { return };
-        if !self.spread.begin_round(|table| read_stats.tables().any(|(_, it)| it == table), now) {
+        let (Some(me), read_stats) = (self.worker.session.id(), &self.worker.tasks.read_stats)
+        else {
+            return;
+        };
+        if !self
+            .worker
+            .spread
+            .begin_round(|table| read_stats.tables().any(|(_, it)| it == table), now)
+        {
             return;
         }
         let backlogs = read_stats.tables().filter_map(|about| self.backlog(about, now));
@@ -90,10 +112,13 @@ impl Worker {
         backlogs.sort_by_key(|backlog| Reverse(backlog.readers));
         for backlog in backlogs {
             let worker_for = |key| {
-                self.fleet.worker_for(key, me, false).filter(|&it| it != Addressee::Worker(me))
+                self.worker
+                    .fleet
+                    .worker_for(key, me, false)
+                    .filter(|&it| it != Addressee::Worker(me))
             };
-            for (asked, is_new) in self.spread.poll(&backlog, worker_for, now) {
-                let by_bank = !self.fleet.is_in_reach();
+            for (asked, is_new) in self.worker.spread.poll(&backlog, worker_for, now) {
+                let by_bank = !self.worker.fleet.is_in_reach();
                 self.send_deal(asked, Deal::Poll { dealer: me, asked, is_new }, by_bank, now);
             }
         }
@@ -103,12 +128,14 @@ impl Worker {
     pub(super) fn handle_deal(&mut self, message: Deal, by_bank: bool, now: Time) {
         match message {
             Deal::Poll { dealer, asked, is_new } => {
-                let (Some(worker), tasks) = (self.session.id(), self.spare() as u32) else {
+                let (Some(worker), tasks) = (self.worker.session.id(), self.worker.spare() as u32)
+                else {
                     return;
                 };
-                let takes_tasks = self.timing.slots() > 0 && self.lifecycle.is_working();
+                let takes_tasks =
+                    self.worker.timing.slots() > 0 && self.worker.lifecycle.is_working();
                 // Of the dealers that look for a new helper, only one is told that this worker is idle.
-                if takes_tasks && (!is_new || tasks > 0 || self.spread.engage(now)) {
+                if takes_tasks && (!is_new || tasks > 0 || self.worker.spread.engage(now)) {
                     let answer = Deal::Waiting { worker, asked, tasks };
                     self.send_deal(Addressee::Worker(dealer), answer, by_bank, now);
                 }
@@ -121,20 +148,20 @@ impl Worker {
 
     fn send_deal(&mut self, to: Addressee, message: Deal, by_bank: bool, now: Time) {
         match to {
-            Addressee::Worker(worker) if !by_bank && self.fleet.knows(worker) => {
-                self.fleet.send(worker, codec::encode(&Datagram::Deal(message)))
+            Addressee::Worker(worker) if !by_bank && self.worker.fleet.knows(worker) => {
+                self.worker.fleet.send(worker, codec::encode(&Datagram::Deal(message)))
             }
-            _ => self.session.send(&ToBank::Deal(to, message), now),
+            _ => self.worker.session.send(&ToBank::Deal(to, message), now),
         }
     }
 
     /// Gives a worker that was `asked` its ration, less the tasks that are `waiting` there.
     fn deal_readers(&mut self, asked: Addressee, to: WorkerId, waiting: usize, now: Time) {
-        let about = self.spread.take_poll(asked);
+        let about = self.worker.spread.take_poll(asked);
         let Some(backlog) = about.and_then(|about| self.backlog(about, now)) else { return };
-        let ration = self.spread.deal(&backlog, to, waiting, now);
-        let is_neighbour = self.spread.neighbours.contains(&to);
-        self.tasks.deal(
+        let ration = self.worker.spread.deal(&backlog, to, waiting, now);
+        let is_neighbour = self.worker.spread.neighbours.contains(&to);
+        self.worker.tasks.shedding().deal(
             backlog.label.job,
             (ration, LOOKS * ration),
             Place::Beside(to),
@@ -146,19 +173,25 @@ impl Worker {
     }
 
     fn backlog(&self, (label, table): (Label, TableId), now: Time) -> Option<WaitingReaders> {
-        let (read_stats, carriers) = (&self.tasks.read_stats, self.tasks.tables.carriers(table));
+        let (read_stats, carriers) =
+            (&self.worker.tasks.read_stats, self.worker.tasks.tables.carriers(table));
         (carriers > 0 && !read_stats.passes_on(&label, 1)).then_some(())?;
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
-        let so_far = (!self.slots.is_fetching() && self.tasks.running() > 0)
-            .then(|| now.saturating_sub(self.timing.last_start()));
-        let tasks = self.tasks.queue().count(label.job, None, self.spare()).min(self.spare());
+        let so_far = (!self.worker.slots.is_fetching() && self.worker.tasks.running() > 0)
+            .then(|| now.saturating_sub(self.worker.timing.last_start()));
+        let tasks = self
+            .worker
+            .tasks
+            .queue()
+            .count(label.job, None, self.worker.spare())
+            .min(self.worker.spare());
         Some(WaitingReaders {
             label,
             table,
             readers: tasks.min(carriers as usize),
             tasks,
             run: read_stats.run(&label).or(so_far).unwrap_or_default(),
-            width: self.timing.width(0),
+            width: self.worker.timing.width(0),
             fetch: read_stats.fetch(&label, table),
             rent: read_stats.rent(&label),
         })

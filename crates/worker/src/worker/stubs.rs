@@ -15,28 +15,41 @@ use crate::ticket::Ticket;
 use crate::unsaved_tables::Fate;
 use crate::{Handle, Handles, Run};
 
+/// The tables that a worker needs, and that another is still saving.
+pub struct Stubs<'a> {
+    worker: &'a mut Worker,
+}
+
 impl Worker {
-    /// Whether `table` can be read neither here nor, as far as is known, from a disk. A run must [await](Worker::await_save)
+    /// The tables that a worker needs, and that another is still saving.
+    #[inline]
+    pub fn stubs(&mut self) -> Stubs<'_> {
+        Stubs { worker: self }
+    }
+}
+
+impl Stubs<'_> {
+    /// Whether `table` can be read neither here nor, as far as is known, from a disk. A run must [await](Stubs::await_save)
     /// such a table before it makes a request that names it, or it might wait for ever.
     pub fn is_stub(&self, table: &Handle) -> bool {
-        self.tasks.tables.unsaved_tables.saver(table).is_some()
+        self.worker.tasks.tables.unsaved_tables.saver(table).is_some()
     }
 
     /// Where the bytes of a stub can be read, if its saver is live and serves any.
     pub fn source_of(&self, table: &Handle) -> Option<Disk> {
-        let saver = self.tasks.tables.unsaved_tables.saver(table)?;
-        saver.disk.clone().filter(|_| self.fleet.knows(saver.worker))
+        let saver = self.worker.tasks.tables.unsaved_tables.saver(table)?;
+        saver.disk.clone().filter(|_| self.worker.fleet.knows(saver.worker))
     }
 
     /// Answers once a stub is saved, and soon in any case. If it is still a stub then, ask again.
     pub fn await_save(&mut self, run: &Run, table: &Handle, now: Time) -> Ticket {
-        let ticket = self.requests.new_ticket();
-        if self.is_abandoned(run) {
-            self.refuse_flushes(vec![ticket]);
+        let ticket = self.worker.requests.new_ticket();
+        if self.worker.is_abandoned(run) {
+            self.worker.bank_link().refuse_flushes(vec![ticket]);
         } else {
-            self.tasks.tables.unsaved_tables.save(table, now);
+            self.worker.tasks.tables.unsaved_tables.save(table, now);
             self.watch_stub(run, table, now);
-            self.saves.wait_for(table.clone(), ticket);
+            self.worker.saves.wait_for(table.clone(), ticket);
         }
         ticket
     }
@@ -44,86 +57,102 @@ impl Worker {
     /// While `run` waits for the bytes of `table`, call this whenever [`Worker::abandonments`] has risen.
     /// They may never come.
     pub fn watch_stub(&mut self, run: &Run, table: &Handle, now: Time) {
-        let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
-        if unsaved_tables.saver(table).is_some_and(|saver| !self.fleet.knows(saver.worker)) {
+        let unsaved_tables = &mut self.worker.tasks.tables.unsaved_tables;
+        if unsaved_tables.saver(table).is_some_and(|saver| !self.worker.fleet.knows(saver.worker)) {
             unsaved_tables.save(table, now);
         }
         let is_lost = unsaved_tables.saver(table).is_some() && unsaved_tables.is_lost(table);
-        if !is_lost || self.is_abandoned(run) {
+        if !is_lost || self.worker.is_abandoned(run) {
             return;
         }
         // An orphan must not keep its slot until its claim is given up, which late renewals put off.
-        self.tasks.claim(run.0, now);
-        match self.tasks[run.0].speculation.filter(|_| !self.tasks.is_own(run.0)) {
+        self.worker.tasks.speculating().claim(run.0, now);
+        match self.worker.tasks[run.0].speculation.filter(|_| !self.worker.tasks.is_own(run.0)) {
             Some(claim) => {
-                let flushes = self.tasks.drop_speculations(vec![claim]);
-                self.refuse_flushes(flushes);
+                let flushes = self.worker.tasks.speculating().drop_speculations(vec![claim]);
+                self.worker.bank_link().refuse_flushes(flushes);
             }
-            None => self.leave(),
+            None => self.worker.departure().leave(),
         }
     }
 
     pub(super) fn inquire(&mut self, table: TableId, Saver { worker, serial, .. }: Saver) {
-        if let Some(asker) = self.session.id() {
-            self.fleet.send(worker, codec::encode(&Datagram::Inquiry { table, serial, asker }));
+        if let Some(asker) = self.worker.session.id() {
+            self.worker
+                .fleet
+                .send(worker, codec::encode(&Datagram::Inquiry { table, serial, asker }));
         }
     }
 
     pub(super) fn handle_inquiry(&mut self, table: TableId, serial: u64, asker: WorkerId) {
-        if let Some(fate) = self.tasks.tables.unsaved_tables.handle_inquiry(serial, asker) {
+        if let Some(fate) = self.worker.tasks.tables.unsaved_tables.handle_inquiry(serial, asker) {
             self.tell(asker, table, fate);
         }
     }
 
     pub(super) fn handle_fate(&mut self, table: TableId, fate: Fate, now: Time) {
-        if let Some(stub) = self.tasks.tables.get(table) {
-            self.tasks.tables.unsaved_tables.handle_fate(&stub, fate);
+        if let Some(stub) = self.worker.tasks.tables.get(table) {
+            self.worker.tasks.tables.unsaved_tables.handle_fate(&stub, fate);
         }
-        self.tend_tables(now);
+        self.worker.puts().tend_tables(now);
     }
 
     /// Home's word settles a stub too. A table that is written off is settled like its home's others.
     pub(super) fn handle_answer(&mut self, table: TableId, answer: &Answer) {
         if let (Some(stub), Answer::Sources { .. } | Answer::Lost) =
-            (self.tasks.tables.get(table), answer)
+            (self.worker.tasks.tables.get(table), answer)
         {
-            self.tasks.tables.unsaved_tables.handle_fate(&stub, Fate::Saved);
+            self.worker.tasks.tables.unsaved_tables.handle_fate(&stub, Fate::Saved);
         }
     }
 
     /// Wakes the runs whose stubs are saved.
     pub(super) fn tend_stubs(&mut self) {
-        let saved = self.saves.wake(|table| !table.may_be_unsaved());
-        self.events.extend(saved.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
+        let saved = self.worker.saves.wake(|table| !table.may_be_unsaved());
+        self.worker.events.extend(saved.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
     }
 
     /// Asks again about stubs, and ends the holds that wait for lost ones.
     pub(super) fn review_stubs(&mut self, now: Time) {
-        for stub in self.tasks.tables.unsaved_tables.review(|saver| !self.fleet.knows(saver), now) {
-            self.send_to_catalog(stub.home(), ToCatalog::Find(stub), now);
+        for stub in self
+            .worker
+            .tasks
+            .tables
+            .unsaved_tables
+            .review(|saver| !self.worker.fleet.knows(saver), now)
+        {
+            self.worker.bank_link().send_to_catalog(stub.home(), ToCatalog::Find(stub), now);
         }
-        if self.tasks.tables.unsaved_tables.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
-            self.tasks.alert_waiting_runs();
+        if self
+            .worker
+            .tasks
+            .tables
+            .unsaved_tables
+            .has_doubtful_stub(|saver| !self.worker.fleet.knows(saver))
+        {
+            self.worker.tasks.stopping().alert_waiting_runs();
         }
-        let waiting = self.saves.wake(|_| true);
-        self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
+        let waiting = self.worker.saves.wake(|_| true);
+        self.worker.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
 
         // Only an unsaved table whose save has ended for good can be lost under a request.
-        let unsaved_tables = &self.tasks.tables.unsaved_tables;
-        let refused = self.requests.refuse(|table| unsaved_tables.is_lost(table));
-        self.events.extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
+        let unsaved_tables = &self.worker.tasks.tables.unsaved_tables;
+        let refused = self.worker.requests.refuse(|table| unsaved_tables.is_lost(table));
+        self.worker
+            .events
+            .extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
 
-        let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
+        let awaited = self.worker.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
         let lost: Handles =
             awaited.filter(|table| unsaved_tables.is_lost(table)).cloned().collect();
         if lost.is_empty() {
         } else if lost.iter().any(|stub| unsaved_tables.is_returned(stub)) {
-            self.give_up_holds(|tables, it| {
+            self.worker.puts().give_up_holds(|tables, it| {
                 it.handles().any(|table| tables.unsaved_tables.is_lost(table))
             });
-            self.tasks.tables.unsaved_tables.set_returned(&lost, false);
+            self.worker.tasks.tables.unsaved_tables.set_returned(&lost, false);
         } else {
-            self.leave();
+            self.worker.departure().leave();
         }
     }
 
@@ -132,6 +161,6 @@ impl Worker {
             Fate::Saved => Datagram::Saved(table),
             Fate::Lost => Datagram::Lost(table),
         };
-        self.fleet.send(asker, codec::encode(&answer));
+        self.worker.fleet.send(asker, codec::encode(&answer));
     }
 }

@@ -105,31 +105,57 @@ impl Waits {
     }
 }
 
+/// The runs that wait, in their slots or out of them.
+pub struct WaitingRuns<'a> {
+    worker: &'a mut Worker,
+}
+
 impl Worker {
-    /// Frees the slot of a run that begins to wait for bytes, unless `limit` runs are out already.
-    pub fn leave_slot(&mut self, limit: u32, now: Time) -> Leave {
-        self.slots.leave(limit, now)
+    /// The runs that wait, in their slots or out of them.
+    #[inline]
+    pub fn waiting_runs(&mut self) -> WaitingRuns<'_> {
+        WaitingRuns { worker: self }
     }
 
-    /// The same for a `run` that says `what` it waits for, and so can be [unseated](Worker::unseat_runs).
+    /// For how long `run` has worked, without its earlier waits for bytes.
+    pub fn time_worked(&self, run: &Run, now: Time) -> Duration {
+        match self.tasks[run.0].state {
+            State::Running { since } => now.saturating_sub(since),
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// How many runs have left their slots. Each keeps its thread meanwhile.
+    pub fn out_of_slots(&self) -> u32 {
+        self.slots.out()
+    }
+}
+
+impl WaitingRuns<'_> {
+    /// Frees the slot of a run that begins to wait for bytes, unless `limit` runs are out already.
+    pub fn leave_slot(&mut self, limit: u32, now: Time) -> Leave {
+        self.worker.slots.leave(limit, now)
+    }
+
+    /// The same for a `run` that says `what` it waits for, and so can be [unseated](WaitingRuns::unseat_runs).
     pub fn leave_slot_for(&mut self, run: &Run, what: WaitsFor, limit: u32, now: Time) -> Leave {
-        let is_favoured = self.slots.out() >= limit && self.favour(run, now);
+        let is_favoured = self.worker.slots.out() >= limit && self.favour(run, now);
         let leave = self.leave_slot(if is_favoured { u32::MAX } else { limit }, now);
         let wait = Wait { what, is_seated: leave.keeps_slot(), since: now, stuck_since: now };
-        self.waits.by_run.insert(run.0, wait);
+        self.worker.waits.by_run.insert(run.0, wait);
         leave
     }
 
     /// Says whether `run` is the favoured one of its job, or can be from now on.
     fn favour(&mut self, run: &Run, now: Time) -> bool {
-        let (tasks, task) = (&self.tasks, &self.tasks[run.0]);
+        let (tasks, task) = (&self.worker.tasks, &self.worker.tasks[run.0]);
         let Some(id) = task.id.filter(|_| task.hindered > 0) else { return false };
         let is_running = |&(at, id): &(usize, TaskId)| {
             tasks
                 .get(at)
                 .is_some_and(|it| it.id == Some(id) && matches!(it.state, State::Running { .. }))
         };
-        let Waits { favoured, by_run, .. } = &mut self.waits;
+        let Waits { favoured, by_run, .. } = &mut self.worker.waits;
         favoured.retain(is_running);
         let job = task.call.label.job;
         if let Some(&(at, _)) = favoured.iter().find(|(at, _)| tasks[*at].call.label.job == job) {
@@ -151,30 +177,31 @@ impl Worker {
 
     /// A put has given up the table `old`, and goes on with `new`.
     pub fn note_put_anew(&mut self, old: TableId, new: TableId) {
-        let of_old = self.waits.by_run.values_mut().filter(|it| it.what == WaitsFor::Table(old));
+        let of_old =
+            self.worker.waits.by_run.values_mut().filter(|it| it.what == WaitsFor::Table(old));
         of_old.for_each(|it| it.what = WaitsFor::Table(new));
     }
 
     /// Abandons the seated runs that have long got nowhere, and hands their tasks back without blame.
     /// Call it with every timeout. A table `is_obstructed` while none of its bytes can move.
     pub fn unseat_runs(&mut self, is_obstructed: impl Fn(TableId) -> bool, now: Time) {
-        if self.waits.is_empty() {
+        if self.worker.waits.is_empty() {
             return;
         }
         // Without a lease no other task could start. And a run may only wait for this worker's own bank.
-        let (has_lease, mut overdue) = (self.has_lease(now), Vec::new());
-        let room = self.tasks.room();
-        for (&at, Wait { what, is_seated, since, stuck_since }) in &mut self.waits.by_run {
+        let (has_lease, mut overdue) = (self.worker.has_lease(now), Vec::new());
+        let room = self.worker.tasks.room();
+        for (&at, Wait { what, is_seated, since, stuck_since }) in &mut self.worker.waits.by_run {
             let is_stuck = || match *what {
                 WaitsFor::Home => true,
                 WaitsFor::Table(table) => is_obstructed(table),
                 WaitsFor::Bank => {
-                    self.tasks.is_held_up(at)
-                        || self.waits.senders.iter().any(|it| it.at == at && it.is_taken)
+                    self.worker.tasks.is_held_up(at)
+                        || self.worker.waits.senders.iter().any(|it| it.at == at && it.is_taken)
                 }
             };
             let counts_as_seated = *is_seated || room.is_wanted_whole();
-            let is_favoured = self.waits.favoured.iter().any(|(it, _)| *it == at);
+            let is_favoured = self.worker.waits.favoured.iter().any(|(it, _)| *it == at);
             if !(has_lease && (counts_as_seated || is_favoured) && is_stuck()) {
                 (*since, *stuck_since) = (now, now);
                 continue;
@@ -182,12 +209,13 @@ impl Worker {
                 *since = now;
                 continue;
             }
-            let (job, waited) = (self.tasks[at].call.label.job, now.saturating_sub(*since));
-            let is_jammed = waited >= IN_SLOT_PATIENCE && self.backoff.prolong_rest(job, now);
+            let (job, waited) = (self.worker.tasks[at].call.label.job, now.saturating_sub(*since));
+            let is_jammed =
+                waited >= IN_SLOT_PATIENCE && self.worker.backoff.prolong_rest(job, now);
             // Thousands of the job's tasks may be next. A home's answer may only be slow, though.
             let is_overdue = match room.alone() == Some(at) {
                 // No favour can help one that runs alone, so it is given longer each time.
-                true => waited >= SEATED_PATIENCE * (1 + u32::from(self.tasks[at].hindered)),
+                true => waited >= SEATED_PATIENCE * (1 + u32::from(self.worker.tasks[at].hindered)),
                 false => {
                     waited >= SEATED_PATIENCE || is_jammed && matches!(what, WaitsFor::Table(_))
                 }
@@ -199,20 +227,20 @@ impl Worker {
         for (run, what) in overdue {
             // Its results are on their way, and to run it again would only send them twice.
             if let Some(sender) =
-                self.waits.senders.extract_if(.., |it| it.at == run.0 && it.is_taken).next()
+                self.worker.waits.senders.extract_if(.., |it| it.at == run.0 && it.is_taken).next()
             {
-                self.events.push_back(Event::Answered(sender.ticket, Outcome::Ok));
+                self.worker.events.push_back(Event::Answered(sender.ticket, Outcome::Ok));
                 continue;
             }
-            if !self.lifecycle.is_working() || self.is_abandoned(&run) {
+            if !self.worker.lifecycle.is_working() || self.worker.is_abandoned(&run) {
                 continue;
             }
-            let flush = self.tasks.withdraw_held_up(run.0);
-            self.refuse_flushes(flush.into_iter().collect());
-            if !self.tasks.can_part(run.0) {
+            let flush = self.worker.tasks.stopping().withdraw_held_up(run.0);
+            self.worker.bank_link().refuse_flushes(flush.into_iter().collect());
+            if !self.worker.tasks.can_part(run.0) {
                 continue;
             }
-            let task = self.tasks.part_from_run(run.0);
+            let task = self.worker.tasks.stopping().part_from_run(run.0);
             let what = match what {
                 WaitsFor::Home => "a table's home".into(),
                 WaitsFor::Table(table) => format!("the home of table {table}, a copy or a disk"),
@@ -221,54 +249,62 @@ impl Worker {
                 }
             };
             let reason = format!("it waited in its slot for {what}");
-            self.backoff.rest(&mut self.tasks, task, reason, now);
-            self.settle_loans(now);
+            self.worker.backoff.rest(&mut self.worker.tasks, task, reason, now);
+            self.worker.loans().settle_loans(now);
         }
     }
 
     /// Puts `run` back in a slot. If none is free, the next is kept for it: ask again when
-    /// [`Worker::has_slot_to_return_to`], and now and then anyway.
+    /// [`WaitingRuns::has_slot_to_return_to`], and now and then anyway.
     pub fn return_to_slot(&mut self, leave: Leave, run: &Run, now: Time) -> Result<(), Leave> {
-        self.waits.by_run.remove(&run.0);
+        self.worker.waits.by_run.remove(&run.0);
         // It may hold a lock on a file that those in the slots wait for. Its next run finds the bytes at hand.
         let waited = leave.waited_for_slot(now);
-        if waited >= SLOT_PATIENCE.max(self.time_worked(run, now) / 2)
-            && !self.is_abandoned(run)
-            && self.tasks.can_part(run.0)
+        if waited >= SLOT_PATIENCE.max(self.worker.time_worked(run, now) / 2)
+            && !self.worker.is_abandoned(run)
+            && self.worker.tasks.can_part(run.0)
         {
-            let task = self.tasks.part_from_run(run.0);
-            self.backoff.rest(&mut self.tasks, task, "it got no slot after a wait".into(), now);
-            self.settle_loans(now);
+            let task = self.worker.tasks.stopping().part_from_run(run.0);
+            self.worker.backoff.rest(
+                &mut self.worker.tasks,
+                task,
+                "it got no slot after a wait".into(),
+                now,
+            );
+            self.worker.loans().settle_loans(now);
         }
         let (counts, is_abandoned) =
-            ((self.slots_taken(), self.timing.slots()), self.is_abandoned(run));
-        let (left_at, has_bytes_since) = self.slots.come_back(leave, counts, is_abandoned, now)?;
-        self.tasks.time_wait(run, has_bytes_since.saturating_sub(left_at));
+            ((self.slots_taken(), self.worker.timing.slots()), self.worker.is_abandoned(run));
+        let (left_at, has_bytes_since) =
+            self.worker.slots.come_back(leave, counts, is_abandoned, now)?;
+        self.worker.tasks.time_wait(run, has_bytes_since.saturating_sub(left_at));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
-        self.tasks.move_start(run, |since| now.min(since + now.saturating_sub(left_at)));
+        self.worker
+            .tasks
+            .starting()
+            .move_start(run, |since| now.min(since + now.saturating_sub(left_at)));
         Ok(())
-    }
-
-    /// For how long `run` has worked, without its earlier waits for bytes.
-    pub fn time_worked(&self, run: &Run, now: Time) -> Duration {
-        match self.tasks[run.0].state {
-            State::Running { since } => now.saturating_sub(since),
-            _ => Duration::ZERO,
-        }
-    }
-
-    /// How many runs have left their slots. Each keeps its thread meanwhile.
-    pub fn out_of_slots(&self) -> u32 {
-        self.slots.out()
     }
 
     /// Whether a run that has its bytes can go on now.
     pub fn has_slot_to_return_to(&self) -> bool {
-        self.slots.has_room_to_return(self.slots_taken(), self.timing.slots())
+        self.worker.slots.has_room_to_return(self.slots_taken(), self.worker.timing.slots())
     }
 
     /// How many slots the runs would take if none were out. One that is out has freed only the first of its slots.
     fn slots_taken(&self) -> u32 {
-        self.tasks.running() + self.tasks.room().extra_slots()
+        self.worker.tasks.running() + self.worker.tasks.room().extra_slots()
+    }
+
+    /// A running task waits for something, and needs no core until [`WaitingRuns::step_back`].
+    pub fn step_aside(&mut self) {
+        self.worker.slots.step_aside();
+        self.worker.timing.record_wait();
+    }
+
+    /// A task that stepped aside runs on.
+    pub fn step_back(&mut self, now: Time) {
+        self.worker.slots.step_back();
+        self.worker.timing.record_start(now);
     }
 }

@@ -164,7 +164,7 @@ impl Identity {
             self.abandonment.notify_waiters();
             self.pool.iter().for_each(|pool| pool.handle_abandonment(&state.worker));
         }
-        let outgoing = state.worker.take_datagrams();
+        let outgoing = state.worker.loans().take_datagrams();
         let State { worker, listeners, turns, .. } = &mut *state;
         let demand = ThreadDemand {
             now: self.instant(now),
@@ -173,7 +173,7 @@ impl Identity {
             out_of_slots: worker.out_of_slots(),
             has_brisk_thread: worker.has_brisk_thread(),
         };
-        if worker.has_slot_to_return_to() {
+        if worker.waiting_runs().has_slot_to_return_to() {
             self.slot_is_free.notify_one();
         }
         let is_recalled = listeners.recall_driver(demand.has_brisk_thread, now);
@@ -244,7 +244,9 @@ impl Identity {
             let mut readiness = socket.readable().await?;
             let is_drained = mailbox.collect(&mut arrived);
             let is_relieved = self.visit(|State { worker, listeners, .. }, now| {
-                arrived.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
+                arrived
+                    .drain(..)
+                    .for_each(|datagram| worker.loans().handle_datagram(&datagram, now));
                 listeners.relieve_driver(worker.has_brisk_thread(), now)
             });
             if is_relieved {
@@ -279,8 +281,8 @@ impl Identity {
     pub fn close_disk(self: &Arc<Self>) -> usize {
         let copies = self.store.close_disk();
         self.with(|state, _| {
-            state.worker.handle_closed_disk(copies);
-            state.worker.copies_awaited()
+            state.worker.departure().handle_closed_disk(copies);
+            state.worker.departure().copies_awaited()
         })
     }
 
@@ -396,7 +398,7 @@ impl Identity {
 
     pub fn request(self: &Arc<Self>, request: Request, tables: Handles) -> Result<Outcome, Error> {
         self.check(&tables)?;
-        self.ask(|worker, now| worker.request(request, tables, now))
+        self.ask(|worker, now| worker.bank_link().request(request, tables, now))
     }
 
     /// Refuses handles for which the bank holds no share in this identity's name.
@@ -451,7 +453,7 @@ impl Identity {
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
     fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut ended, is_task) = (self.ended.subscribe(), self.pool.is_some());
-        self.with(|state, _| is_task.then(|| state.worker.step_aside()));
+        self.with(|state, _| is_task.then(|| state.worker.waiting_runs().step_aside()));
         let result = crate::blocking::wait(async {
             tokio::select! {
                 biased;
@@ -459,7 +461,7 @@ impl Identity {
                 _ = ended.wait_for(|&ended| ended) => Err(Error::Fenced),
             }
         });
-        self.with(|state, now| is_task.then(|| state.worker.step_back(now)));
+        self.with(|state, now| is_task.then(|| state.worker.waiting_runs().step_back(now)));
         result
     }
 }

@@ -62,7 +62,7 @@ async fn an_identity_that_has_ended_sends_no_datagram() {
     let (mailbox, mut arrived) = (identity.mailbox().unwrap(), Vec::new());
     let mut is_answered = || {
         let ping = codec::encode(&Datagram::Ping(ME));
-        identity.visit(|state, now| state.worker.handle_datagram(&ping, now));
+        identity.visit(|state, now| state.worker.loans().handle_datagram(&ping, now));
         socket.send(&inbox, b"that was all");
         arrived.clear();
         while !arrived.iter().any(|it| it == "that was all") {

@@ -60,7 +60,7 @@ impl Witness {
                 Culprit::Thread(id) if is_old(id) => Origin::OtherThread,
                 Culprit::Thread(_) | Culprit::Unknown => Origin::NewThread,
             };
-            worker.crash(crash.cause, origin, now);
+            worker.departure().crash(crash.cause, origin, now);
             worker.has_lease(now)
         });
         identity.stir();

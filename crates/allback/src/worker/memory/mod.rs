@@ -130,7 +130,7 @@ impl Warden {
     ) -> io::Result<()> {
         let Some((mib, baseline)) = self.limit else { return Ok(()) };
         identity.with(|state, _| {
-            let ledger = state.worker.memory();
+            let ledger = state.worker.run_memory().ledger();
             std::mem::swap(ledger.lessons(), &mut self.legacy.lessons);
             if std::mem::replace(&mut self.has_had_identity, true) {
                 ledger.note_used_process();
@@ -161,11 +161,12 @@ impl Warden {
         gauges.will.lock().take();
         let is_restarting = *gauges.restart.borrow();
         self.legacy = identity.with(|state, _| {
-            let outgrowth = state.worker.last_outgrowth().filter(|_| is_restarting).cloned();
+            let outgrowth =
+                state.worker.run_memory().last_outgrowth().filter(|_| is_restarting).cloned();
             let stopped = outgrowth.map(|outgrowth| Killed { nonce: identity.nonce(), outgrowth });
             Legacy {
                 pid: std::process::id(),
-                lessons: state.worker.memory().lessons().clone(),
+                lessons: state.worker.run_memory().ledger().lessons().clone(),
                 stopped,
             }
         });
@@ -203,18 +204,19 @@ impl Gauges {
     ///
     /// Runs that can be held stay held meanwhile. Should the kernel kill the process for the others, the will speaks.
     pub async fn leave(&self, identity: &Arc<Identity>) {
-        identity.with(|state, _| state.worker.leave());
+        identity.with(|state, _| state.worker.departure().leave());
         identity.stir();
         tokio::time::sleep(GOODBYE).await;
     }
 
-    fn seats(&self, identity: &Identity, worker: &Worker) -> BTreeMap<RunId, Seat> {
+    fn seats(&self, identity: &Identity, worker: &mut Worker) -> BTreeMap<RunId, Seat> {
         let paused = |began| Seat { began: identity.instant(began), brake: None, process: None };
-        let mut seats =
-            BTreeMap::from_iter(worker.run_ids().map(|(run, began)| (run, paused(began))));
+        let mut seats = BTreeMap::from_iter(
+            worker.run_memory().run_ids().map(|(run, began)| (run, paused(began))),
+        );
         for burst in self.bursts.lock().iter().map(|it| it.lock()) {
             if let Some(seat) =
-                burst.run.as_ref().and_then(|run| seats.get_mut(&worker.run_id(run)?))
+                burst.run.as_ref().and_then(|run| seats.get_mut(&worker.run_memory().run_id(run)?))
             {
                 (seat.brake, seat.process) = (burst.brake.clone(), burst.process);
             }

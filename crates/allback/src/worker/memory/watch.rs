@@ -57,7 +57,7 @@ impl Watch {
             let spent = thread_time();
             let mut reading = self.measure(&seats);
             let is_waiting = seats.is_empty()
-                && self.identity.with(|it, _| it.worker.memory().awaits_readings());
+                && self.identity.with(|it, _| it.worker.run_memory().ledger().awaits_readings());
             // Others may take from it too, with all the cores that it has.
             let lasts =
                 machine.map_or(MACHINE_INTERVAL, |it| time_to_take(it.left / 2, machine_cores));
@@ -93,7 +93,9 @@ impl Watch {
     fn sleep_until_a_run_starts(&self) {
         // With the state locked, so that no run starts unseen.
         self.identity.with(|state, _| {
-            self.gauges.is_asleep.store(state.worker.run_ids().next().is_none(), Relaxed);
+            self.gauges
+                .is_asleep
+                .store(state.worker.run_memory().run_ids().next().is_none(), Relaxed);
         });
         while self.gauges.is_asleep.load(Relaxed) && !self.identity.has_ended() {
             thread::park();
@@ -135,10 +137,11 @@ impl Watch {
     fn obey(&mut self, reading: &Reading) -> (Orders, bool) {
         let name = |call: &Call| self.handlers.name_of(call.label.kind, &call.payload).into();
         let (orders, seats, words, is_idle) = self.identity.with_all_runs(|worker, now| {
-            let orders = worker.handle_reading(reading, &name, now);
+            let orders = worker.run_memory().handle_reading(reading, &name, now);
             // With the state locked, so that no run's prover goes on to the next meanwhile.
             let seats = self.gauges.seats(&self.identity, worker);
-            let stopped = reading.runs.iter().filter(|it| worker.is_abandoned_run(it.run));
+            let stopped =
+                reading.runs.iter().filter(|it| worker.run_memory().is_abandoned_run(it.run));
             stopped
                 .filter(|it| orders.is_short || orders.stop == Some(it.run))
                 .for_each(|it| self.children.kill_those_of(it.run));
@@ -147,8 +150,8 @@ impl Watch {
             {
                 self.children.kill_prover(pid);
             }
-            let is_idle = seats.is_empty() && !worker.memory().awaits_readings();
-            (orders, seats, worker.last_words(&name), is_idle)
+            let is_idle = seats.is_empty() && !worker.run_memory().ledger().awaits_readings();
+            (orders, seats, worker.run_memory().last_words(&name), is_idle)
         });
         self.children.hold(&orders.hold);
         for (run, brake) in seats.into_iter().filter_map(|(run, seat)| Some((run, seat.brake?))) {

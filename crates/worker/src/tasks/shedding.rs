@@ -1,0 +1,179 @@
+//! Waiting tasks leave: for the bank, or for another worker.
+
+use std::collections::BinaryHeap;
+
+use allback_protocol::summary::Pass;
+use allback_protocol::task::{Label, Place};
+use allback_protocol::{JobId, TableId, TaskId};
+
+use super::{Held, State, Tasks};
+use crate::Call;
+
+/// So many readers are passed over in search of tasks to shed. A queue with more has little else.
+const MAX_PASSED_OVER: usize = 64;
+
+/// Chooses waiting tasks to give up or pass on.
+pub(crate) struct Shedding<'a> {
+    tasks: &'a mut Tasks,
+}
+
+impl Tasks {
+    #[inline]
+    pub fn shedding(&mut self) -> Shedding<'_> {
+        Shedding { tasks: self }
+    }
+}
+
+impl Shedding<'_> {
+    /// Hands a task straight back to the bank that has just delivered it.
+    pub fn refuse(&mut self, id: TaskId) {
+        self.tasks.changes.given_up.push(id);
+    }
+
+    /// Hands a task that is not running or queued back to the bank.
+    pub fn give_up(&mut self, at: usize) {
+        let Held { call, id, speculation, .. } = self.tasks.remove(at);
+        match id {
+            Some(id) => self.tasks.changes.given_up.push(id),
+            None => self.tasks.send(call, speculation),
+        }
+    }
+
+    /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
+    ///
+    /// It passes over the readers of tables that are here, and gives the label of one that is
+    /// [tied](Tasks::is_tied).
+    pub fn shed(&mut self, mut tasks: usize, swamped: bool) -> Option<Label> {
+        let (mut kept, mut tied) = (Vec::new(), None);
+        while tasks > 0
+            && kept.len() < MAX_PASSED_OVER
+            && let Some(at) = self.tasks.queue.pop_last()
+        {
+            let (is_tied, task) = (self.tasks.is_tied(at), &mut self.tasks.held[at]);
+            // Even one whose type seldom reads has followed its table, and would only miss it again.
+            if is_tied || task.is_reader && self.tasks.read_stats.is_read_here(&task.call.tables) {
+                tied = tied.or(is_tied.then_some(task.call.label));
+                kept.push(at);
+                continue;
+            } else if task.keyed && !swamped {
+                kept.push(at);
+                break;
+            } else if task.id.is_none()
+                && self.tasks.tables.unsaved_tables.has_bulky(&task.call.tables)
+            {
+                // The bank could take it only after the save, which would feed no idle slot for seconds.
+                task.state = State::Placing;
+                self.tasks.placing.push(at);
+            } else {
+                self.give_up(at);
+            }
+            tasks -= 1;
+        }
+        kept.into_iter()
+            .rev()
+            .for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+        tied
+    }
+
+    /// Gives up the waiting tasks of the jobs whose windows are shut, or the bank would send no others in their place.
+    /// Tied ones stay for as long as their job makes nothing here, since the bank would scatter them.
+    pub fn shed_shut(&mut self) {
+        for job in self.tasks.windows.news().shut.clone() {
+            while let Some(at) = self.tasks.queue.pop_worst_of(job) {
+                if self.tasks.is_tied(at) && !self.tasks.windows.is_prolific(job) {
+                    self.tasks.queue.push(&self.tasks.held[at].call.label, at);
+                    break;
+                }
+                self.give_up(at);
+            }
+        }
+    }
+
+    /// Gives up the large tasks that wait.
+    pub fn shed_large(&mut self) {
+        self.tasks.room.release(|_| true).into_iter().for_each(|at| self.give_up(at));
+    }
+
+    /// Gives the bank what waits here beyond `most` tasks: the worst of the job that has the most.
+    ///
+    /// A bank keeps a worker's tasks unpacked, and takes them all back in the entry that fences it.
+    /// Millions of them would cost it gigabytes, and stall it for seconds.
+    pub fn spill(&mut self, most: usize) {
+        if self.tasks.queue.len() <= most {
+            return;
+        }
+        let size = |job| (self.tasks.queue.count(job, None, usize::MAX), job);
+        let mut sizes: BinaryHeap<_> = self.tasks.queue.jobs().map(size).collect();
+        for _ in most..self.tasks.queue.len() {
+            let mut largest = sizes.peek_mut().expect("tasks wait");
+            largest.0 -= 1;
+            let at = self.tasks.queue.pop_worst_of(largest.1).expect("it was counted");
+            self.give_up(at);
+        }
+    }
+
+    /// Passes waiting tasks to another worker, but keeps half of those that it asks for.
+    pub fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
+        let tasks = tasks as usize;
+        for _ in 0..tasks.min(self.tasks.queue.count(job, above, 2 * tasks) / 2) {
+            let at = self.tasks.queue.pop_last_of(job).expect("it was just counted");
+            if self.tasks.is_tied(at) {
+                return self.tasks.queue.push(&self.tasks.held[at].call.label, at);
+            }
+            self.pass_to(at, Place::With(to));
+        }
+    }
+
+    /// Passes on up to `most` waiting tasks of `job` that are `wanted`, looking at no more than `looks`.
+    pub fn deal(
+        &mut self,
+        job: JobId,
+        (mut most, looks): (usize, usize),
+        place: Place,
+        wanted: impl Fn(&Tasks, usize) -> bool,
+    ) {
+        let mut kept = Vec::new();
+        for _ in 0..looks {
+            let Some(at) = self.tasks.queue.pop_last_of(job) else { break };
+            if wanted(self.tasks, at) {
+                self.pass_to(at, place);
+                most -= 1;
+            } else {
+                kept.push(at);
+            }
+            if most == 0 {
+                break;
+            }
+        }
+        kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+    }
+
+    /// Gives up all that waits here. Tied tasks go to the `place` for their table, and so stay together.
+    pub fn shed_all(&mut self, mut place: impl FnMut(Option<TableId>) -> Place) {
+        while let Some(at) = self.tasks.queue.pop_last() {
+            match self.tasks.is_tied(at) {
+                true => self.pass_to(
+                    at,
+                    place(self.tasks.read_stats.table_of(&self.tasks[at].call.tables)),
+                ),
+                false => self.give_up(at),
+            }
+        }
+    }
+
+    /// Gives back the shared goal with this label, if it still waits here.
+    pub fn recall(&mut self, label: &Label) {
+        if let Some(at) = self.tasks.queue.pop_labelled(label) {
+            self.pass_to(at, Place::Parked);
+        }
+    }
+
+    /// Has the bank place a task that is not running or queued.
+    pub fn pass_to(&mut self, at: usize, place: Place) {
+        let Held { call, id, speculation, .. } = self.tasks.remove(at);
+        match id {
+            Some(id) => self.tasks.changes.passed.push((id, place)),
+            None => self.tasks.send(Call { place, ..call }, speculation),
+        }
+    }
+}

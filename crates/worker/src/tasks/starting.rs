@@ -1,0 +1,152 @@
+//! Waiting tasks start, job by job in turns.
+
+use allback_protocol::link::Time;
+use allback_protocol::queue::{End, Queue};
+use allback_protocol::summary::{MAX_JOBS, QueueSummary};
+use allback_protocol::task::{Delivery, Place};
+use allback_protocol::{JobId, TaskId};
+use allback_sched::Elders;
+
+use super::speculative::CLAIM_BYTES;
+use super::{Held, Run, State, Tasks, standing, work};
+use crate::{Call, Payload};
+
+/// Queues the tasks that are delivered, and chooses the one that starts next.
+pub(crate) struct Starting<'a> {
+    tasks: &'a mut Tasks,
+}
+
+impl Tasks {
+    #[inline]
+    pub fn starting(&mut self) -> Starting<'_> {
+        Starting { tasks: self }
+    }
+}
+
+impl Starting<'_> {
+    /// Does what has fallen due for the large tasks. Some runs may not be `in_slot`.
+    pub fn tend_room(&mut self, in_slot: impl Fn(usize) -> bool, now: Time) {
+        let is_run = |task: &Held| matches!(task.state, State::Running { .. } | State::Abandoned);
+        let runs = self.tasks.held.iter().filter(|&(at, task)| is_run(task) && in_slot(at));
+        let runs = runs.map(|(at, _)| (at, self.tasks.memory.claim_mib(at)));
+        let elders = || Elders { runs: runs.collect(), budget_mib: self.tasks.memory.budget_mib() };
+        self.tasks.room.handle_timeout(elders, now);
+    }
+
+    /// Corrects since when a run is taken to have run.
+    pub fn move_start(&mut self, run: &Run, to: impl FnOnce(Time) -> Time) {
+        if let State::Running { since } = &mut self.tasks.held[run.0].state {
+            *since = to(*since);
+        }
+    }
+
+    /// Has the jobs' turns begin elsewhere than on the workers that joined before this one.
+    pub fn shuffle_turns(&mut self, serial: u32) {
+        self.tasks.turns.shuffle(serial.into());
+        self.tasks.first_turn = Some(allback_protocol::fleet::mix(serial.into()));
+    }
+
+    /// What waits, job by job. Jobs that have nothing waiting lose their place in the turns.
+    pub fn summarize(&mut self, depth: u32) -> QueueSummary {
+        self.tasks.turns.retain(self.tasks.queue.jobs());
+        self.tasks.queue.summary(depth)
+    }
+
+    pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
+        let Delivery { label, keyed, is_reader, moved, needs, tables, payload, .. } = delivery;
+        let tables = tables.into_iter().map(|table| self.tasks.tables.handle(table)).collect();
+        let (mark, payload) = (delivery.mark, Payload::from_slice(payload));
+        let call = Call { label, mark, place: Place::Anywhere, tables, payload };
+        self.tasks.tables.carry(&call.tables);
+        if is_reader {
+            self.tasks.read_stats.note_reader(&label, &call.tables);
+        }
+        let at = self.tasks.held.insert(Held {
+            call,
+            id: Some(id),
+            state: State::Waiting,
+            speculation: None,
+            keyed,
+            is_reader,
+            moved,
+            hindered: delivery.hindered,
+            failure: standing::Failure { is_given_up: delivery.is_given_up, ..Default::default() },
+        });
+        let mut needs = needs.unwrap_or_default();
+        needs.least.extra_slots = label.extra_slots;
+        match needs.is_large() {
+            true => self.tasks.room.add(at, self.tasks.memory.complete(work(&label), needs)),
+            false => self.tasks.queue.push(&label, at),
+        }
+    }
+
+    /// Starts the task that `pick` chooses among those of the job whose turn it is.
+    pub fn start(
+        &mut self,
+        mut pick: impl FnMut(JobId, &Queue<usize>) -> End,
+        now: Time,
+    ) -> Option<Run> {
+        let at = loop {
+            let at = self.pop_admitted(&mut pick)?;
+            if self
+                .tasks
+                .speculation_of(at)
+                .is_none_or(|it| now < it.halts_at && it.changes.bytes < CLAIM_BYTES)
+            {
+                break at;
+            }
+            self.tasks.held[at].state = State::Halted;
+        };
+        Some(self.begin_run(at, now))
+    }
+
+    /// Starts the first of the large tasks that wait.
+    pub fn start_large(&mut self, now: Time) -> Option<Run> {
+        self.tasks.room.start(now).map(|at| self.begin_run(at, now))
+    }
+
+    fn begin_run(&mut self, at: usize, now: Time) -> Run {
+        self.tasks.memory.start(
+            at,
+            work(&self.tasks.held[at].call.label),
+            self.tasks.room.needs(at),
+            now,
+        );
+        self.tasks.turns.start(self.tasks.held[at].call.label.job);
+        self.tasks.held[at].state = State::Running { since: now };
+        self.tasks.running += 1;
+        Run(at)
+    }
+
+    /// A job whose next task finds no memory loses its turn, and the others go on.
+    fn pop_admitted(&mut self, mut pick: impl FnMut(JobId, &Queue<usize>) -> End) -> Option<usize> {
+        loop {
+            let at = self.pop(&mut pick)?;
+            let label = &self.tasks.held[at].call.label;
+            if self.tasks.memory.admit(work(label)) {
+                return Some(at);
+            }
+            self.tasks.queue.push(label, at);
+        }
+    }
+
+    fn pop(&mut self, pick: impl FnOnce(JobId, &Queue<usize>) -> End) -> Option<usize> {
+        // Among very many jobs, looking at each would cost more than exact turns are worth.
+        let rivals = self.tasks.queue.jobs().len();
+        let turn = match rivals {
+            _ if self.tasks.may_be_backed_up() => {
+                let jobs = self.tasks.queue.jobs().filter(|&job| !self.tasks.is_backed_up(job));
+                let jobs: Vec<_> = jobs.take(MAX_JOBS).collect();
+                Some(self.tasks.turns.choose(jobs.into_iter())?)
+            }
+            0 | 1 => None,
+            2..=MAX_JOBS => self.tasks.turns.choose(self.tasks.queue.jobs()),
+            _ => {
+                let skipped = self.tasks.first_turn.take().map_or(0, |turn| turn % rivals as u64);
+                (0..=skipped).fold(None, |_, _| self.tasks.queue.take_turn())
+            }
+        };
+        let job = turn.or_else(|| self.tasks.queue.take_turn())?;
+        self.tasks.queue.pop(job, pick(job, &self.tasks.queue))
+    }
+}
