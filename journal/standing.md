@@ -92,6 +92,8 @@ The simulator's `--weather` and its stories found the first four.
 - **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
   That was still too much for a worker on which every leaf hangs, and a test's hangs were cut to 3 s to hide it. Now such runs clear nobody, unless the job has hardly any others.
 - **A run is late by its own job's usual time.** At a bank where none of the job's tasks had finished there was none, so a task of 20 s stayed for 600 s on a worker that was known to be slow. Now the job before it is the guide.
+- **Evidence of slowness for each type alone.** After a job of two types and 13 to 16 s, a slow worker was still unnamed in 8 simulated runs of 30, and then kept a long task of the next job.
+  Now one more sum takes all of a worker's runs. To add up the types' sums instead would convict a sound worker that has a little against it in each of many.
 - **Proof only from a worker that hardly ever fails.** Beside other jobs' bad tasks there is none, so a sick worker was kept out but never named. The outside check found that.
 
 ## Limits
@@ -100,4 +102,3 @@ The simulator's `--weather` and its stories found the first four.
 - In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
 - A slow worker is compared only with those of its own bank, and only after a slow run in each slot and more. One that hangs is found only through time limits.
 - An outage in which tasks crash, and do not merely err, is outlasted for 8 s at most.
-- Evidence of slowness is kept for each type. After a job of two types and 13 to 16 s, a slow worker was still unnamed in 8 simulated runs of 30, and then kept a long task of the next job. Adding up a site's evidence over all types should cure that, and was not tried.

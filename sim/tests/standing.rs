@@ -203,11 +203,12 @@ fn a_slow_worker_is_named_and_holds_up_neither_the_end_of_a_job_nor_the_lines_of
 /// Such a task is late wherever it runs, and would be moved for ever if that were reason enough.
 #[test]
 fn long_tasks_among_slow_workers_are_moved_early_and_then_left_to_finish() {
-    for (banks, slow) in [(1, 1), (1, 3), (2, 2)] {
-        let mut world = fleet(banks, 10);
+    let moves = |banks, slow, seed| {
+        let mut world = seeded_fleet(banks, 10, seed);
         (0..slow).for_each(|n| world.inject(Fault::Health(world.worker(n), Health::Slow)));
         let warm_up = flat(&mut world, 1500, &[Step::Work(ms(100))]);
         finish(&mut world, warm_up);
+        assert_eq!(world.named().len(), slow);
         // By then their spells are over, so they are given some of the long tasks.
         world.run(ms(17_000));
         let (moved, began) = (world.report().late_runs, world.now());
@@ -218,7 +219,12 @@ fn long_tasks_among_slow_workers_are_moved_early_and_then_left_to_finish() {
         finish(&mut world, root);
         let (time, report) = (world.now() - began, world.settle());
         assert!(time < ms(22_000), "{time:?}");
-        assert!((1..=34).contains(&(report.late_runs - moved)));
+        report.late_runs - moved
+    };
+    // Whether a slow worker is given a long task at all is a matter of chance.
+    for (banks, slow) in [(1, 1), (1, 3), (2, 2)] {
+        let most = (0..8).map(|seed| moves(banks, slow, seed)).max().unwrap();
+        assert!((1..=34).contains(&most), "{most}");
     }
 }
 
@@ -234,7 +240,12 @@ fn long_tasks_among_short_ones_run_once_though_slots_are_idle() {
 
 /// Workers of two slots that have all joined, at the banks in turn.
 fn fleet(banks: u16, workers: usize) -> World {
+    seeded_fleet(banks, workers, Shape::default().seed)
+}
+
+fn seeded_fleet(banks: u16, workers: usize, seed: u64) -> World {
     let mut world = World::new(Shape {
+        seed,
         banks: vec![3; banks.into()],
         workers: (0..workers as u16).map(|n| Some(n % banks)).collect(),
         keepers: workers,

@@ -25,6 +25,9 @@ const ONE: u64 = 256;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Standings {
     by_sort: BTreeMap<Sort, Field>,
+    /// The evidence from each worker's runs of all sorts together. A slow one ends too few to divide them.
+    #[serde(default)]
+    by_site: BTreeMap<Site, Slowness>,
     reviewed_ms: u64,
     review_at: Option<u64>,
 }
@@ -103,6 +106,7 @@ impl Standings {
     /// Tasks have finished at `site`, which has so many `slots`.
     pub fn note_successes(&mut self, site: Site, successes: Successes, slots: u32, now_ms: u64) {
         let sort = Sort::of(successes.job, successes.kind);
+        let mut overall = self.by_site.remove(&site).unwrap_or_default();
         let Field { records, usual, .. } = self.field(sort, now_ms);
         make_room(usual, successes.job, USUALS_KEPT, |usual| usual.heard_ms);
         let (record, usual) =
@@ -110,6 +114,9 @@ impl Standings {
         record.count(successes.tasks.into(), 0);
         record.heard_ms = now_ms;
         let were_slow = record.slowness.weigh(successes, usual, slots, record.is_slow());
+        if overall.weigh(successes, usual, slots, record.is_slow()) && overall.is_proven() {
+            record.slowness.corroborate(&overall);
+        }
         // At the end of a job only the slow worker has runs left, and they would soon look usual.
         if !record.is_slow() {
             usual.add(successes, now_ms);
@@ -121,6 +128,9 @@ impl Standings {
             self.call_for_review();
         } else if record.repute() == Repute::Spotless {
             (record.spells, record.refuted) = (0, 0);
+        }
+        if overall.evidence() > 0 {
+            self.by_site.insert(site, overall);
         }
     }
 
@@ -200,6 +210,8 @@ impl Standings {
             }
             !field.records.is_empty()
         });
+        self.by_site
+            .retain(|site, _| self.by_sort.values().any(|it| it.records.contains_key(site)));
         true
     }
 

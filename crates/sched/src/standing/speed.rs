@@ -95,6 +95,11 @@ impl Slowness {
         each > 0
     }
 
+    /// Takes the `overall` evidence for its own, if that is stronger.
+    pub fn corroborate(&mut self, overall: &Slowness) {
+        self.evidence = self.evidence.max(overall.evidence);
+    }
+
     /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
     pub fn note_late(&mut self) {
         self.evidence = (self.evidence + 2 * NAT).min(NAT * SLOW_EVIDENCE * 3 / 2);
