@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use allback_protocol::limits::MAX_LISTED;
@@ -183,12 +183,19 @@ pub(crate) async fn audit(node: &StoreState) -> usize {
     count
 }
 
+/// Waits for the next multiple of [`WATCH_INTERVAL`], so that all who watch something share one wake-up.
+pub(crate) async fn next_watch() {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let past = FIRST.elapsed().div_duration_f64(WATCH_INTERVAL) as u32;
+    tokio::time::sleep_until((*FIRST + WATCH_INTERVAL * (past + 1)).into()).await;
+}
+
 /// Warns for as long as the disk hangs or fails, whether or not anything waits for it.
 pub(crate) async fn watch_disk(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     let (dir, mut reminder) = (folder.root().display(), None::<Patience>);
     loop {
-        sleep(WATCH_INTERVAL).await;
+        next_watch().await;
         let trouble = match folder.drive.hung_for() {
             Some(time) => Some(format!("has hung for {time:.0?}, and takes no new copies")),
             None => {
@@ -212,7 +219,7 @@ pub(crate) async fn watch_disk(node: Arc<StoreState>) {
 /// Returns once this node's disk is given up.
 pub(crate) async fn given_up(node: &StoreState) -> io::Error {
     while !node.folder.as_ref().is_some_and(|folder| folder.drive.is_given_up()) {
-        sleep(WATCH_INTERVAL).await;
+        next_watch().await;
     }
     hung()
 }
@@ -222,7 +229,7 @@ pub(crate) async fn try_again(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     let copies = async {
         loop {
-            sleep(WATCH_INTERVAL).await;
+            next_watch().await;
             for table in folder.take_due() {
                 _ = folder.verify(table).await;
             }

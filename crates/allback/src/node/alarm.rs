@@ -14,6 +14,9 @@ use tokio::io::unix::AsyncFd;
 
 /// The driver's own timer is no finer than this, so a smaller change is not worth a system call.
 const GRAIN: Duration = Duration::from_millis(1);
+/// Beyond this the driver sets the alarm for itself too. Its own timer is a wheel of 64 ms, and wakes it once
+/// more for any deadline that lies in a later round.
+pub(super) const NEAR: Duration = Duration::from_millis(8);
 
 /// A timer in the kernel, for which the driver waits besides its own.
 pub(super) struct Alarm(AsyncFd<OwnedFd>);
@@ -69,6 +72,14 @@ impl DriverTurns {
         if self.by_alarm <= now {
             self.by_alarm = Time::MAX;
         }
+    }
+
+    /// The driver has taken a turn, and leaves the next to the alarm. Says whether that must be set.
+    pub fn record_far(&mut self, next: Time) -> bool {
+        self.by_timer = Time::MAX;
+        let is_set = (next..=next + GRAIN).contains(&self.by_alarm);
+        self.by_alarm = if is_set { self.by_alarm } else { next };
+        !is_set
     }
 
     /// The driver is being woken. An alarm that was set may ring all the same.

@@ -9,6 +9,8 @@ use allback_protocol::tables::Usage;
 
 use super::{Banks, Identity, Node, Post, Queries};
 
+/// The least time between two [beats](Identity::beat).
+const BEAT: Duration = Duration::from_millis(200);
 /// How often the bank is told of a change in the table bytes held.
 const USAGE_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a node that cannot reach its bank asks the others whether it has moved,
@@ -20,6 +22,7 @@ const FIRST_LOOK: Duration = Duration::from_millis(400);
 
 pub(super) struct Housekeeping {
     usage: Option<Usage>,
+    beat_at: Instant,
     looked_at: Instant,
     /// When to ask the others, unless its own is heard from before.
     ask_at: Instant,
@@ -31,6 +34,7 @@ impl Housekeeping {
     pub fn new() -> Self {
         Housekeeping {
             usage: None,
+            beat_at: Instant::now(),
             looked_at: Instant::now(),
             ask_at: Instant::now() + LOST_INTERVAL,
             banks: None,
@@ -38,6 +42,10 @@ impl Housekeeping {
     }
 
     pub fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &mut Post) {
+        if self.beat_at.elapsed() >= BEAT {
+            self.beat_at = Instant::now();
+            identity.beat.notify_waiters();
+        }
         let since = self.looked_at.elapsed();
         if since < USAGE_INTERVAL {
             return;

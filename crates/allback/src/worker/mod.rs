@@ -386,7 +386,7 @@ async fn find_next_post(
 /// If the worker is told to leave its bank, gives the running tasks as long to finish as a signal would.
 async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible {
     while !identity.with(|state, _| state.worker.departure().must_leave()) {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        identity.beat.notified().await;
     }
     tokio::time::sleep(timeout).await;
     identity.with(|state, _| state.worker.departure().leave());

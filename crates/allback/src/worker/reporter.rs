@@ -44,7 +44,10 @@ impl Reporter {
     async fn pass_lines_on(&self) -> Infallible {
         loop {
             // Nothing announces that a summary of dropped lines is due, or that the bank is back.
-            _ = tokio::time::timeout(2 * LOOK_INTERVAL, self.log.news.notified()).await;
+            tokio::select! {
+                () = self.log.news.notified() => {}
+                () = self.identity.beat.notified() => {}
+            }
             if self.identity.with(|state, now| state.worker.has_lease(now)) {
                 let lines = self.log.take(Instant::now());
                 if !lines.is_empty() {
@@ -58,6 +61,9 @@ impl Reporter {
     async fn sample_runs(&self) -> Infallible {
         let mut was_busy = false;
         loop {
+            while !was_busy && self.identity.with(|state, _| state.worker.runs().next().is_none()) {
+                self.identity.beat.notified().await;
+            }
             let mut looks = BTreeMap::<JobId, BTreeMap<String, u64>>::new();
             for _ in 0..LOOKS {
                 // Tasks that take turns at a steady beat would otherwise be seen in the same phase.
@@ -121,7 +127,10 @@ impl Reporter {
         loop {
             let is_its_turn = fastrand::usize(..neighbours().max(1)) < 2;
             let before = is_its_turn.then(CpuTimes::read).flatten();
-            tokio::time::sleep(LOOK_INTERVAL * LOOKS).await;
+            let began = Instant::now();
+            while began.elapsed() < LOOK_INTERVAL * LOOKS {
+                self.identity.beat.notified().await;
+            }
             if let Some(machine) = before.and_then(measure_machine) {
                 self.send(Report { machine: Some(machine), ..Report::default() });
             }

@@ -16,8 +16,8 @@ use super::handlers::Handlers;
 use crate::WorkerOptions;
 use crate::node::{Identity, Post};
 
-/// How often to look for runs that are stuck.
-const INTERVAL: Duration = Duration::from_millis(250);
+/// How long a restart waits for the processes that it has killed.
+const REAPING: Duration = Duration::from_millis(250);
 /// A run that uses a void reference never counts. If tasks have used one before so many looks, they
 /// keep it where no fence clears it, and would run again for ever.
 const LOOKS_WITH_VOID_REFERENCES: u32 = 4;
@@ -45,7 +45,7 @@ impl Lookout {
         };
         let mut void_looks = 0;
         loop {
-            tokio::time::sleep(INTERVAL).await;
+            identity.beat.notified().await;
             if let Some(run) =
                 identity.with(|it, _| it.worker.time_limits().stuck_run(options.stop_timeout))
             {
@@ -109,7 +109,7 @@ pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
         // The new program would never reap them. One that is slow to die must not hold it up, though.
         let began = Instant::now();
         while libc::waitpid(-1, std::ptr::null_mut(), libc::WNOHANG) >= 0
-            && began.elapsed() < INTERVAL
+            && began.elapsed() < REAPING
         {
             std::thread::sleep(Duration::from_millis(1));
         }

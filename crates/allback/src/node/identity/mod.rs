@@ -23,7 +23,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::tables::{NewTable, Putting};
-use super::alarm::{Alarm, DriverTurns, Summons};
+use super::alarm::{Alarm, DriverTurns, NEAR, Summons};
 use super::mailbox::{Listeners, Mailbox};
 use crate::Error;
 use crate::hot_lock::HotLock;
@@ -46,6 +46,8 @@ pub(crate) struct Identity {
     pub has_met_void_reference: AtomicBool,
     /// When a run that had erred last began to wait for such a signal.
     pub signal_awaited_at: parking_lot::Mutex<Option<Instant>>,
+    /// Rings every 0.2 to 0.6 s, when the driver is awake anyway. A chore with a timer of its own would wake it again.
+    pub beat: Notify,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
     stir: Notify,
@@ -114,6 +116,7 @@ impl Identity {
             has_met_void_reference: AtomicBool::new(false),
             signal_awaited_at: Default::default(),
             mailbox,
+            beat: Notify::new(),
             stir: Notify::new(),
             alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
             recall: Notify::new(),
@@ -264,16 +267,21 @@ impl Identity {
         self.born + time
     }
 
-    /// The driver's turn with the state. Says when the next is due.
-    pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> Instant {
+    /// The driver's turn with the state. Says when the next is due, and whether it is [stirred](Self::stirred) then.
+    pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> (Instant, bool) {
         self.visit(|state, now| {
             if let Some(pool) = &self.pool {
                 pool.harvest(&mut state.worker, now);
             }
             work(state, now);
             let next = state.worker.poll_timeout().min(now + Duration::from_secs(1));
-            state.turns.record(next, now);
-            self.instant(next)
+            let alarm = self.alarm.as_ref().filter(|_| next > now + NEAR);
+            match alarm {
+                Some(alarm) if state.turns.record_far(next) => alarm.set(next, now),
+                Some(_) => {}
+                None => state.turns.record(next, now),
+            }
+            (self.instant(next), alarm.is_some())
         })
     }
 
