@@ -57,6 +57,14 @@ def series(samples, workers):
     return [round((after - before) / 100) for before, after in zip(totals, totals[1:])]
 
 
+def worst_quarter_second(before, after):
+    """The fewest tasks that all workers started in 0.25 s after the fault, as a share of those before it."""
+    def rate(first, last):
+        return (sum(last[1]) - sum(first[1])) / (last[0] - first[0])
+    spans = ((first, next((it for it in after[n:] if it[0] >= first[0] + 0.25), None)) for n, first in enumerate(after))
+    return round(min(rate(first, last) for first, last in spans if last) / max(rate(before[0], before[-1]), 1), 2)
+
+
 def strike(cluster, bank, how):
     status = next(b for b in cluster.ask("status")["banks"] if int(b["id"]) == bank)
     leader = next(p["pid"] for p in cluster.processes("bank") if p["address"] == status["leader"])
@@ -68,7 +76,7 @@ def strike(cluster, bank, how):
     if how == signal.SIGSTOP:
         os.kill(leader, signal.SIGCONT)
 
-    report = {"bank": bank, "signal": how.name}
+    report = {"bank": bank, "signal": how.name, "worst_quarter_second": worst_quarter_second(before, after)}
     for name, is_own in ("own", True), ("others", False):
         group = [n for n, worker in enumerate(workers) if (worker["pid"] in pids) == is_own]
         report[f"{name}_stall_s"] = longest_stall_s(after, group)

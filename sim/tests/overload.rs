@@ -125,3 +125,32 @@ fn idle_banks_tell_each_other_little_more_than_that_they_are_alive() {
     let from_each = (bytes_in_a_minute(12) - bytes_in_a_minute(2)) / 10;
     assert!(from_each <= 2 * 300, "{from_each} bytes");
 }
+
+#[test]
+fn a_stream_of_keyed_tasks_goes_on_while_the_other_leader_is_frozen() {
+    let mut world = cluster();
+    let mut steps = Vec::new();
+    for key in 0..4000 {
+        let (child, place) = (world.task([]), Place::Key(key));
+        steps.push(Step::Spawn { child, place, priority: 0, tables: 0, padding: 4000 });
+        if key % 20 == 19 {
+            steps.extend([Step::Flush, Step::Work(ms(5))]);
+        }
+    }
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    let runs_in_a_quarter_second = |world: &mut World| {
+        let before = world.report().runs;
+        world.run(ms(250));
+        world.report().runs - before
+    };
+    world.run(ms(500));
+    let usual = runs_in_a_quarter_second(&mut world);
+    world.inject(Fault::Pause(world.leader(1).unwrap()));
+    let [first, second] = [(); 2].map(|()| runs_in_a_quarter_second(&mut world));
+    assert!(
+        usual > 100 && first > usual * 2 / 5 && second > usual * 4 / 5,
+        "{usual}, {first}, {second}"
+    );
+    world.settle();
+}

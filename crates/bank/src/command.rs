@@ -110,6 +110,11 @@ pub(crate) enum Command<'a> {
         reachable: bool,
         open: bool,
     },
+    /// Whether `bank` has fallen silent in the midst of much work.
+    Lag {
+        bank: BankId,
+        lags: bool,
+    },
     /// These banks, in order, have long been out of reach.
     Away(Vec<BankId>),
     /// The task types that the workers of `bank` know.

@@ -36,6 +36,9 @@ pub(crate) struct Route {
     pub open: bool,
     /// Whether they ever were.
     pub has_opened: bool,
+    /// Whether it has fallen silent in the midst of much work. Keyed tasks that can run here do so meanwhile.
+    #[serde(default)]
+    pub lags: bool,
     /// What its workers can run.
     pub types: TaskTypes,
     #[serde(default)]
@@ -144,6 +147,7 @@ impl Directory {
                 Route {
                     seats: info.replicas.iter().cloned().collect(),
                     info,
+                    lags: false,
                     reachable: false,
                     open: false,
                     has_opened: false,
@@ -160,6 +164,12 @@ impl Directory {
             self.routes[index].reachable = reachable;
             self.routes[index].open = open;
             self.routes[index].has_opened |= open;
+        }
+    }
+
+    pub(super) fn set_lag(&mut self, bank: BankId, lags: bool) {
+        if let Ok(index) = self.find(bank) {
+            self.routes[index].lags = lags;
         }
     }
 

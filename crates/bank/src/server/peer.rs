@@ -11,13 +11,16 @@ use allback_protocol::wait::Need;
 use super::feed::Cursor;
 use super::links::Links;
 use crate::Bank;
-use crate::bank::channel::Channel;
+use crate::bank::channel::{BUSY_BYTES, Channel};
 use crate::bank::directory::Directory;
 
 /// No more is sent in a lane while this much is unacknowledged.
 const WINDOW_BYTES: usize = 4 << 20;
 /// Work is sent in frames of this size, since credit, offers and bounds can overtake it only between two.
 const PIECE_BYTES: usize = 16 << 10;
+/// A bank acknowledges much work at once. If it says nothing of it for this long, its leader may be frozen. By the
+/// time that it is unreachable, a fast job would have sent it all of its tasks.
+const LAG: Duration = Duration::from_millis(100);
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
 pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
@@ -53,6 +56,10 @@ pub(super) struct Peer {
     pub called_at: Option<Time>,
     /// Whether calls have long failed in either direction.
     pub is_cut_off: bool,
+    /// When it may next be told of a few batches that have arrived.
+    pub ack_at: Time,
+    /// The last tick at which it had little work to acknowledge.
+    kept_up_at: Time,
     /// Since when this leader has found it unreachable.
     unheard_since: Option<Time>,
 }
@@ -95,6 +102,8 @@ impl Peer {
             estate: None,
             called_at: None,
             is_cut_off: false,
+            ack_at: Time::ZERO,
+            kept_up_at: Time::ZERO,
             unheard_since: None,
         }
     }
@@ -122,6 +131,15 @@ impl Peer {
     /// Whether batches get there and back. For that, a bank in doubt is as good as down.
     pub fn trades(&self, now: Time) -> bool {
         self.is_trading && self.is_heard(now)
+    }
+
+    /// Once a tick: whether it has fallen silent in the midst of much work.
+    pub fn lags(&mut self, now: Time) -> bool {
+        let unacked = self.outgoing.map_or(0, |lanes| lanes[Lane::Work as usize].unacked_bytes);
+        if unacked < 2 * BUSY_BYTES {
+            self.kept_up_at = now;
+        }
+        self.dialer.heard_at().is_some_and(|heard_at| now >= heard_at.max(self.kept_up_at) + LAG)
     }
 
     pub fn is_heard(&self, now: Time) -> bool {

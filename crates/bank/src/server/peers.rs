@@ -6,12 +6,17 @@ use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Caller, FromBank, Hello, Lane, Prefix, ToBank};
 use allback_protocol::wait::Need;
 
-use super::ServerState;
 use super::leader::{Leader, unknown_batches};
 use super::links::Links;
 use super::peer::{Incoming, Peer};
+use super::{ServerState, TICK};
 use crate::bank::channel::BUSY_BYTES;
 use crate::command::Command;
+
+/// A trickle of batches is acknowledged and trimmed for about so many banks in each tick. Only memory waits for that.
+const ACKS_PER_TICK: usize = 8;
+/// A longer wait would pass for a long round trip.
+const MOST_TICKS_UNACKED: usize = 3;
 
 impl Leader {
     pub fn connect_peer(&mut self, state: &mut ServerState, bank: BankId, link: LinkId, now: Time) {
@@ -170,8 +175,10 @@ impl Leader {
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
         self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));
+        let pause = TICK * (self.peers.len() / ACKS_PER_TICK).min(MOST_TICKS_UNACKED) as u32;
         for (&id, peer) in &mut self.peers {
-            if bank.channels.get(id).is_some() {
+            if bank.channels.get(id).is_some() && now >= peer.ack_at {
+                peer.ack_at = now + pause + TICK / 2;
                 peer.acknowledge(bank.channels.received(id), bank.position, links);
                 let replicated =
                     peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
@@ -195,6 +202,10 @@ impl Leader {
             if bank.directory.get(id).is_some_and(|it| (it.reachable, it.open) != (reachable, open))
             {
                 self.proposals.push(&Command::Route { bank: id, reachable, open });
+            }
+            let lags = peer.lags(now);
+            if bank.directory.get(id).is_some_and(|route| route.lags != lags) {
+                self.proposals.push(&Command::Lag { bank: id, lags });
             }
             peer.tell_directory(&bank.directory, now);
             peer.watch_link(now);

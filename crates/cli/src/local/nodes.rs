@@ -164,10 +164,10 @@ impl Node {
 }
 
 /// The kernel shares cores equally among threads. Among sixty busy workers a leader would get a sixtieth of its core, though
-/// all of them wait for it. So a core's workers together are given no more weight than four ordinary threads.
+/// all of them wait for it. So beyond four workers to a core, the more there are, the less they weigh together.
 fn niceness(workers: usize, cores: usize) -> i32 {
     // Each step takes a fifth off a thread's weight.
-    (workers as f64 / (4 * cores) as f64).log(1.25).clamp(0.0, 19.0) as i32
+    (workers as f64 / (4 * cores) as f64).powf(1.5).log(1.25).clamp(0.0, 19.0) as i32
 }
 
 fn replica_name(bank: usize, replica: usize) -> String {
@@ -178,6 +178,6 @@ fn replica_name(bank: usize, replica: usize) -> String {
 fn only_workers_that_crowd_their_cores_make_way_for_the_banks() {
     assert_eq!(
         [0, 32, 128, 256, 2000, 100_000].map(|workers| niceness(workers, 32)),
-        [0, 0, 0, 3, 12, 19]
+        [0, 0, 0, 4, 18, 19]
     );
 }

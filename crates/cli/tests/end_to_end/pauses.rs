@@ -6,6 +6,7 @@ use allback::status::Verdict;
 
 use crate::harness::*;
 use crate::scheduling::Chore;
+use crate::slots::Wide;
 use crate::tasks::Do;
 
 fn children(count: usize, child: Do) -> Do {
@@ -118,4 +119,20 @@ fn a_task_cannot_wait_while_it_fills_a_scope() {
         let job = client.submit(name, &Do::InScope(members.into())).unwrap();
         assert!(failure(&job).contains("wait before it or after it"));
     }
+}
+
+#[test]
+fn a_run_that_is_cancelled_during_its_delay_frees_its_slot_without_a_restart() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 2");
+    let client = up.client();
+    let worker =
+        || client.status().unwrap().banks[0].workers.iter().find(|it| it.slots > 0).map(|it| it.id);
+    let steps =
+        vec![Do::Spawn(Do::Count.into()), Do::Flush(1), Do::After(3_600_000, Do::Count.into())];
+    let (before, job) = (worker(), client.submit("long", &Do::All(steps)).unwrap());
+    eventually("it has begun", || job.status().unwrap().tally.finished > 0);
+    job.cancel().unwrap();
+    done(&client.submit("both slots", &Wide(2, Vec::new())).unwrap());
+    assert_eq!(worker(), before);
 }

@@ -12,7 +12,7 @@ use crate::time_limits::lone_worker;
 
 /// Takes so many slots, counts how many are taken in all, and spawns these children.
 #[derive(Serialize, Deserialize)]
-pub struct Wide(u32, Vec<Wide>);
+pub struct Wide(pub u32, pub Vec<Wide>);
 
 impl Task for Wide {
     const NAME: &'static str = "wide";
