@@ -32,3 +32,52 @@ None of this touches what a fence is, so no safety rests on it. A dead worker is
 - **`TCP_USER_TIMEOUT`.** It also ends a link whose peer has no room, which is just the slow leader with a large commit.
 
 These were judged by reading, and not built. We did try to stop lending by the mean time of a run. That failed 18 stories, in which one long task has short children.
+
+## What it gained
+
+We measured in steps, and not each row above by itself. The rate can pass 100% while the longest tasks have yet to pile up.
+
+| | of the slots | fences | restarts | a worker's µs for a run |
+|---|---|---|---|---|
+| 250 workers on 4 cores, before | 86%, after the storm | 226 to 304 | 222 to 276 | 230 |
+| with the first four rows, no long loans, and at most 16 commits in the time of a run | 105% | 0 | 0 | 134 |
+| the same, with 125 workers on one core | 60 to 100% | 52 | 1 | 129 |
+| with the other rows too, of which we credit the priority | 104% | 0 | 0 | 88 |
+
+100 provers that pass tables around on their bank's one core had 34 fences in 25 s. They had none in two runs, without any priority.
+
+At full size, on a quiet VM of 32 cores:
+
+| workers | cores | runs a second, of 128,000 | fences | µs for a run: banks; workers |
+|---|---|---|---|---|
+| 1,000 of 256 slots | 32 | 132,000; it was 90,000 | 0 | 46; 151 |
+| 2,000 of 128 | 32, of which it used 29 | 131,000; it stood still | 0 | 37; 182 |
+| 2,000 of 128, at nice 19 | 14 | 127,000 | **33** | 18; 90 |
+| 2,000 of 128, at nice 17 | 10 | 109,000 | **59** | 13; 78 |
+
+No worker restarted. With fewer cores each wake-up does more, which is why a run gets cheaper. **The fences of the last two rows are not explained,** nor why `status` gave no answer within 10 s there.
+With 140 workers to a core, we guess that some went without one for a whole lease.
+
+## What grew with the number of banks
+
+- An idle bank repeated its load to every other ten times a second, because a bank that owed it tasks forgot its lack. That one now remembers, so only changes are sent. 16 idle banks went from 11,400 packets a second to 6,600,
+  and from 0.47 cores to 0.43. Each pair still exchanges pings.
+- A bank that lacks nothing tells four others of small changes in each 100 ms. A trickle of batches is acknowledged and trimmed in every second to fourth tick among over eight banks. Feeds keep their counts of workers. We did not measure these three.
+
+## A frozen leader's neighbours
+
+`bench/leader.py` freezes one of two leaders during `scatter`. The other bank's workers stopped for half a second too, in both of two faults: their bank sent half of all tasks to the frozen one for 0.7 s.
+A bank that says nothing for 100 ms about 128 KiB of work now gets no keyed tasks until it speaks. A lower bar would cost quiet jobs their keys' workers at each slow sync.
+
+The worst quarter second went from 0% of the rate to 35% in one fault, and **stayed at 0% in the other.** There the workers stopped at once, so we think that all the large tasks were at the frozen bank. Only a faster election, or a reserve of tasks at each bank, would help that.
+
+## Idle workers
+
+Each chore had a timer of its own, and Tokio's wheel wakes a thread twice for a timer of over 64 ms. Chores now run when the driver is awake anyway, and its own far deadlines use the kernel's timer.
+
+| `bench/wake_ups.py`, with and without only this | wake-ups | µs |
+|---|---|---|
+| an idle second | 35 to 12.5 | 1,600 to 820 |
+| a task of 43 ms | 6.3 to 4.9 | 388 to 369 |
+
+The driver is at its floor of 5. The rest is the store, which probes its disk each second. On the quiet VM a task took 408 µs, where 83d1aa16 took 314 with a sixth fewer packets. We have not found which change in between costs that.
