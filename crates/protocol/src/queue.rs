@@ -1,4 +1,4 @@
-//! The order in which tasks wait, on a worker and at a bank alike.
+//! The order in which tasks wait on a worker. A bank keeps the same.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::pack::{MAX_LOOSE, Pack, Pile};
+use crate::pack::{MAX_LOOSE, Pile};
 use crate::summary::{JobSummary, MAX_JOBS, QueueSummary};
 use crate::task::{Family, Label};
 use crate::{JobId, ScopeId};
@@ -88,14 +88,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.len += 1;
     }
 
-    /// Adds tasks that all have this label, without unpacking them.
-    pub fn push_pack(&mut self, label: &Label, tasks: Pack<T>) {
-        if !tasks.is_empty() {
-            self.len += tasks.len();
-            self.level(label).push_pack(tasks);
-        }
-    }
-
     /// Takes the task that should run next.
     pub fn pop_next(&mut self) -> Option<T> {
         let job = self.take_turn()?;
@@ -126,11 +118,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Takes a task of the same job, priority, depth and scope as `label`.
     pub fn pop_labelled(&mut self, label: &Label) -> Option<T> {
         self.pop(label.job, End::Newest(self.level_of(label)))
-    }
-
-    /// Whether there is such a task.
-    pub fn has(&self, label: &Label) -> bool {
-        self.jobs.get(&label.job).is_some_and(|levels| levels.contains_key(&self.level_of(label)))
     }
 
     /// The jobs that have tasks here, in order.
@@ -172,11 +159,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 
     /// A summary of this `depth`.
     pub fn summary(&self, depth: u32) -> QueueSummary {
-        self.summary_from(0, depth)
-    }
-
-    /// The same, but it lists the jobs from the `nth` on, and then those before.
-    pub fn summary_from(&self, nth: usize, depth: u32) -> QueueSummary {
         let stock = |job| {
             let (mut tasks, mut floor) = (0, 0);
             for (Level { priority, .. }, more) in self.best_first(job) {
@@ -189,8 +171,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             }
             JobSummary { job, tasks: tasks.try_into().unwrap_or(u32::MAX), floor }
         };
-        let jobs = self.jobs().skip(nth).chain(self.jobs().take(nth));
-        QueueSummary { depth, stocks: jobs.take(MAX_JOBS).map(stock).collect() }
+        QueueSummary { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
     }
 
     /// Drops every task of `job`.
@@ -220,29 +201,9 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         taken
     }
 
-    /// How many levels `job` has: one for each priority, depth and scope among its tasks.
-    pub fn levels(&self, job: JobId) -> usize {
-        self.jobs.get(&job).map_or(0, Levels::len)
-    }
-
-    /// What `look` sees in one of the best tasks of `job`.
-    pub fn example_of<R>(&self, job: JobId, look: impl FnOnce(&T) -> R) -> Option<R> {
-        self.jobs.get(&job)?.last_key_value()?.1.example(look)
-    }
-
     /// Shows `visit` every task.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.jobs.values().flat_map(Levels::values).for_each(|level| level.visit(&mut visit));
-    }
-
-    /// The tasks that are not packed.
-    pub fn loose(&self) -> impl Iterator<Item = &T> {
-        self.jobs.values().flat_map(Levels::values).flat_map(Pile::loose)
-    }
-
-    /// The others, which are slow to read.
-    pub fn packs(&self) -> impl Iterator<Item = &Pack<T>> {
-        self.jobs.values().flat_map(Levels::values).flat_map(Pile::packs)
     }
 
     /// How many tasks wait.
@@ -277,11 +238,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         let job = *later.or(self.jobs.first_key_value())?.0;
         self.turn = Some(job);
         self.turn
-    }
-
-    /// Has the next turn be that of `job`, which could not use its last.
-    pub fn return_turn(&mut self, job: JobId) {
-        self.turn = self.jobs.range(..job).next_back().map(|(&before, _)| before);
     }
 
     /// Takes a task of `job`. It finds one if there is one, unless `end` names an empty level.
@@ -352,15 +308,6 @@ mod tests {
         assert_eq!(queue.pop_last(), Some((0, 0, 1)));
         assert_eq!(queue.pop_next(), Some((0, 0, 9)));
         assert_eq!(queue.len(), 1);
-    }
-
-    #[test]
-    fn a_pack_waits_at_its_own_level() {
-        let mut queue = queue(&[(0, 0, 1), (0, 0, 3)]);
-        queue.push_pack(&label(0, 0, 2), [(0, 0, 2); 2].into_iter().collect());
-        queue.push_pack(&label(0, 0, 9), [].into_iter().collect());
-        assert_eq!(queue.len(), 4);
-        assert!(std::iter::from_fn(|| queue.pop_next()).map(|task| task.2).eq([3, 2, 2, 1]));
     }
 
     #[test]
