@@ -33,6 +33,45 @@ Each counts for itself, so a count is changed in just the file that keeps its ta
 
 Shares of tables stay with each task. They are promised only within 30 s, and a holding for each would cost a map operation for each table at every push and pop.
 
+## What it gained
+
+Each is one run, in the test profile, on four cores of a busy machine. The scripts were in `known/verdicts` until the commit that brought holdings, and the old figures are those that were noted with them.
+
+| from the cancellation to the verdict | before | after |
+|---|---|---|
+| a scope with 20 million children, at a bank with half a core | 13 s | 0.55 s |
+| a job with 2.5 million open scopes | up to 15 s | 0.77 s |
+| a scope around 400,000 others, with 8 million members scattered on disk, and half a core | 7 s | 3.9 s |
+
+The last took **27 s** at first. Sifting began as soon as a quarter of the members were dead, and so moved the other three quarters, which were about to die. It now waits until the cancellation has spread
+(`nothing_is_written_again_while_a_cancellation_spreads_to_many_small_scopes_on_disk`).
+
+We guessed that `prove` would gain too, with no search of the levels. It did not. This is the busiest replica's time for each task of `allback bench prove --seed 22 --depth 8 --task-ms 0`, with eight workers, in one run each:
+
+| | µs |
+|---|---|
+| before, in a release build | 32 |
+| with holdings and the index, in the test profile | 37 |
+| and with books and scopes in an [`AccountMap`](../crates/credit/src/account_map.rs), and [chores](bank-parts.md#chores) | 35; the other replicas went from 33 to 29 |
+
+The profile is flat, and about half of it is searches and changes of trees: by our count a scope meets some fifty of those between its opening and its end. One record for each scope, with its book, its holding and
+its levels, would save most of them. So would not logging a scope that opens and ends on one worker. Neither was tried.
+
+## Who is told
+
+Every bank logged the cancellation and the end of every scope. Now only its [audience](../crates/bank/src/bank/audiences.rs) does.
+
+| | why not |
+|---|---|
+| Each bank passes the cancellation on to where it sent members | It must then hear of the end of scopes that were never cancelled, to forget them. |
+| A bank that gets a member tells the home | One more item for every member that moves, and a cancellation that chases a branch loses a round trip at each level. |
+| **The home notes where it sends members, and is told of those that are passed on** | chosen |
+
+A scope that is older than the last change of the membership is for every bank, which covers lost and retiring banks, and states that have no audiences. A bank that is away now gets so few
+cancellations that the list which kept them back could go. With four banks and `--depth 7`, all replicas together took 99 µs for each task without audiences, chores and the `AccountMap`, and 93 with them. That is within the noise, and sixteen banks were not tried.
+
+[Pauses](bugs/cancel-lost-to-a-tree.md) stay. A cancellation still goes down one level for each message, so a branch that forks can still outrun it.
+
 ## What stays one by one
 
 A cancelled *scope* around many others still reaches them one at a time, since only their continuations know that they are inside it. So do the goals in a graph of waits, and the tasks that wait in a channel.
