@@ -163,6 +163,16 @@ fn a_scope_closes_unread_its_table_is_freed_later_and_the_other_tasks_keep_their
 }
 
 #[test]
+fn the_levels_that_a_sweep_has_not_reached_keep_their_credit() {
+    let mut rig = Rig::new(64);
+    let mut scope = rig.bank.ledger.open();
+    (0..9).for_each(|n| rig.push((n % 3, 0), Some(&mut scope), &mut []));
+    let Bank { parts, ledger, deferred, .. } = &mut rig.bank;
+    parts.cancel(scope.account(), &mut Budget::new(2), ledger, deferred);
+    rig.finish(vec![(2, 0); 3], vec![scope]);
+}
+
+#[test]
 fn a_job_closes_before_any_of_its_tasks_is_read() {
     let mut rig = Rig::new(64);
     let (mut scopes, mut tables) = (rig.open(100), rig.open(2));
