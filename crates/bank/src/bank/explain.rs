@@ -19,7 +19,8 @@ impl Bank {
     /// How many items an explanation reads, if that is quick enough to be done between two entries.
     pub(crate) fn quick_items(&self) -> Option<usize> {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
-        let tasks = (self.frontier().bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
+        let bytes = self.frontier().bytes() + self.parts.scrap.bytes() + self.shared.bytes();
+        let tasks = bytes / FRONTIER_TASK_BYTES;
         let named = self.jobs.items() + self.pins.iter().len() + self.identities.live.len();
         let inside: usize =
             self.contents.iter().take(QUICK_ITEMS).map(|(_, it)| it.references.len()).sum();

@@ -38,10 +38,10 @@ pub(crate) struct Frontier<'a> {
 }
 
 impl Frontier<'_> {
-    /// What the tasks count against the limit on memory, those of jobs that are ending included.
+    /// What the tasks count against the limit on memory, those of jobs that are ending included until they are scrap.
     pub fn bytes(&self) -> usize {
         let counted = self.counted_sizes().map(SizesByJob::total);
-        let queued = [self.parts.queued_bytes(), self.parts.scrap.bytes()];
+        let queued = [self.parts.queued_bytes()];
         counted.chain(queued).chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
     }
 
@@ -108,6 +108,7 @@ impl Bank {
     /// Roughly the memory that the state takes.
     pub fn bytes(&self) -> usize {
         self.frontier().bytes()
+            + self.parts.scrap.bytes()
             + self.shared.bytes()
             + self.jobs.bytes()
             + self.early_results.bytes()

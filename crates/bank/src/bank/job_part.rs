@@ -113,7 +113,7 @@ impl JobParts {
     }
 
     pub(super) fn remembered(&self) -> usize {
-        self.by_job.len() + self.members.len() + self.spilled.len()
+        self.by_job.len() + self.members.len() + self.spilled.len() + self.scrap.bytes()
     }
 
     pub(super) fn change_queue<R>(

@@ -184,6 +184,7 @@ fn a_job_closes_before_any_of_its_tasks_is_read() {
     let account = job.account();
     assert_eq!(rig.cancel(job), [account]);
     assert!(rig.bank.parts.scrap.stacks().map(|stack| stack.len()).sum::<usize>() > 10_000);
+    assert_eq!(rig.bank.frontier().bytes(), 0, "dead tasks count against no limit");
     scopes.extend(tables);
     rig.finish(Vec::new(), scopes);
 }
