@@ -23,6 +23,15 @@ The rule was to keep the simplest design unless it cost the main job over 5%. No
 
 Whatever puts nested tables one after another. On 32 quiet cores, with 8 workers and 2 banks, a hop of `relay` took 0.61 to 0.96 ms, and takes 12 to 15 ms together with [loans within a bank](local-loans.md) (three runs).
 
+One more run of each design shows what each costs by itself. The host was busy in the last two columns.
+
+| `relay`, ms a hop, if unsaved tables contain | anything | saved tables | nothing |
+|---|---|---|---|
+| loans to anyone | 1.3 | 1.6 | 20.7 |
+| loans within a bank | 3.2 | 14.6 | 18.6 |
+
+A task that crosses to another bank waits for its table's save in any case, so with local loans the middle design would have gained little.
+
 Two tests paid for that. The relay under kills has 2,000 steps and not 20,000, which lasts longer than before. And 125,000 tables that must be freed in 30 s are now 50 braids, since one would take half an hour to make.
 
 ## What it saved

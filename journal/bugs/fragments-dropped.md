@@ -7,6 +7,8 @@
 **Fix.** A worker splits a datagram itself, into sealed packets of at most 1,200 bytes. The nonce has each packet's index and their count, so a forged packet cannot spoil a datagram. A reader keeps the packets that it has when it asks for a repeat.
 Pings as large as a loan would only have turned loans off on such a network, and sending large tasks through the log would have slowed them on all.
 
+On three hosts with that firewall, `line --depth 1000 --table-bytes 3KB` had not ended after 45 s. It now takes 1.0 s, as it does without the firewall (one run each, on busy cores).
+
 **Tests.** `tasks_of_several_kilobytes_are_lent_without_an_ip_fragment` reads the kernel's count in a network of its own. `datagram.rs` has one that reorders and repeats packets.
 
 **Cost.** A system call on each side for every 1,200 bytes. Most loans are one packet, as before.

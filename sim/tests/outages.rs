@@ -131,23 +131,42 @@ fn lines_of_nested_tables_that_need_that_bank_delay_no_other_free() {
     }
 }
 
+/// The job is done, so nothing keeps the orphan's table but the share that the stopped bank holds back.
 #[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
-    let mut world = cluster();
-    let child = world.task([Step::Work(ms(300)), Step::Map]);
-    let lender = world.task([at(AWAY, 0, child)]);
-    let root = world.task([Step::UnsavedTable(100), at(AWAY, 0, lender)]);
-    world.submit(Mission { cancels_after: Some(ms(2000)), ..Mission::new(root) });
-    world.run_until(|world| world.report().speculative_runs == 1);
-    // Nobody fences the workers, so they keep the right to go on with their runs.
-    for machine in [world.replicas(AWAY).start, world.worker(2), world.worker(5)] {
-        world.inject(Fault::Pause(machine));
+    // These are all the sizes that `Step::Put` draws from.
+    let sizes = [0, 100, 4000, 10_000, 100_000, 300_000, 5 << 20, 8 << 20];
+    for (key, size) in (0..8).flat_map(|key| sizes.map(|size| (key, size))) {
+        let mut world = cluster();
+        let child = world.task([Step::Work(ms(300)), Step::Map]);
+        let lender = world.task([Step::Work(ms(50)), at(AWAY, key, child)]);
+        let putter = world.task([Step::UnsavedTable(size), at(AWAY, key, lender)]);
+        let root = world.task([at(0, key, putter)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 3);
+
+        // The loan is lost, and arrives only after its task has run elsewhere.
+        let (loans, workers) = (world.report().loans, [2, 5].map(|n| world.worker(n)));
+        world.run_until(|world| world.report().loans > loans);
+        for (from, to) in [(workers[0], workers[1]), (workers[1], workers[0])] {
+            world.inject(Fault::Tap(to));
+            world.inject(Fault::Cut(from, to));
+        }
+        world.run_until(|world| world.is_done(root));
+        workers.into_iter().for_each(|worker| world.inject(Fault::Replay(worker)));
+        world.run_until(|world| world.report().orphan_runs == 1);
+
+        // Nobody fences the workers, so they keep the right to go on with their runs.
+        for machine in [world.replicas(AWAY).start, workers[0], workers[1]] {
+            world.inject(Fault::Pause(machine));
+        }
+        world.run(ms(4000));
+        // These keep the epochs of the table's home coming.
+        put_along_a_chain(&mut world, 100);
+        world.run(ms(12_000));
+        assert!(world.report().frees >= 100, "key {key}, {size} bytes: {:#?}", world.report());
+        world.settle();
     }
-    world.run(ms(4000));
-    // These keep the epochs of the table's home coming.
-    put_along_a_chain(&mut world, 100);
-    world.run(ms(12_000));
-    world.settle();
 }
 
 #[test]
