@@ -36,7 +36,9 @@ On four cores of a busy Xeon VM, with the dev profile.
 | the limit: 32 slots, an import of 1 s of CPU, tasks of 3 s. The second task starts after | 6.8 s | 1.0 s |
 | the last of the 32 | 8.0 s | 6.3 s |
 
-The first row includes that the look at installed packages' variables moved to Rust. The goal of 30 ms is not met. That look is still 60% of a process's load, mostly for the pages that it copies.
+The first row includes that the look at installed packages' variables moved to Rust. The goal of 30 ms is not met. That look was still 60% of a process's load.
+It now takes no reference to what it passes over, which would copy the page: a process is ready after 1,720 page faults, and not 2,240.
+We guessed that the audit hook was the rest, since Python calls it at each `id`. A filter in Rust took a `deepcopy` from 10.9 to 13.0 ms to 10.8 to 11.3, which is noise, and was dropped.
 
 ## A trap
 

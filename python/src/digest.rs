@@ -4,10 +4,11 @@
 //! very deep one. Python describes any other object to it in terms of its parts.
 
 use std::collections::BTreeSet;
+use std::ptr::null_mut;
 
-use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::{ffi, intern};
 use rustc_hash::FxHashMap;
 
 /// A tuple of up to so many texts and numbers has no place. Python shares those as it sees fit.
@@ -173,10 +174,17 @@ pub(crate) fn objects_in<'py>(
     space: &Bound<'py, PyDict>,
     skipped: Vec<usize>,
 ) -> Vec<(Bound<'py, PyAny>, Bound<'py, PyAny>)> {
-    let is_skipped = |it: &Bound<PyAny>| {
-        skipped.contains(&(it.get_type_ptr() as usize)) || it.is_instance_of::<PyType>()
-    };
-    space.iter().filter(|(_, it)| !is_skipped(it)).collect()
+    let (mut found, mut at, mut name, mut it) = (Vec::new(), 0, null_mut(), null_mut());
+    // To take a reference writes to its object, and a forked process would then copy nearly all of its parent's pages.
+    // SAFETY: no Python code runs meanwhile, so the dictionary stays as it is and keeps what it lends.
+    unsafe {
+        while ffi::PyDict_Next(space.as_ptr(), &mut at, &mut name, &mut it) != 0 {
+            if !skipped.contains(&(ffi::Py_TYPE(it) as usize)) && ffi::PyType_Check(it) == 0 {
+                found.push([name, it].map(|it| Bound::from_borrowed_ptr(space.py(), it)).into());
+            }
+        }
+    }
+    found
 }
 
 fn is_atom(value: &Bound<PyAny>) -> bool {

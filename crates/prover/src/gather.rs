@@ -62,9 +62,11 @@ impl Program {
     /// Marks the hidden entries of a folder that lies above the code. Tools search upwards for those, such as
     /// `.env`, and a task may be told that there is none only if that is true.
     pub fn add_hidden_names(&mut self, folder: &Path, name: &Path) {
-        let Ok(entries) = entries(folder) else { return };
-        if !self.files.contains_key(name) {
-            for path in entries.iter().filter(|it| is_hidden(it)) {
+        let Ok(mut hidden) = entries(folder) else { return };
+        hidden.retain(|it| is_hidden(it));
+        // Each worker makes a file for each, and /tmp may have any number.
+        if !self.files.contains_key(name) && hidden.len() <= SMALL.1 {
+            for path in &hidden {
                 self.leave_behind(path, &name.join(path.file_name().unwrap_or_default()));
             }
             self.mark(name.join(HIDDEN_LISTED), Vec::new());
