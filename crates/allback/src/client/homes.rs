@@ -32,12 +32,19 @@ pub(super) const WARN_EVERY: Duration = Duration::from_secs(5);
 pub(super) struct Homes {
     banks: Banks,
     hints: Arc<Mutex<BTreeMap<Matter, BankId>>>,
-    refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    refreshed_at: Arc<Mutex<Option<Instant>>>,
+    /// Held by the one call that asks for the list of banks. The others wait for it together, as readers.
+    refreshing: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Homes {
     pub fn new(banks: Banks) -> Homes {
-        Homes { banks, hints: Arc::default(), refreshed_at: Arc::default() }
+        Homes {
+            banks,
+            hints: Arc::default(),
+            refreshed_at: Arc::default(),
+            refreshing: Arc::default(),
+        }
     }
 
     /// Asks the home of a query's matter, or the first bank if it has none. A refusal is an error.
@@ -80,7 +87,7 @@ impl Homes {
             }
             self.hints.lock().insert(matter, bank);
             if self.banks.line(bank).is_none() {
-                *self.refreshed_at.lock().await = None;
+                *self.refreshed_at.lock() = None;
             }
             if hops > 2 {
                 sleep(IN_TRANSIT).await;
@@ -130,10 +137,13 @@ impl Homes {
     }
 
     async fn refresh(&self) -> Result<(), Error> {
-        let mut refreshed_at = self.refreshed_at.lock().await;
-        if refreshed_at.is_none_or(|at| at.elapsed() > FRESH) {
-            self.banks.refresh().await?;
-            *refreshed_at = Some(Instant::now());
+        while self.refreshed_at.lock().is_none_or(|at| at.elapsed() > FRESH) {
+            if let Ok(_turn) = self.refreshing.try_write() {
+                self.banks.refresh().await?;
+                *self.refreshed_at.lock() = Some(Instant::now());
+            } else {
+                drop(self.refreshing.read().await);
+            }
         }
         Ok(())
     }
