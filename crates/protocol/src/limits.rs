@@ -82,7 +82,7 @@ pub const SHARED_WAIT_BYTES: usize = 112;
 pub const SHARED_RESULT_BYTES: usize = 64;
 /// What each table counts that the results of a job's finished goals refer to.
 pub const LEMMA_TABLE_BYTES: usize = 64;
-/// The most that the finished shared goals of all jobs may take on each disk of the first bank.
+/// The most that the finished shared goals of one bank's jobs may take on each of its disks.
 pub const MAX_LEMMA_BYTES: usize = 128 << 30;
 
 /// The largest frame that a link carries. It holds a log entry with a commit or batch of any size.

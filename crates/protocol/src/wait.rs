@@ -83,8 +83,10 @@ pub enum Need {
         /// How many failure domains a table needs.
         copies: usize,
     },
-    /// The bank is being retired, and the first bank has too little room for its unfinished tasks.
+    /// The bank is being retired, and the first bank has too little room for its jobs and unfinished tasks.
     Room,
+    /// The bank is being retired, and has this job's seen keys or waits, which cannot move.
+    Verdict(crate::JobId),
     /// It and this other bank both have leaders, but one cannot reach the other.
     Link(BankId),
     /// Workers know the type of these tasks, but none of them is large enough.
@@ -122,7 +124,8 @@ impl Wait {
 
     /// Whether it may be why `account` is still open.
     pub fn may_hold_up(&self, account: AccountId) -> bool {
-        self.need != Need::Room && self.account.is_none_or(|held_up| held_up == account)
+        !matches!(self.need, Need::Room | Need::Verdict(_))
+            && self.account.is_none_or(|held_up| held_up == account)
     }
 
     /// A name for scripts to match on.
@@ -149,6 +152,7 @@ impl Wait {
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
             Need::Room => "room",
+            Need::Verdict(_) => "verdict",
             Need::Link(_) => "link",
         }
     }
@@ -225,6 +229,9 @@ impl Wait {
                 let unfit = list(&unfit.iter().map(worker).collect::<Vec<_>>());
                 format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
             }
+            Need::Verdict(job) => format!(
+                "the retirement of bank {bank} waits for job {job}, whose unique tasks or shared goals it keeps"
+            ),
             Need::Room => format!(
                 "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks and its jobs"
             ),
@@ -326,6 +333,7 @@ impl Wait {
             Need::Disks { .. } => format!(
                 "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"
             ),
+            Need::Verdict(_) => "let that job finish, or run `allback cancel JOB`".into(),
             Need::Room => "let the jobs go on, or delete finished ones, or make room on the disks of bank 0, or raise its \
                  limits with `allback bank --frontier-mb MIB --frontier-disk-mb MIB`"
                 .into(),

@@ -1,6 +1,6 @@
 //! The waits that a run makes again in one scope. They go to the bank as one, with their number.
 //!
-//! Otherwise each would take its task to the first bank after the run, while nothing else ran.
+//! Otherwise each would take its task to its job's home after the run, while nothing else ran.
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES};

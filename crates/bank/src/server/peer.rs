@@ -123,7 +123,7 @@ impl Peer {
         self.load.width > 0 && self.is_heard(now)
     }
 
-    /// Whether it may have tasks to pass on. A first bank without workers still has each new job's.
+    /// Whether it may have tasks to pass on. A bank without workers still has those of its new jobs.
     pub fn may_offer(&self, now: Time) -> bool {
         (self.load.width > 0 || self.load.tasks > 0) && self.trades(now)
     }

@@ -156,6 +156,23 @@ fn a_bank_that_retires_hands_over_its_jobs_and_pins() {
 }
 
 #[test]
+fn a_retirement_says_that_it_waits_for_a_job_with_shared_goals() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, THREE_BANKS), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let goal = Share::Wait("goal".into(), Share::Do(Do::Wait(gate.clone())).into());
+    let waits = Share::Scope(Share::Count("end".into()).into(), vec![goal]);
+    let job = client.submit(&name_at(&client, 1, "job"), &waits).unwrap();
+    gate.first_arrival();
+    client.retire_bank(BankId(1)).unwrap();
+    let words = format!("the retirement of bank 1 waits for job {}", job.id());
+    eventually("the status says why", || up.run("status").stdout.contains(&words));
+    gate.open();
+    assert_eq!(up.run("retire 1 --json").json()["stage"], "retired");
+    assert_eq!(done(&job).counters["end"], 1);
+}
+
+#[test]
 fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, THREE_BANKS);

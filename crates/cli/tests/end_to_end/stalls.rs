@@ -255,7 +255,8 @@ pub fn many_scopes_are_cancelled() {
 #[test]
 #[ignore = "at scale 5 it saves 100,000 tables, which takes minutes"]
 fn banks_with_large_state_is_retired_and_written_off() {
-    let watched = Watched::new("--banks 3 --workers 3 --slots 16 ALLBACK_COPIES=1");
+    let watched =
+        Watched::new(&format!("--banks 3 --workers 3 --slots 16 ALLBACK_COPIES=1 {ONE_HOME}"));
     let (tables, scopes, tasks) = (scaled(20_000), scaled(60_000), scaled(2_000_000));
     let submit = |name, task| watched.client.submit(name, &task).unwrap();
     let sum = |figure: fn(&BankStatus) -> u64| total(&watched.client, figure);
