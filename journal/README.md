@@ -12,7 +12,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
 - [Shared results](shared-results.md): one graph of waits for each job, rings, parked goals, and priorities that follow need.
-- [Shared lemmas](lemmas.md): on disk at the first bank, recalled when nobody wants them, and how near a best-first search comes to the ideal.
+- [Shared lemmas](lemmas.md): on disk at the job's home, recalled when nobody wants them, and how near a best-first search comes to the ideal.
 
 ## Banks
 
@@ -29,6 +29,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [One sync for a write](one-sync.md), and the floor under P5.
 - [Results in files](results-in-files.md): quick starts, few mappings, and memory that stays flat.
+- [A home at any bank](homes.md): shelves of names, joining without the first bank, and reads without the log.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.

@@ -1,0 +1,69 @@
+# A home at any bank
+
+## The problem
+
+The first bank kept every job and pin, and was the only one that a new worker or client would ask. So with it down nothing could start, and four
+banks took 44,000 jobs a second where one took 48,000. Every read was a log entry. And one caller got 10 jobs a second out of 400 idle workers, though each verdict came in 4 ms.
+
+## Who keeps a name
+
+A name must mean one job, also while banks come and go, and every stored cluster has all its jobs at the first bank.
+
+| option | |
+|---|---|
+| Chosen names stay at the first bank, and generated ones say where they are | Nothing ever moves. But `submit` always takes a chosen name, so most programs would gain nothing. |
+| A table from hashes to banks in the membership | A new bank would have to be sent running jobs, or pointers to them. And two banks can hold different versions of the table. |
+| A majority of three banks records each name | The only way to take *any* name while any bank is down. It needs three banks, an abort for a conflict, and three writes for each submit and delete, so four banks would hardly outrun one. Not built. |
+| **A shelf is a token, and moves only while empty** | Chosen. It travels in a channel as credit does, so it has one keeper or none. Adding a bank moves no job, and an old cluster needs only a count of its names. |
+
+Only the keeper answers, and any other bank points elsewhere. So a client's knowledge is a hint, and a call with a name whose bank is down waits.
+A job whose name does not matter draws names until one has a live home, which needed no second way to submit.
+
+The price is that a full shelf stays. With 1,000 jobs kept, 38% of the 1,024 shelves are empty, and with 5,000 under 1%. With 256 shelves it would be 2% at 1,000.
+
+## How a client reaches a home
+
+| option | |
+|---|---|
+| An identity at every bank | A table reference belongs to one identity, so each would have to be passed between them, and any bank's fence would void some. |
+| Everything through the client's own bank | Each request takes two commits there and two batches, and that bank is the limit again. |
+| **Requests without tables go straight to the home, on the reader's link** | Chosen. They were all harmless to repeat already. The few that take or give a share are forwarded by the client's bank. |
+
+Such a request is not paced, and needs no lease. A forwarded pin can outlive its client's fence, so it carries its home's position, and replaces no later pin.
+
+## Removing a home
+
+Waiting for a retiring bank's jobs would be simplest, but a search may run for days. So their records move with their accounts, and results and lemmas go ahead in pieces.
+A graph of waits does not move: it may be 2 GiB with a share in every node. The bank stays for such a job, as it did for seen keys, and the status says so.
+
+One trap: once the first bank answers for a retired home, it could file its own early results and graph steps at once, and so overtake those that it had parked for that home. They still go through the parked channel.
+
+A write-off now loses jobs and pins, of which nobody else knew the names. Each bank therefore tells the first five times a second which names have come and gone, and a job that lives less long costs nothing.
+Copying verdicts and pins there too would have made the first bank a limit again. The lost jobs' tasks at other banks have no home to end them, so each leader looks for those.
+`--one-home` is for operators who would rather lose no job or pin.
+
+## Joining, and revocations
+
+Any replica names three banks to a reader, with or without a leader. The danger was a worker that learns who is revoked from a bank that has been cut off.
+`revoke` now returns once two banks have it, and a worker asks the first or else all the others, so the two sets always meet.
+
+## Reads and the pace
+
+A read waits until a majority has said that the leader's term is still theirs. A lease would save that round trip, but would rest safety on clocks.
+The bank's clock only moves with an entry, which reads used to supply. So a running job's age now comes from the leader's clock, and `explain`, which is full of ages, still takes an entry.
+
+Commits were paced at 250 µs for each identity of the bank. Freeing clients alone would have left the worker that runs the jobs at 100 ms a commit. The pace now counts only those who have tasks or have just committed, and clients apart.
+
+## Measured
+
+[`bench/jobs.rs`](../bench/jobs.rs) submits, waits and deletes, on one machine of 32 cores with TLS, three replicas and 8 one-slot workers. Medians of three runs, in jobs a second.
+
+| | before | after |
+|---|---|---|
+| one caller, 400 workers | 10 | 212 |
+| one caller, 8 workers | 256 | 272 |
+| one bank, 1,024 callers | 33,900 | 42,400 |
+
+Those rows have one bank, so they show the reads and the pace without the homes. The first is the pace: the time to a verdict hardly changed. The two were not built apart.
+
+FOUR
