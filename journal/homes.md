@@ -19,6 +19,8 @@ A name must mean one job, also while banks come and go, and every stored cluster
 Only the keeper answers, and any other bank points elsewhere. So a client's knowledge is a hint, and a call with a name whose bank is down waits.
 A job whose name does not matter draws names until one has a live home, which needed no second way to submit.
 
+A test that stopped the first bank just after `allback up` hung one time in four: no shelf had been lent yet. Shelves now go at the first tick, and `up` waits for them.
+
 The price is that a full shelf stays. With 1,000 jobs kept, 38% of the 1,024 shelves are empty, and with 5,000 under 1%. With 256 shelves it would be 2% at 1,000.
 
 ## How a client reaches a home

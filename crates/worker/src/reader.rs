@@ -111,7 +111,9 @@ impl<T> Reader<T> {
             .retain(|&said_on, _| said_on != link && self.dialer.links().any(|l| l == said_on));
         let message = self.dialer.handle_link(event, now);
         if let Some(FromBank::WrongBank(reason)) = message {
-            self.wrong_bank = Some(reason);
+            // Nodes are given the addresses of several banks on purpose, and look for the first at all of them.
+            let is_expected = self.bank == BankId::FIRST && !self.guides.is_empty();
+            self.wrong_bank = Some(reason).filter(|_| !is_expected);
             return None;
         }
         // A replica that hangs may still shake hands.
@@ -196,7 +198,9 @@ impl<T> Reader<T> {
         } else if let Some(halt) = &self.halt {
             halt.clone()
         } else if now >= self.heard_at + SILENCE {
-            let silent = || Need::AnyReplica(self.dialer.addresses());
+            let own = self.guides.iter().find(|it| it.id == self.bank);
+            let addresses = own.map_or_else(|| self.dialer.addresses(), |it| it.replicas.clone());
+            let silent = || Need::AnyReplica(addresses);
             self.wrong_bank.clone().map_or_else(silent, Need::RightCluster)
         } else {
             self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()

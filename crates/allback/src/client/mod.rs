@@ -187,7 +187,7 @@ impl Client {
             if let Ok(home) = self.0.background.wait(home) {
                 return home.map(|_| name);
             }
-            patience += patience / 4;
+            patience = (patience + patience / 4).min(ClientOptions::CONNECT_TIMEOUT);
         }
     }
 

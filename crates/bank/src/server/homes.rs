@@ -23,7 +23,8 @@ impl HomesWatch {
     pub fn tend(&mut self, state: &ServerState, proposals: &mut Proposals, now: Time) {
         let bank = &state.bank;
         let takes_part = bank.id != BankId::FIRST || state.config.settings.spreads_names;
-        let is_due = now >= self.due_at && bank.names.is_due(&bank.directory);
+        let is_due = now >= self.due_at && bank.names.is_due(&bank.directory)
+            || bank.names.have_banks_changed(&bank.directory);
         if takes_part && is_due && !bank.has_parted_with_tables() {
             self.due_at = now + TELLING_INTERVAL;
             proposals.push(&Command::TendNames);

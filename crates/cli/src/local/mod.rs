@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use allback::status::{BankStatus, ClusterStatus};
 use allback::{BankId, Client, ClientOptions, LogOptions};
 use allback_net::NetError;
+use allback_protocol::names::Shelf;
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -237,6 +238,7 @@ impl Cluster {
         // added by hand may be down, and must not keep this cluster from starting.
         if client.status()?.unreachable.iter().all(|bank| usize::from(bank.0) < banks) {
             self.wait_until(&client, "banks trade", staying, |bank| bank.trades.into())?;
+            await_shelves(&client)?;
         }
         Ok(client)
     }
@@ -379,6 +381,23 @@ pub struct Description<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     status_page: Option<&'a str>,
     processes: Vec<Process<'a>>,
+}
+
+/// Gives every bank the time to get its part of the names. Until then, no job can start if the first bank fails.
+///
+/// That takes a tick or two. But it may never happen, as with `--one-home`, so this waits only for a second.
+fn await_shelves(client: &Client) -> Result<()> {
+    let banks = Vec::from_iter(client.status()?.banks.iter().map(|bank| bank.id));
+    let until = Instant::now() + Duration::from_secs(1);
+    for &bank in &banks {
+        let is_due_there =
+            |name: &String| Shelf::of(name).best_of(banks.iter().copied()) == Some(bank);
+        let Some(name) = (0..10_000).map(|n| n.to_string()).find(is_due_there) else { continue };
+        while Instant::now() < until && client.home_of(&name).is_ok_and(|home| home != bank) {
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+    Ok(())
 }
 
 /// How long the first bank may take to answer. It may have a large snapshot to load.

@@ -83,7 +83,12 @@ impl Names {
         let reaches_first = directory.get(BankId::FIRST).is_some_and(|it| it.reachable);
         self.has_emptied
             || reaches_first && !self.untold.is_empty()
-            || !staying(directory).eq(self.divided_among.iter().copied())
+            || self.have_banks_changed(directory)
+    }
+
+    /// Whether a bank has come, gone, or come within reach since shelves were last divided.
+    pub fn have_banks_changed(&self, directory: &Directory) -> bool {
+        !staying(directory).eq(self.divided_among.iter().copied())
     }
 
     /// Gives up the empty shelves that belong elsewhere. Gives what is to be sent, and to whom.
