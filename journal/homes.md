@@ -68,4 +68,20 @@ Commits were paced at 250 µs for each identity of the bank. Freeing clients alo
 
 Those rows have one bank, so they show the reads and the pace without the homes. The first is the pace: the time to a verdict hardly changed. The two were not built apart.
 
-FOUR
+| after | one bank | four | ratio |
+|---|---|---|---|
+| all cores shared, 4,096 callers | 52,000 | 76,300 | 1.5 |
+| two cores for each bank, and 1,024 callers | 28,900 | 81,800 | 2.8 |
+| one core for each bank, and 1,024 callers | 20,300 | 54,500 | 2.7 |
+| one core for each bank, 4,096 callers in all | 25,400 | 54,500 | 2.1 |
+
+We wanted three, and did not reach it. One machine has no cores to spare at these rates: the callers are threads that block, and take 180 µs a job, or 14 cores at 80,000.
+Three times one free bank would need 28 cores for them alone.
+
+At first four banks gave only 40,300 to the 4,096 threads of one process. Every call to a bank other than the first took a fair lock, just to see that the list of banks was fresh.
+Without that it was 74,800, though other changes to the banks lie between the two runs.
+
+## What is left
+
+A bank that drains keeps its shelves that are not empty, and takes new jobs on them. If those wait for shared goals and overlap, it [never retires](../known/banks/retirement_never_ends.sh).
+Holding such submits back would make them wait for as long as the longest job. A shelf should instead move with its finished jobs, as soon as none on it runs.
