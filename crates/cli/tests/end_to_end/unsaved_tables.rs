@@ -133,8 +133,8 @@ fn a_task_puts_and_reads_while_its_bank_and_the_other_disks_stand_still() {
     let (client, before, after) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     let job = client.submit("job", &Small(before.clone(), after.clone())).unwrap();
     let runner = before.first_arrival();
-    // Each worker asks for ids in one commit and confirms them in another, and the client has made one.
-    eventually("the worker has its ids", || total(&client, |bank| bank.totals.commits) > 6);
+    // Each worker asks for ids in one commit and confirms them in another.
+    eventually("the worker has its ids", || total(&client, |bank| bank.totals.commits) >= 6);
     // The answers may still be on their way, as may the first news of the fleet. A free comes after those.
     drop(client.put(pattern(1)).unwrap());
     up.expect_no_tables(&client);
