@@ -81,3 +81,8 @@ Each chore had a timer of its own, and Tokio's wheel wakes a thread twice for a 
 | a task of 43 ms | 6.3 to 4.9 | 388 to 369 |
 
 The driver is at its floor of 5. The rest is the store, which probes its disk each second. On the quiet VM a task took 408 µs, where 83d1aa16 took 314 with a sixth fewer packets. We have not found which change in between costs that.
+
+## A short job beside a flood
+
+The outside check once saw a verdict take 6 s while the banks took in 800,000 tasks. We ran three `scatter` jobs on 8 workers and 2 banks that all had a part of one core. While the banks logged 1.9 million tasks, 13 jobs of one
+task took 0.9 to 3.4 s from `submit` to the verdict. A leader's longest turn took 356 ms, and none took over 37 ms of a core. So its wait for a core can stretch each step tenfold. That may be the cause, but we did not reach 6 s.
