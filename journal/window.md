@@ -28,7 +28,7 @@ Three things did not fit.
 
 - **Plain children have a window of their own.** They mostly stay at their bank. With one window, a job that had just logged 100 MB/s of them could put as much on a slow way home.
 - **A full home cannot make runs wait,** since the runs that fill it may wait for those. The model finds that deadlock. So runs keep their results, and get back what has not set out.
-- **The pace of saves** stays in the store. A table's bytes pass no bank.
+- **Saves of tables** take from no window. Their bytes pass no bank.
 
 **Duplicate goals** start no task where they arrive, and cannot be placed before their run has ended. To move a run's staged children to the job's home would help waits but not
 tags, and move credit. To fetch a payload only for a new goal would cost each a round trip. Instead [a copy of the payload goes ahead](../crates/bank/src/bank/early_payloads.rs), which holds no credit.
@@ -37,6 +37,30 @@ tags, and move credit. To fetch a payload only for a new goal would cost each a 
 
 [It](../models/src/window.rs) has three runs, of which one waits for another and never counts, and a home that may go down at any step. It checks that nothing deadlocks, and that what is
 under way is bounded, in up to 1.7 million states. It catches seven planted flaws, of which four are deadlocks.
+
+## What was measured
+
+On real processes, with the scripts that had shown each miss: one run each, on 4 cores of a busy machine.
+
+| case | link | longest wait | which change |
+|---|---|---|---|
+| 120 waits of 400 KB for finished goals | 4 MB/s | 0.8 s; the bytes need 12 | payloads go ahead |
+| 16 runs of 400 KB end together | 1.5 MB/s for all nodes | 4.0 s, from 11 | children take from a window |
+| 2.7 MB of results beside a flood of offers | 2 MB/s | 3.8 s for the whole job, from 6 | only 64 KiB of offers overtake |
+| 8 results of 900 KB in an outage | 2.1 MB/s | 2.7 s | none: at 0.5 MB/s it is still 9.5 s by the prover's clock, since a prover does not wait for its `emit` |
+
+A thousand runs that never count no longer fail the job of one that does. Nor do three runs with 700,000 waits each while an outer scope's home is down: the third waits.
+
+No change in throughput shows above the noise of that machine, which is about a tenth. These are seconds, the median and range of four runs in turns, with `--banks 2 --workers 4 --seed 1`.
+
+| `allback bench` | before | after |
+|---|---|---|
+| `scatter --tasks 1500000` | 5.5 (5.1 to 5.6) | 5.4 (4.9 to 6.2) |
+| `positions --ply 10` | 12.4 (10.7 to 13.9) | 11.5 (11.4 to 13.6) |
+| `lemmas --goals 200000` | 2.9 (2.5 to 3.2) | 3.0 (2.7 to 3.3) |
+| `search --tasks 1500000 --depth 100 --task-ms 0 --tables 0`, against 83d1aa16 | 2.3 (2.0 to 2.5) | 2.3 (2.2 to 2.5) |
+
+Against 83d1aa16, which lacks other changes too, two such series had `scatter` take 11% and 0% longer, `positions` 10% and −2%, and `lemmas` 4% and 11%.
 
 ## What was wrong at first
 
