@@ -29,6 +29,17 @@ The rule was to keep the simpler design unless it cost the main job over 5%. We 
 We had expected the main job's keyed hops to cost it more. But while every slot is busy a worker lends little anyway, and most tasks of 43 ms outlive a term and are logged.
 `chain` does nothing but hop, and half of its hops now cross between the banks.
 
+`shapes --seconds 0.7` on 8 workers and 2 banks, in seconds, one run each. The bounds moved with the disk's measured speed, so times say more than ratios.
+
+| seed | 7201 | 7202 | 7203 | 7204 | 7205 | 7206 | 7207 | 7208 |
+|---|---|---|---|---|---|---|---|---|
+| before | 1.54 | 2.00 | 1.46 | 5.25 | 0.87 | 1.07 | 2.81 | 1.41 |
+| loans within a bank | **2.91** | **3.33** | 1.76 | 5.63 | 0.93 | 1.09 | 3.13 | 1.61 |
+| [no nested unsaved tables](flat-unsaved-tables.md) | 1.89 | **8.96** | 1.20 | 4.33 | 0.78 | 0.97 | 2.32 | 1.34 |
+| both | **2.91** | **9.38** | 1.39 | 4.46 | 0.86 | 0.98 | 2.62 | 1.17 |
+
+The two that lose have lines of over 1,000 steps of at most 0.5 ms, and the second also puts a nested table at every fourth. We have not traced why the first loses, since it has no keys.
+
 ## What was left to solve
 
 **A worker can still wait for another bank.** A handle that outlives its loan needs a share from its table's home. While that is down, the worker relies on a cover that it cannot name, since it may have been lent

@@ -76,7 +76,7 @@ fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
 fn a_table_stays_while_a_borrower_can_get_no_share_of_what_it_took_out_of_it() {
     let mut world =
         cluster_of(Shape { has_deep_tables: false, note_units: u32::MAX, ..Shape::default() });
-    let keeper = world.task([Step::References, Step::Keep(ms(25_000))]);
+    let keeper = world.task([Step::References, Step::Keep(ms(40_000))]);
     let lender = world.task([Step::Work(ms(1000)), at(0, 0, keeper)]);
     let wrapper = world.task([Step::PutWith, at(0, 0, lender)]);
     let putter = world.task([Step::Put, at(1, 0, wrapper)]);
@@ -90,6 +90,10 @@ fn a_table_stays_while_a_borrower_can_get_no_share_of_what_it_took_out_of_it() {
     world.inject(Fault::Cut(away, here));
     world.run(ms(20_000));
     assert_eq!((world.report().speculative_runs, world.report().followed), (1, 1));
+    // Meanwhile its bank still frees the tables that contain nothing.
+    put_along_a_chain(&mut world, 400);
+    world.run(ms(14_000));
+    assert!(world.report().frees >= 400, "only {} were freed", world.report().frees);
     world.settle();
 }
 
