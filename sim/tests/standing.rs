@@ -180,11 +180,7 @@ fn a_slow_worker_is_named_and_holds_up_neither_the_end_of_a_job_nor_the_lines_of
     for banks in [1, 2] {
         let mut world = fleet(banks, 6);
         world.inject(Fault::Health(world.worker(0), Health::Slow));
-        // Every fourth task has another type, and a worker is judged for each type by itself. The slow one has
-        // time for only six runs, so with both types it would be named only if it happened to get one of them.
-        let tasks = std::iter::repeat_with(|| world.task([Step::Work(ms(100))]));
-        let tasks = Vec::from_iter(tasks.filter(|task| task % 4 != 0).take(900).map(Step::spawn));
-        let (wide, began) = (world.task(tasks), world.now());
+        let (wide, began) = (flat(&mut world, 900, &[Step::Work(ms(100))]), world.now());
         finish(&mut world, wide);
         assert!(world.now() - began < ms(9000 + 1000), "{:?}", world.now() - began);
         assert_eq!(world.named().len(), 1);

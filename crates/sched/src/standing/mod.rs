@@ -115,7 +115,7 @@ impl Standings {
         record.heard_ms = now_ms;
         let were_slow = record.slowness.weigh(successes, usual, slots, record.is_slow());
         if overall.weigh(successes, usual, slots, record.is_slow()) && overall.is_proven() {
-            record.slowness.corroborate(&overall);
+            record.slowness.corroborate(overall.evidence());
         }
         // At the end of a job only the slow worker has runs left, and they would soon look usual.
         if !record.is_slow() {
@@ -162,7 +162,9 @@ impl Standings {
 
     /// A run at `site` was stopped for being late.
     pub fn note_late(&mut self, site: Site, sort: Sort, now_ms: u64) {
+        let overall = self.by_site.get(&site).map_or(0, Slowness::evidence);
         let record = self.record(site, sort, now_ms);
+        record.slowness.corroborate(overall);
         record.slowness.note_late();
         record.has_offended = true;
         self.unsettle(sort);

@@ -96,8 +96,8 @@ impl Slowness {
     }
 
     /// Takes the `overall` evidence for its own, if that is stronger.
-    pub fn corroborate(&mut self, overall: &Slowness) {
-        self.evidence = self.evidence.max(overall.evidence);
+    pub fn corroborate(&mut self, overall: u64) {
+        self.evidence = self.evidence.max(overall as i64);
     }
 
     /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
