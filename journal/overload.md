@@ -16,7 +16,7 @@ Each of these answered a shortage of cores with more work.
 | doubt | A leader that was 300 ms late with a pong had each worker dial both followers. Its next word closed those links, and its next delay opened them again. | The links stay for 10 s after the last doubt. A new doubt costs a hello. |
 | giving up | After 1.5 s of silence a caller dropped its link, and with it its way to renew the lease. The new one needed four round trips with the same slow machine. | The caller [asks its kernel](../crates/net/src/probe.rs). If the other kernel has acknowledged the pings, no new link could do better. |
 | deafness | Both ends counted silence by the clock. A leader that had been without a core for 1.5 s closed every link as it read the ping that had waited there. | Each counts only the time in which it listened, and reads its sockets before it acts on a late timer. |
-| a short lease | A worker's link was closed after 1.5 s, so a starved worker had to spend the last second of its lease on a handshake. | Only the fence closes it. |
+| a short lease | A worker's link was closed after 1.5 s, so a starved worker had to spend the last second of its lease on a handshake. | It lasts a whole lease. We first let only the fence close it, and a seed missed P5: a frame from before a pause of the leader renewed a dead lease. |
 | elections | The consensus thread did the handshakes: 7% of all cores during the storm. | A thread of their own does. |
 | loans | A task of 2 s outlasts every term, so each loan ended in a claim through the banks. When those were late, claims lapsed, and their tasks ran twice. | A worker whose runs mostly last 0.5 s or more lends nothing. |
 | restarts | The lapsed runs slept on. Fifteen that were 2 s overdue restarted a worker of any width, and its own loans lapsed in turn. | An abandoned delay ends at once. Other runs must have wasted 2 s for each taken slot, or one of them 30 s. |

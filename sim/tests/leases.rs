@@ -52,6 +52,20 @@ fn frames_that_come_long_after_their_worker_died_do_not_renew_its_lease() {
     }
 }
 
+#[test]
+fn nor_do_those_that_were_held_up_while_the_leader_was_paused() {
+    for cut_ms in (3000..5500).step_by(50) {
+        let (mut world, doomed) = world_with_a_doomed_worker(cut_ms, 1);
+        world.inject(Fault::Pause(0));
+        world.inject(Fault::Cut(doomed, 0));
+        world.run(ms(500));
+        world.inject(Fault::PowerOff(doomed));
+        world.run(ms(cut_ms - 500));
+        let took = heal_and_await_the_rerun(&mut world);
+        assert!(took <= ms(4200), "{took:?} after a cut of {cut_ms} ms");
+    }
+}
+
 /// A seed once took 5.23 s in this way. Here a cut stands in for whatever kept its election waiting.
 #[test]
 fn a_lease_does_not_start_afresh_after_an_election_of_nearly_three_seconds() {

@@ -24,6 +24,7 @@ struct Link {
     hello: Hello,
     role: Role,
     standing: Standing,
+    heard_at: Time,
     /// For how long this replica has listened to it in vain.
     silent_for: Duration,
     /// When it was last given a sign of life.
@@ -43,10 +44,11 @@ pub(super) enum Standing {
 }
 
 impl Link {
-    fn is_given_up(&self) -> bool {
+    fn is_given_up(&self, lease: Duration, now: Time) -> bool {
         match self.standing {
             // A worker that is short of cores would need what is left of its lease just to dial again.
-            Standing::Worker(_) => false,
+            // But TCP backs off by the clock. After a longer silence, a frame may come seconds after a cut has healed.
+            Standing::Worker(_) => self.silent_for > GIVE_UP && now > self.heard_at + lease,
             Standing::Bank(_) => self.silent_for > LONGEST_SILENCE,
             // By then a caller that is alive has dialed anew. What still comes on the old link was held up in
             // the network, and may be from a worker that has died since: it must renew no lease.
@@ -60,13 +62,16 @@ impl Link {
 impl Links {
     pub fn open(&mut self, link: LinkId, hello: Hello, role: Role, now: Time) {
         let (standing, silent_for) = (Standing::Waiting, Duration::ZERO);
-        self.open.insert(link, Link { hello, role, standing, silent_for, assured_at: now });
+        self.open.insert(
+            link,
+            Link { hello, role, standing, heard_at: now, silent_for, assured_at: now },
+        );
     }
 
     /// Notes a frame, if its link is open.
-    pub fn hear(&mut self, link: LinkId) -> Option<Standing> {
+    pub fn hear(&mut self, link: LinkId, now: Time) -> Option<Standing> {
         let link = self.open.get_mut(&link)?;
-        link.silent_for = Duration::ZERO;
+        (link.heard_at, link.silent_for) = (now, Duration::ZERO);
         Some(link.standing)
     }
 
@@ -147,9 +152,11 @@ impl Links {
         self.select(|link| which(link.standing)).into_iter().for_each(|link| self.close(link));
     }
 
-    pub fn close_silent(&mut self, listened: Duration) {
+    pub fn close_silent(&mut self, listened: Duration, lease: Duration, now: Time) {
         self.open.values_mut().for_each(|link| link.silent_for += listened);
-        self.select(Link::is_given_up).into_iter().for_each(|link| self.close(link));
+        self.select(|link| link.is_given_up(lease, now))
+            .into_iter()
+            .for_each(|link| self.close(link));
     }
 
     pub fn is_empty(&self) -> bool {

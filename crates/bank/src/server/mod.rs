@@ -428,7 +428,7 @@ impl Server {
         if !role.may_send_frame(frame) {
             return state.links.refuse(link, format_args!("a frame too large for the role {role}"));
         }
-        match (state.links.hear(link), codec::decode(frame), &mut self.leader) {
+        match (state.links.hear(link, now), codec::decode(frame), &mut self.leader) {
             // A new hello replaces the old one only until that has been acted on.
             (Some(standing), Ok(ToBank::Hello(_)), _) if standing != Standing::Waiting => {
                 state.links.close(link)
@@ -480,7 +480,7 @@ impl Server {
         let listened = (now >= self.ticked_at + TICK).then(|| (now - self.ticked_at).min(2 * TICK));
         if let Some(listened) = listened {
             self.ticked_at = now;
-            self.state.links.close_silent(listened);
+            self.state.links.close_silent(listened, self.state.config.settings.lease, now);
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_timeout(&mut self.state, listened, now);
