@@ -70,7 +70,7 @@ pub const FRONTIER_SHARE_BYTES: usize = 24;
 /// What an open scope counts, and each mix of priority, depth and scope that waits at the bank.
 pub const FRONTIER_LEVEL_BYTES: usize = 512;
 
-/// The most that the unfinished shared goals of all running jobs may count for, with their tasks and results.
+/// The most that the unfinished shared goals of one bank's running jobs may count for, with their tasks and results.
 pub const MAX_SHARED_BYTES: usize = 2 << 30;
 /// What a shared goal counts toward that.
 pub const SHARED_GOAL_BYTES: usize = 160;
@@ -198,7 +198,7 @@ impl Limit {
             }
             Limit::SharedGoals => (
                 Bytes(MAX_SHARED_BYTES),
-                "for the unfinished shared goals of all running jobs",
+                "for the unfinished shared goals of one bank's running jobs",
                 "share fewer and larger goals, or put their results in tables",
             ),
             Limit::Lemmas => (
