@@ -101,6 +101,14 @@ class PlannedError(Exception):
     pass
 
 
+def strikes(trouble):
+    """Whether the rig has given this worker the trouble, as src/trouble.rs has it."""
+    is_on = os.path.exists(f"/run/{NODE.removesuffix('-prover')}.{trouble}")
+    if is_on:
+        Path("/run/allback-check-trouble-met").touch()
+    return is_on
+
+
 @allback.task
 def clean_up(cx, seed):
     write("CleanedUp", seed=seed)
@@ -112,8 +120,13 @@ def step(cx, branch, tables):
     write("Began", run=run, job=branch.job, index=branch.index, worker=str(cx.worker))
     try:
         work(cx, run, branch, tables, last)
+        if strikes("Fatal"):
+            os.abort()
         if (branch.shape == "Doomed" and last) or random.randrange(500) == 0:
             raise PlannedError("a planned error")
+        if strikes("Broken"):
+            end = "Ailed"
+            raise PlannedError("the solver cannot be reached")
         end = "Completed"
     except (*EXPECTED, allback.Unreachable):  # The last is Rust's `Stalled`.
         end = "Stopped"

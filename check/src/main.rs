@@ -68,6 +68,8 @@ enum Part {
     },
     /// Submits jobs and pins tables
     Client(load::client::Options),
+    /// Connects while a bank is down, and runs a few jobs
+    Newcomer(allback::ClientOptions),
     /// Follows the banks' events and status
     Watcher(allback::ClientOptions),
     /// Follows the files and memory of this machine's workers
@@ -141,6 +143,7 @@ impl Part {
                 Err(std::process::Command::new(program).args(arguments).exec().into())
             }
             Part::Client(options) => load::client::run(options, record),
+            Part::Newcomer(options) => load::homes::newcomer(options),
             Part::Watcher(options) => watcher::run(options),
             Part::Census { workers } => census::run(&workers),
             Part::Intruder(options) => intruder::run(&options),

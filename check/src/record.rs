@@ -24,6 +24,9 @@ pub type JobNumber = u64;
 /// One run of a task, numbered at random.
 pub type RunNumber = u64;
 
+/// A prover or a process for Python's tasks goes by its worker's name and this.
+pub const PROVER: &str = "-prover";
+
 /// Where a process keeps its record.
 #[derive(clap::Args, Clone)]
 pub struct Options {
@@ -282,6 +285,21 @@ pub enum Entry {
     Missing {
         what: String,
     },
+    /// A call says that a job which was confirmed does not exist, or is lost.
+    JobGone {
+        job: JobNumber,
+        why: String,
+    },
+    /// The same for a pin.
+    PinGone {
+        table: String,
+        why: String,
+    },
+    /// What `home_of` gave for a pin's name, just before or after the pin.
+    PinHome {
+        table: String,
+        bank: u16,
+    },
     /// The client has read everything again, deleted its jobs and dropped its pins and references.
     Finished,
 
@@ -476,6 +494,8 @@ pub enum End {
     Erred,
     /// With an error for which its machine or an outage is to blame.
     Ailed,
+    /// Its prover killed itself, which must never count against it.
+    Killed,
     /// The runtime told it to stop, which must never count against it.
     Stopped,
 }

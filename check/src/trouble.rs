@@ -21,6 +21,8 @@ pub enum Trouble {
     Slow,
     /// Every step of a job errs.
     Broken,
+    /// Every step aborts its process.
+    Fatal,
     /// Every step takes 30 times as long.
     Crawling,
 }
@@ -42,7 +44,8 @@ impl Trouble {
 
     /// Whether this worker has the trouble at this very moment.
     pub fn strikes(self) -> bool {
-        let is_on = fs::exists(self.flag(record::node())).unwrap_or(false);
+        let is_on =
+            fs::exists(self.flag(record::node().trim_end_matches(record::PROVER))).unwrap_or(false);
         if is_on {
             fs::write(MET, "").ok();
         }

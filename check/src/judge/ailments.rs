@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::DONE_WITHIN;
 use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::{Entry, Fault, SECOND, Time};
+use crate::record::{Entry, Fault, PROVER, SECOND, Time};
 
 const TRIED_WITHIN: Time = 16 * SECOND;
 /// A minute without an error clears a worker, and its last error may come with its next try.
@@ -13,7 +13,9 @@ pub const CLEARED_WITHIN: Time = TRIED_WITHIN + 60 * SECOND;
 
 pub fn judge(history: &History, report: &mut Report) {
     nobody_stays_barred(history, report);
-    for fault in history.timeline.faults.iter().filter(|fault| fault.kind == "Sick") {
+    for fault in
+        history.timeline.faults.iter().filter(|fault| matches!(&*fault.kind, "Sick" | "Crashing"))
+    {
         for node in &fault.nodes {
             if let Some(what) = mistreatment(history, fault, node) {
                 report.broken(Promise::Service, fault.to, format!("{node} was sick, and {what}"));
@@ -51,7 +53,7 @@ fn mistreatment(history: &History, fault: &Fault, node: &str) -> Option<String> 
                 is_named |= banks.iter().flat_map(|bank| &bank.barred_pids).any(is_its);
             }
             Entry::Began { .. } => {
-                let runner = history.processes[&line.process].node;
+                let runner = history.processes[&line.process].node.trim_end_matches(PROVER);
                 *runs.entry(runner).or_default() += usize::from(second_half.contains(&line.at));
                 is_back |= runner == node && recovery.contains(&line.at);
             }

@@ -24,6 +24,7 @@ pub struct History<'a> {
     pub write_off: Option<WriteOff>,
     /// When each worker's last run that counted ended.
     live_until: HashMap<&'a str, Time>,
+    pin_homes: HashSet<(&'a str, u16)>,
     skew: Time,
     carried_on: bool,
     blind_bank: Option<u16>,
@@ -53,6 +54,10 @@ pub struct Job<'a> {
     /// When its client began to wait for it.
     pub since: Time,
     pub accepted: bool,
+    /// The bank that its id names, or else the first.
+    pub home: u16,
+    /// When its client was first told that it is no more.
+    pub gone: Option<Time>,
     /// When its client was told so.
     pub confirmed: Option<Time>,
     pub cancelling: Option<Time>,
@@ -114,6 +119,7 @@ impl<'a> History<'a> {
             end: lines.last().map_or(0, |line| line.at),
             write_off: None,
             live_until: HashMap::new(),
+            pin_homes: HashSet::new(),
             skew,
             carried_on: false,
             blind_bank: None,
@@ -141,6 +147,16 @@ impl<'a> History<'a> {
     /// When a table was lost with its home, if it was.
     pub fn lost_at(&self, table: &str) -> Option<Time> {
         self.write_off.filter(|lost| bank_of(table) == Some(lost.bank)).map(|lost| lost.from)
+    }
+
+    /// The write-off of a job's home, if there was one.
+    pub fn loss_of_job(&self, job: &Job) -> Option<WriteOff> {
+        self.write_off.filter(|lost| job.home == lost.bank && job.since < lost.from)
+    }
+
+    /// The same for the pin of a table.
+    pub fn loss_of_pin(&self, table: &str) -> Option<WriteOff> {
+        self.write_off.filter(|lost| self.pin_homes.contains(&(table, lost.bank)))
     }
 
     /// Whether a message says that a table is lost, and is right.
@@ -209,6 +225,9 @@ impl<'a> History<'a> {
                 let job = self.job(*job);
                 (job.accepted, job.since) = (true, at);
             }
+            Entry::Named { job, id } => self.job(*job).home = bank_of(id).unwrap_or(0),
+            Entry::JobGone { job, .. } => _ = self.job(*job).gone.get_or_insert(at),
+            Entry::PinHome { table, bank } => _ = self.pin_homes.insert((table, *bank)),
             Entry::Retried { job, since } => self.job(*job).retried = Some((*since, at)),
             Entry::Cancelling { job } => self.job(*job).cancelling = Some(at),
             Entry::Cancelled { job } => self.job(*job).cancelled = Some(at),

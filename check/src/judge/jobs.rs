@@ -182,7 +182,9 @@ impl Case<'_> {
     /// The load leaves slots free, so each job is held to P5 as if it were alone.
     fn verdict_is_prompt(&mut self) {
         let (history, job, number) = (self.history, self.job, self.number);
-        let read = job.statuses.first().map(|&(at, _)| at);
+        // Word that a job is lost with its home is due as soon as a verdict would be.
+        let lost = history.loss_of_job(job).and(job.gone);
+        let read = job.statuses.first().map(|&(at, _)| at).or(lost);
         if read.is_none() && history.is_within_model() {
             self.broken(Promise::P2, history.end, "was accepted, and never got a verdict".into());
         }

@@ -6,6 +6,7 @@ mod drains;
 mod failures;
 mod fences;
 mod history;
+mod homes;
 mod jobs;
 mod lemmas;
 mod limits;
@@ -56,6 +57,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     drains::judge(&history, &mut report);
     limits::judge(&history, &mut report);
     names::judge(&history, &mut report);
+    homes::judge(&history, &mut report);
     restarts::judge(&history, &mut report);
     stops::judge(&history, &mut report);
     ailments::judge(&history, &mut report);

@@ -1,4 +1,4 @@
-//! That the first bank keeps a job until it is deleted and no longer, under an id of its own.
+//! That its home keeps a job until it is deleted and no longer, under an id of its own.
 
 use std::collections::{HashMap, HashSet};
 

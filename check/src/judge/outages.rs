@@ -9,7 +9,7 @@ use super::report::{Promise, Report};
 use super::tables::Life;
 use crate::record::{Entry, Event, Fault, SECOND, Time};
 
-/// What `docs/loans.md` allows the other banks to draw their circle, and then to free a table.
+/// The time that the other banks have to notice the outage, and then to free a table.
 const WITHIN: Time = 10 * SECOND;
 /// Fewer tables than this would show too little.
 const FEWEST: usize = 200;

@@ -31,9 +31,9 @@ impl Span<'_> {
         self.history.surely_before(self.from, cause) && self.history.surely_before(effect, self.to)
     }
 
-    /// Only the first bank confirms jobs.
+    /// Only its home confirms a job.
     fn confirmation(&self) -> Option<String> {
-        let mut jobs = self.history.jobs.iter().filter(|_| self.bank == 0);
+        let mut jobs = self.history.jobs.iter().filter(|(_, job)| job.home == self.bank);
         let (number, _) =
             jobs.find(|(_, job)| job.confirmed.is_some_and(|at| self.covers(job.since, at)))?;
         Some(format!("confirmed job {number} before it had heard from every seat"))

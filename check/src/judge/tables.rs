@@ -82,7 +82,8 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
                 let job = &history.jobs[&run.job];
                 match job.first_verdict() {
                     Some((_, Verdict::Done)) if job.cancels.is_empty() => {}
-                    other => held(table, 0, other.map_or(history.end, |(at, _)| at)),
+                    Some((at, _)) => held(table, 0, at),
+                    None => held(table, 0, job.gone.unwrap_or(history.end)),
                 }
             }
             Entry::Holds { run: None, table } => {
@@ -99,7 +100,9 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             Entry::Pinning { table, .. } => _ = pins.insert(table, false),
             Entry::Pinned { table } => _ = pins.insert(table, true),
             Entry::Unpinning { table } if pins.insert(table, false) == Some(true) => {
-                held(table, line.at, line.at);
+                let kept =
+                    history.loss_of_pin(table).map_or(line.at, |lost| lost.from.min(line.at));
+                held(table, kept, line.at);
             }
             Entry::Unpinned { table } => {
                 pins.remove(table.as_str());
@@ -117,7 +120,11 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             let deleted =
                 job.deleted.or(job.statuses.last().map(|status| status.0)).max(job.deleting);
             let deleted = deleted.filter(|_| job.deleting.is_some());
-            held(table, job.deleting.unwrap_or(0), deleted.unwrap_or(history.end));
+            let (surely, at_most) = (job.deleting.unwrap_or(0), deleted.unwrap_or(history.end));
+            match history.loss_of_job(job) {
+                Some(lost) => held(table, surely.min(lost.from), at_most.min(lost.to)),
+                None => held(table, surely, at_most),
+            }
         }
         if let Some(table) = job.table.filter(|_| job.accepted && job.runs.is_empty()) {
             held(table, 0, job.first_verdict().map_or(history.end, |(at, _)| at));

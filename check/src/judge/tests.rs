@@ -303,6 +303,36 @@ fn a_bank_confirms_a_job_without_one_of_its_seats() {
 }
 
 #[test]
+fn only_the_home_of_a_job_confirms_it() {
+    let waits = |bank| {
+        let record = Record::sound().and(800, submitting(2)).and(810, Entry::Submitted { job: 2 });
+        let record = record.and(811, Entry::Named { job: 2, id: "1.5".into() });
+        record.and(900, demand(bank, Conduct::Waits, 790)).broken()
+    };
+    assert_eq!(waits(1), [P2, P7]);
+    assert_eq!(waits(0), [P2]);
+}
+
+#[test]
+fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
+    let job = Entry::JobGone { job: 1, why: String::new() };
+    let pin = Entry::PinGone { table: "0.77".into(), why: String::new() };
+    for gone in [job, pin] {
+        let record = || {
+            Record::sound()
+                .and(800, Entry::Named { job: 1, id: "2.5".into() })
+                .and(800, Entry::PinHome { table: "0.77".into(), bank: 2 })
+                .and(900, gone.clone())
+        };
+        let lost = |bank, from| record().and(950, Entry::WrittenOff { bank, from }).broken();
+        assert_eq!(record().broken(), [P7]);
+        assert_eq!(lost(1, 850_000), [P7]);
+        assert_eq!(lost(2, 920_000), [P7]);
+        assert_eq!(lost(2, 850_000), []);
+    }
+}
+
+#[test]
 fn a_rolled_back_bank_does_not_halt() {
     let halts = Conduct::Halts { replicas: vec!["r".into()] };
     let record =

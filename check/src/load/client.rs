@@ -19,9 +19,9 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::{Branch, mended};
 use super::{
-    PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, is_expected, job_name,
-    job_number, lemmas, lines, pace, programs, prover, puts, questions, ring, stranded, swarm,
-    tails, timed, tower, wander,
+    PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
+    job_number, lemmas, lines, pace, programs, prover, puts, questions, reads, ring, stranded,
+    swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -134,6 +134,12 @@ pub enum Mix {
     Gluttons,
     /// Jobs for workers that run `record prover`
     Provers,
+    /// The same, beside jobs whose tasks are parked
+    BadProvers,
+    /// Jobs with many results and pins, at every bank and until the end, beside everyday ones
+    Homes,
+    /// Each client asks for the jobs that the other has just run or deleted
+    Reads,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -228,6 +234,17 @@ const ARCHIVE: &[usize] = &[10_000, 300_000, 2_000_000, 5_000_000];
 const MOST_REFERENCES: usize = 100_000;
 
 impl Mix {
+    /// Whether its workers run `record prover`.
+    pub fn has_provers(self) -> bool {
+        matches!(self, Mix::Provers | Mix::BadProvers)
+    }
+
+    /// Whether its trials send much to their home from elsewhere, and so must know where that is.
+    fn aims_at_first_bank(self) -> bool {
+        use Mix::*;
+        matches!(self, Floods | LateFloods | LargeResults | Deserted | Questions | Graphs)
+    }
+
     fn lanes(self) -> Vec<Work> {
         use Shape::*;
         let jobs = |shapes: &[Shape]| shapes.iter().copied().map(Work::Jobs).collect::<Vec<_>>();
@@ -326,6 +343,19 @@ impl Mix {
             Mix::BadTasks => {
                 let bad = [jobs(&[Parked; 3]), jobs(&[Fallback; 3])].concat();
                 [jobs(&[Short, Short, Bushy, Doomed]), bad, vec![Work::Pins]].concat()
+            }
+            Mix::BadProvers => [Mix::Provers.lanes(), jobs(&[Parked; 2])].concat(),
+            Mix::Homes => {
+                let lasting = vec![Work::Archive(&[10_000; 12]), Work::Once(homes::residents)];
+                [Mix::Everything.lanes(), lasting].concat()
+            }
+            Mix::Reads => {
+                vec![
+                    Work::Jobs(Short),
+                    Work::Pins,
+                    Work::Once(reads::write),
+                    Work::Once(reads::read),
+                ]
             }
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {
@@ -437,7 +467,7 @@ impl Load {
             Shape::Lingering => rng.u32(2..8),
         };
         let with_table = match shape {
-            _ if self.mix == Mix::Provers || shape.is_search() => false,
+            _ if self.mix.has_provers() || shape.is_search() => false,
             Shape::Chain | Shape::Abandoned | Shape::Hops | Shape::Lingering => true,
             Shape::Tower | Shape::Library | Shape::Line | Shape::KeptLine => false,
             _ => rng.u8(..8) == 0,
@@ -451,14 +481,15 @@ impl Load {
         let since = record::now();
         let (name, branch) = (job_name(job), Branch::root(job, shape, size));
         let root = Step::root(branch, held.as_ref().map(|held| held.table().clone()));
+        let parking = (shape == Shape::Parked).then(|| self.client.parking_failures());
+        let client = parking.as_ref().unwrap_or(&self.client);
         let submit = || match self.mix {
-            Mix::Provers => {
+            mix if mix.has_provers() => {
                 let json = serde_json::json!(prover::Step { branch, tables: Vec::new() });
-                self.client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
+                client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
             }
             _ if shape.is_search() => self.client.submit(&name, &Seek::root(job, shape, size)),
-            _ if shape == Shape::Parked => self.client.parking_failures().submit(&name, &root),
-            _ => self.client.submit(&name, &root),
+            _ => client.submit(&name, &root),
         };
         let Some(handle) = allowed("submit", submit()) else {
             record::write(Entry::Refused { job });
@@ -557,8 +588,12 @@ impl Load {
             let reference = self.client.pinned(table)?;
             Table { reference, seed, inner: None }.verify(|reference| self.client.map(reference))
         });
-        if let Err(error) = read {
-            record::write(Entry::Missing { what: format!("pin {table}: {error}") });
+        match read {
+            Ok(()) => {}
+            Err(Error::Refused(why @ (Refusal::NoSuchTable | Refusal::Lost(_)))) => {
+                record::write(Entry::PinGone { table: table.into(), why: why.to_string() })
+            }
+            Err(error) => record::write(Entry::Missing { what: format!("pin {table}: {error}") }),
         }
     }
 
@@ -576,7 +611,10 @@ impl Load {
     /// Runs the next job of a kind that says itself whether it ended rightly.
     fn trial(&self, what: &str, run: Trial) -> Option<Chore> {
         let number = self.next_attack.fetch_add(1, Ordering::Relaxed);
-        let name = format!("{what}-{number}");
+        let mut name = format!("{what}-{number}");
+        if self.mix.aims_at_first_bank() {
+            name = allowed(what, homes::at_first_bank(&self.client, &name))?;
+        }
         let wrong = allowed(what, run(&self.client, &name, number))?;
         record::write(Entry::Tried { what: name, wrong });
         None
@@ -619,10 +657,18 @@ impl Load {
 
     fn pin(&self, held: &Held) -> Chore {
         let (table, seed) = (held.table().id(), held.table().seed);
+        // An empty shelf may move before the pin, and its bank may be lost right after it.
+        let note_home = || {
+            if let Some(home) = allowed("home_of", self.client.home_of(&table)) {
+                record::write(Entry::PinHome { table: table.clone(), bank: home.0 });
+            }
+        };
+        note_home();
         record::write(Entry::Pinning { table: table.clone(), seed });
         match allowed("pin", self.client.pin(&table, &held.table().reference)) {
             Some(()) => {
                 record::write(Entry::Pinned { table: table.clone() });
+                note_home();
                 Chore::Pin { table, seed }
             }
             None => Chore::MaybePin { table },
@@ -645,7 +691,7 @@ impl Load {
         let Some(verdict) = status.verdict else {
             return record::write(Entry::Surprise { what: "wait gave no verdict".into() });
         };
-        if let (Mix::Provers, Verdict::Failed { reason }) = (self.mix, &verdict)
+        if let (true, Verdict::Failed { reason }) = (self.mix.has_provers(), &verdict)
             && !reason.contains("planned")
         {
             let what = format!("job {job} failed without its prover's last words: {reason}");
@@ -664,7 +710,7 @@ impl Load {
     }
 
     fn read_results(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
-        if self.mix == Mix::Provers {
+        if self.mix.has_provers() {
             return read_provers_results(job, handle);
         }
         confirmed(job, || {
@@ -724,6 +770,9 @@ impl Load {
             Ok(()) | Err(Error::Refused(Refusal::NoSuchJob)) => {
                 record::write(Entry::Deleted { job })
             }
+            Err(Error::Refused(why @ Refusal::Lost(_))) => {
+                record::write(Entry::JobGone { job, why: why.to_string() })
+            }
             Err(error) => record::write(Entry::Surprise { what: format!("delete: {error}") }),
         }
     }
@@ -773,8 +822,8 @@ pub fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error
 /// Makes a call about a job that the cluster has confirmed, and so must still have.
 fn confirmed<T>(job: JobNumber, call: impl FnMut() -> Result<T, Error>) -> Option<T> {
     match persist(call) {
-        Err(Error::Refused(Refusal::NoSuchJob)) => {
-            record::write(Entry::Missing { what: format!("job {job}") });
+        Err(Error::Refused(why @ (Refusal::NoSuchJob | Refusal::Lost(_)))) => {
+            record::write(Entry::JobGone { job, why: why.to_string() });
             None
         }
         answer => allowed(&format!("job {job}"), answer),

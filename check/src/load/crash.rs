@@ -44,8 +44,7 @@ impl Task for Saboteur {
             return Ok(());
         }
         File::options().create(true).append(true).open(&self.tally)?.write_all(b"!")?;
-        let (kind, nodes, now) = (FAULT.into(), vec![record::node().into()], record::now());
-        record::write(Entry::Fault(Fault { kind, nodes, from: now, to: now, beyond: false }));
+        announce();
         match self.how {
             How::Abort => std::process::abort(),
             How::Overflow => _ = overflow(0),
@@ -54,6 +53,12 @@ impl Task for Saboteur {
         }
         Ok(())
     }
+}
+
+/// Notes that this process is about to crash on purpose.
+pub fn announce() {
+    let (kind, nodes, now) = (FAULT.into(), vec![record::node().into()], record::now());
+    record::write(Entry::Fault(Fault { kind, nodes, from: now, to: now, beyond: false }));
 }
 
 fn overflow(depth: u64) -> u64 {
@@ -82,7 +87,7 @@ pub fn trial(client: &Client, name: &str, number: u64) -> Result<Option<String>,
         Some(Verdict::Done) => times < u64::MAX,
         Some(Verdict::Failed { reason }) => {
             let named = ["`saboteur`", "crashed its worker", "ran alone"];
-            times == u64::MAX && crashes >= 3 && named.iter().all(|words| reason.contains(words))
+            times == u64::MAX && crashes >= 4 && named.iter().all(|words| reason.contains(words))
         }
         _ => false,
     };

@@ -16,6 +16,7 @@ use serde_json::Value;
 use super::table::{contents, everyday_len, new_seed};
 use super::tree::{Branch, Duty, Spawn};
 use crate::record::{self, Counted, End, Entry, RunNumber};
+use crate::trouble::Trouble;
 
 /// The one type of task that it knows.
 pub const TASK_TYPE: &str = "step";
@@ -90,15 +91,16 @@ fn serve(worker: u32) -> Result<std::convert::Infallible> {
         // A prover that is killed is not charged, so that must never help to fail its job.
         let killed = errs && fastrand::u8(..4) == 0;
         let end = match (errs, killed) {
+            (false, _) if Trouble::Broken.strikes() => End::Ailed,
             (false, _) => End::Completed,
             (true, false) => End::Erred,
-            (true, true) => End::Stopped,
+            (true, true) => End::Killed,
         };
         record::write(Entry::Ended { run: number, end, last: branch.is_last() });
         match end {
             End::Completed => say("done".into())?,
             End::Erred | End::Ailed => err()?,
-            End::Stopped => kill_process(getpid(), Signal::KILL)?,
+            End::Killed | End::Stopped => kill_process(getpid(), Signal::KILL)?,
         }
     }
 }

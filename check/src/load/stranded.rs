@@ -11,8 +11,8 @@ use crate::record::{self, Entry};
 /// The bank that the scenario stops.
 const STOPPED: u16 = 2;
 const LONG: Duration = Duration::from_secs(12);
-/// Until then `docs/loans.md` lets a task be sent to that bank's workers, where it would wait.
-const CIRCLE_HOLDS: Duration = Duration::from_secs(10);
+/// Until then a task may be sent to that bank's workers, where it would wait.
+const NOTICED_WITHIN: Duration = Duration::from_secs(10);
 
 /// The numbers are keys, which are tried in turn until one leads to the right bank.
 #[derive(Serialize, Deserialize)]
@@ -69,10 +69,10 @@ pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Erro
         return Ok(Some("no bank was stopped".into()));
     }
     sleep(Duration::from_secs(4).saturating_sub(struck.elapsed()));
-    // A task that is stranded before the circle holds must not keep it from holding.
+    // A task that is stranded before the outage is noticed must hold up no other.
     let early =
         client.submit(&format!("{name}-early"), &Stranded::Open(TableRef::clone(&outer)))?;
-    sleep(CIRCLE_HOLDS.saturating_sub(struck.elapsed()));
+    sleep(NOTICED_WITHIN.saturating_sub(struck.elapsed()));
 
     let bystanders = client.submit(&format!("{name}-beside"), &Stranded::Bystanders)?;
     let opener = client.submit(name, &Stranded::Open(outer))?;

@@ -11,7 +11,7 @@ use super::object::CleanUp;
 use super::shelf::{SHELF_LIFE, Shelf};
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::{LARGE_TABLE_BYTES, is_expected, library, lines, loans, timed, tower};
+use super::{LARGE_TABLE_BYTES, crash, is_expected, library, lines, loans, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 use crate::trouble::Trouble;
 
@@ -328,6 +328,10 @@ impl Run {
     }
 
     fn end(mut self, outcome: Result<(), Error>) -> Result<(), TaskError> {
+        if Trouble::Fatal.strikes() {
+            crash::announce();
+            std::process::abort();
+        }
         let errs = self.step.branch.errs();
         if outcome.is_ok() && !errs && Trouble::Broken.strikes() {
             self.end = End::Ailed;

@@ -10,6 +10,7 @@ use super::glutton::Glutton;
 use super::graphs::Graph;
 use super::hindered::Unlucky;
 use super::hoard::Hoard;
+use super::homes::Dweller;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
@@ -52,6 +53,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Graph>()
         .task::<Wander>()
         .task::<Hoard>()
+        .task::<Dweller>()
         .task::<Glutton>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)

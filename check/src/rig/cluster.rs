@@ -22,7 +22,9 @@ use crate::load::editions::EDITIONS;
 use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
-use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
+use crate::record::{
+    self, Bank, End, Entry, JobNumber, PROVER, Reader, SECOND, Shape, Time, files_below,
+};
 
 /// What a cluster is made of.
 #[derive(Clone, Copy)]
@@ -40,6 +42,8 @@ pub struct Layout {
     pub false_clocks: bool,
     /// Whether node `i` is in zone `i % ZONES`. Otherwise each is a failure domain of its own.
     pub zoned: bool,
+    /// Whether the first bank keeps every job and pin, as with `--one-home`.
+    pub one_home: bool,
 }
 
 /// What the workers and clients run.
@@ -69,8 +73,6 @@ pub struct Cluster {
 const PORT: u16 = 7400;
 const CLIENTS: usize = 2;
 pub const ZONES: usize = 3;
-/// A prover or a process for Python's tasks goes by its worker's name and this.
-const PROVER: &str = "-prover";
 
 /// The address of node `i`, with its port.
 pub fn address(i: usize) -> String {
@@ -240,6 +242,12 @@ impl Cluster {
         // A leader takes a moment to notice that it no longer hears a replica.
         let since = record::now() + SECOND / 4;
         self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
+    }
+
+    /// Waits until `status` lists these processes as workers.
+    pub fn await_workers(&mut self, pids: &[u32]) -> Result<bool> {
+        let has = |c: &Cluster, pid| c.seen.banks.1.iter().any(|it| it.worker_pids.contains(pid));
+        self.wait(30 * SECOND, |c| pids.iter().all(|pid| has(c, pid)))
     }
 
     /// Waits until the watcher has asked anew, and has been told that the cluster is whole.
@@ -429,7 +437,8 @@ impl Cluster {
                     Load::Rust(Mix::Frontier) => format!("--frontier-mb {FRONTIER_MB}"),
                     _ => String::new(),
                 };
-                let line = format!("allback bank {place} {join} {peers} {frontier}");
+                let homes = if self.layout.one_home && bank == 0 { "--one-home" } else { "" };
+                let line = format!("allback bank {place} {join} {peers} {frontier} {homes}");
                 self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
             }
             let dir = self.nodes[first].disk()?.dir().display().to_string();
@@ -461,7 +470,7 @@ impl Cluster {
             };
             let flags = format!("{place} --slots {slots} --cores 2 {cache} {patient}");
             let line = match load {
-                Load::Rust(Mix::Provers) => format!(
+                Load::Rust(mix) if mix.has_provers() => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} \
                      -- BIN/allback-check record {node}{PROVER} prover"
                 ),
@@ -527,8 +536,6 @@ impl Cluster {
         // Under the worker's own name, the start of each Python process would pass for a restart.
         let suffix = if role == Role::Worker { PROVER } else { "" };
         node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", node.name.clone() + suffix);
-        // The loads aim their results at the first bank, and the judge takes that for the home of every job and pin.
-        node.command.env("ALLBACK_ONE_HOME", "true");
         if self.layout.load == Load::Rust(Mix::Programs) {
             match role {
                 Role::Client => node.command.env("ALLBACK_JOIN", self.first_bank()),
@@ -653,7 +660,7 @@ impl Seen {
                     .and_modify(|reach| *reach = index.max(*reach))
                     .or_insert(index);
             }
-            Entry::Refused { job } => _ = self.open_jobs.remove(&job),
+            Entry::Refused { job } | Entry::JobGone { job, .. } => _ = self.open_jobs.remove(&job),
             Entry::Verdict { job, .. } => {
                 self.verdicts += u64::from(self.open_jobs.remove(&job).is_some())
             }

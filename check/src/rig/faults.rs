@@ -45,6 +45,14 @@ pub enum Fault {
     LoseZone(usize, Ms),
     /// Every task errs on these workers.
     Sick(Who, Ms),
+    /// Every task crashes its process on these workers.
+    Crashing(Who, Ms),
+    /// The first bank is dead, and perhaps silent too. Meanwhile workers restart, and a new worker and client come.
+    FirstBankDown {
+        silent: bool,
+    },
+    /// A leader and a client hear only each other. The leader is paused for so long, and then has 2 s more.
+    Depose(Ms),
     /// Every task errs everywhere, as if a service that they call were down.
     ServiceDown(Ms),
     /// Tasks take 30 times as long on these workers.
@@ -217,7 +225,7 @@ impl Fault {
     fn kind(self) -> String {
         match self {
             Fault::Disk(_, harm) => format!("{harm:?}Disk"),
-            _ => format!("{self:?}").split('(').next().unwrap_or_default().into(),
+            _ => format!("{self:?}").split(['(', ' ']).next().unwrap_or_default().into(),
         }
     }
 }
@@ -259,6 +267,11 @@ impl Strike<'_> {
             Fault::StopWithout(who) => self.find(who).and_then(|them| self.stop(&them, &[])),
             Fault::LoseZone(zone, ms) => self.lose_zone(zone, ms),
             Fault::Sick(who, ms) => self.ail(who, Trouble::Broken, ms),
+            Fault::Crashing(who, ms) => self.ail(who, Trouble::Fatal, ms),
+            Fault::FirstBankDown { silent } => {
+                self.hit(Who::Everything, |c, _| without_first_bank(c, silent))
+            }
+            Fault::Depose(ms) => self.depose(ms),
             Fault::ServiceDown(ms) => self.ail(Who::AllWorkers, Trouble::Broken, ms),
             Fault::Sluggish(who, ms) => self.ail(who, Trouble::Crawling, ms),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
@@ -519,6 +532,18 @@ impl Strike<'_> {
         })
     }
 
+    /// A leader that is paused has had no chance to step down when its client's questions come.
+    fn depose(&mut self, ms: Ms) -> Result<()> {
+        let them = &[self.find(Who::Leader)?, self.find(Who::Client)?].concat();
+        self.record(them, |c| {
+            start_cut(c, them, Way::Both)?;
+            signal(c, &them[..1], Signal::STOP)?;
+            c.sleep(time(ms))?;
+            signal(c, &them[..1], Signal::CONT)?;
+            c.sleep(2 * SECOND).and_then(|()| network::heal())
+        })
+    }
+
     fn last_words(&mut self, ms: Ms) -> Result<()> {
         let (seats, worker) = (&self.find(Who::Bank)?, &self.find(Who::Workers(0, 1))?);
         self.record(&[seats.as_slice(), worker].concat(), |c| {
@@ -776,6 +801,35 @@ fn pile_up(cluster: &mut Cluster, them: &[usize], ms: Ms, most_mb: u64) -> Resul
         &format!("a replica grew by {growth} MiB while the first bank was down"),
     );
     signal(cluster, them, Signal::CONT)
+}
+
+/// The old workers' `--join` names only the first bank, so they depend on the notes in their folders.
+fn without_first_bank(cluster: &mut Cluster, silent: bool) -> Result<()> {
+    let [first, second] = &[0, 1].map(|bank| cluster.of_bank(bank, Role::Replica));
+    let (workers, aside) = (cluster.of_bank(1, Role::Worker), cluster.nodes.len());
+    if silent {
+        network::cut(&[(first, &Vec::from_iter(0..=aside))])?;
+    }
+    cluster.kill(first)?;
+    // Until the others have noticed, they may send it tasks, which then wait.
+    cluster.sleep(4 * SECOND)?;
+    cluster.kill(&workers).and_then(|()| cluster.restart(&workers))?;
+
+    let join = Vec::from_iter(first.iter().chain(second).copied().map(address)).join(",");
+    let part = |name| format!("record --record record --node new-{name} {name} --join {join}");
+    // It has no room for copies, since the census would not count them.
+    let (dir, listen) = (format!("/run/new-{} --disk-budget 0", record::now()), address(aside));
+    let worker = format!("{} --dir {dir} --listen {listen} --cache-name new", part("worker"));
+    let mut worker = cluster.run_aside("allback-check", &worker)?;
+    let pids = workers.iter().filter_map(|&i| cluster.nodes[i].pid()).chain([worker.id()]);
+    let have_joined = cluster.await_workers(&Vec::from_iter(pids))?;
+    expect(have_joined, "workers did not join in 30 s while the first bank was down");
+    let client = cluster.run_aside("allback-check", &part("newcomer"))?;
+    expect(cluster.await_order(client).is_ok(), "a client failed while the first bank was down");
+    worker.kill().and_then(|()| worker.wait())?;
+    let (kind, nodes, now) = ("Kill".into(), vec!["new-worker".into()], record::now());
+    record::write(Entry::Fault(record::Fault { kind, nodes, from: now, to: now, beyond: false }));
+    network::heal().and_then(|()| cluster.restart(first))
 }
 
 fn watched(cluster: &mut Cluster, fault: Fault) -> Result<()> {

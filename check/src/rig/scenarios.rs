@@ -57,6 +57,23 @@ pub const FULL: &[Scenario] = &[
     scenario("unwell-sick", FLEET, 1, &[Sick(Worker, 20_000), Again(5, &ServiceDown(300)), Crash(Leader), Sick(Third, 20_000)]),
     scenario("unwell-slow", FLEET, 1, &[Sluggish(Worker, 20_000), Crash(Leader), Sluggish(Third, 20_000)]),
     scenario("unwell-loans", LOANS, 1, &[Datagrams(LOSSY, &Sick(Owner, 10_000)), ServiceDown(300), Sluggish(Worker, 15_000)]),
+    scenario("unwell-crashing", Layout { workers: 6, ..SHORT }, 1, &[Crashing(Third, 20_000), Crash(Leader)]),
+    scenario("unwell-provers", Layout { load: Load::Rust(Mix::BadProvers), ..PROVERS }, 1, &[
+        Sick(Third, 15_000), Crash(Leader), ServiceDown(300), Crash(Worker),
+    ]),
+    scenario("unwell-python", PYTHON, 1, &[Sick(Worker, 15_000), Crash(Leader), Crashing(Worker, 15_000)]),
+    scenario("homes-first-bank-down", HOMES, 1, &[FirstBankDown { silent: false }, FirstBankDown { silent: true }]),
+    scenario("homes-retire", Layout { banks: 4, workers: 2, ..HOMES }, 1, &[
+        Calm(3_000), Retire(&Crash(Leader)), Retire(&At(0, &Crash(Leader))), Retire(&Split(Bank, OtherBanks, 2_000)),
+        PowerLoss(AllBanks),
+    ]),
+    scenario("homes-results", HOMES, 1, &[
+        Calm(3_000), Disk(Leader, Empty), PowerLoss(AllBanks), Disk(Leader, Damaged), Stop, RollingEmpty,
+    ]),
+    scenario("homes-stale-reads", mix(Mix::Reads), 1, &[
+        At(0, &Depose(0)), At(1, &Depose(0)), At(0, &Depose(900)), At(1, &Depose(900)), At(0, &Depose(1_800)),
+        At(1, &Depose(1_800)),
+    ]),
     scenario("stop-everything", mix(Mix::Hoard), 3, STOPS),
     scenario("stop-goals", Layout { banks: 3, workers: 3, ..GOALS }, 1, STOPS),
     scenario("stop-nesting", NESTING, 1, STOPS),
@@ -99,8 +116,8 @@ pub const FULL: &[Scenario] = &[
     // The pauses are too short for a fence, or for a circle.
     scenario("lines-pauses", LINES, 2, SHORT_PAUSES),
     scenario("lines-kept-pauses", Layout { load: Load::Rust(Mix::KeptLines), ..LINES }, 2, SHORT_PAUSES),
-    scenario("lines-outage", Layout { banks: 3, ..LINES }, 1, &[Calm(3_000), Outage(40_000)]),
-    scenario("lines-kept-outage", Layout { banks: 3, workers: 2, ..mix(Mix::KeptLines) }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("lines-outage", Layout { load: Load::Rust(Mix::Lines), workers: 2, ..OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("lines-kept-outage", Layout { load: Load::Rust(Mix::KeptLines), workers: 2, ..OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("questions", mix(Mix::Questions), 1, &[
         Watched(&Calm(5_000)), Watched(&Crash(Leader)), Watched(&Crash(Worker)), Watched(&Split(Bank, OtherBanks, 3_000)),
     ]),
@@ -162,10 +179,10 @@ pub const FULL: &[Scenario] = &[
         Storm(8_000), Datagrams(LOSSY, &Storm(8_000)), Flap(Worker, 5_000),
     ]),
     // Old tables must stay for the orphans at that bank's workers, and new ones must go.
-    scenario("loans-outage", Layout { banks: 3, workers: 3, ..mix(Mix::Outage) }, 1, &[
+    scenario("loans-outage", OUTAGE, 1, &[
         Outage(40_000), Calm(3_000), Datagrams(LOSSY, &Split(BankNumber(2), OtherBanks, 15_000)),
     ]),
-    scenario("loans-stranded", Layout { banks: 3, workers: 3, ..mix(Mix::Stranded) }, 1, &[CalmUntilTried, Calm(5_000), Outage(40_000)]),
+    scenario("loans-stranded", Layout { load: Load::Rust(Mix::Stranded), ..OUTAGE }, 1, &[CalmUntilTried, Calm(5_000), Outage(40_000)]),
     scenario("loans-disks", LOANS, 1, &[
         Disk(Machines(0), Old), PowerLoss(AllWorkers), Disk(Owner, Empty), RestartApart(4_000),
         FullDisk(Worker, 3_000), DeadDisk(Worker, 3_000),
@@ -183,7 +200,8 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("retire", FOUR_BANKS, 1, &[Retire(&Calm(0)), Retire(&Crash(Leader)), Crash(Worker), PowerLoss(Everything)]),
     scenario("retire-nesting", NESTING, 1, &[Retire(&Split(Bank, OtherBanks, 2_000)), Retire(&Crash(Worker)), Crash(Leader)]),
-    scenario("write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
+    // With one home, no job and no pin may be lost.
+    scenario("write-off", Layout { one_home: true, ..FOUR_BANKS }, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
     scenario("write-off-everything", THREE_BANKS, 1, &[WriteOff(1_000), Calm(5_000), Crash(Leader)]),
     scenario("twins", USUAL, 4, &[Duplicate(Worker, 6_000)]),
     scenario("restores", USUAL, 2, &[Restore, PowerLoss(Everything)]),
@@ -398,6 +416,7 @@ const USUAL: Layout = Layout {
     load: Load::Rust(Mix::Everything),
     false_clocks: false,
     zoned: false,
+    one_home: false,
 };
 const SHORT: Layout = Layout { load: Load::Rust(Mix::Short), ..USUAL };
 const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
@@ -409,6 +428,9 @@ const PROVERS: Layout = Layout { slots: 16, load: Load::Rust(Mix::Provers), ..US
 const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, ..USUAL };
 const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
 const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS };
+const HOMES: Layout = Layout { load: Load::Rust(Mix::Homes), ..THREE_BANKS };
+/// With jobs at home at the stopped bank, every lane would soon wait, and no table would come and go.
+const OUTAGE: Layout = Layout { one_home: true, load: Load::Rust(Mix::Outage), ..THREE_BANKS };
 const LOANS: Layout = mix(Mix::Loans);
 const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
 const GOALS: Layout = mix(Mix::Goals);
