@@ -10,6 +10,8 @@ mod state;
 mod stories;
 mod waiting;
 
+use std::collections::BTreeSet;
+
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
 use allback_protocol::mark::Mark;
@@ -143,7 +145,8 @@ impl Bank {
         if self.has_parted_with_tables() {
             return;
         }
-        for (job, owners) in self.goals.owners().clone() {
+        for job in BTreeSet::from_iter(self.goals.jobs()) {
+            let owners = self.goals.owners().get(&job).cloned().unwrap_or_default();
             if self.removal(job.home()) == Some(Removal::WrittenOff) {
                 self.goals.forget(job);
             } else if let Some(lost) = owners.iter().find(|&&it| self.directory.is_lost(it)) {

@@ -53,6 +53,11 @@ impl Goals {
         &self.owners
     }
 
+    /// The jobs that have owners or seen keys here, some twice. Goals can arrive before the list of owners.
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.owners.keys().copied().chain(self.seen_keys.jobs())
+    }
+
     pub fn owner(&self, job: JobId, key: GoalKey) -> Option<BankId> {
         self.owners.get(&job).map(|owners| owners[(key.low % owners.len() as u64) as usize])
     }

@@ -191,3 +191,19 @@ fn the_end_of_seen_keys_is_noticed_though_another_job_saves_more_in_that_entry()
     assert!(bank.jobs.verdict(job).is_some() && bank.goals.seen_keys() == 20);
     assert!(bank.seen_keys_forgotten() > before);
 }
+
+#[test]
+fn seen_keys_go_with_a_lost_home_whose_list_of_owners_never_came() {
+    let mut bank = first_of(2, Rules::default());
+    let share = allback_credit::Ledger::new(OTHER, Rules::default().note_units).open();
+    bank.receive_goal(GoalKey::of(b"key"), Task::first(share, Kind(0), Vec::new(), &[], CLIENT));
+    let job = bank.goals.due().next().unwrap();
+    bank.goals.look_up(job, 1).for_each(std::mem::forget);
+    assert_eq!(bank.goals.seen_keys(), 1);
+    let mut membership = bank.directory.membership().clone();
+    membership.version += 1;
+    membership.removals.insert(OTHER, Removal::WrittenOff);
+    bank.directory.adopt(membership);
+    bank.lose_seen_keys();
+    assert_eq!(bank.goals.remembered(), 0);
+}

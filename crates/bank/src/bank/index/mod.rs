@@ -78,6 +78,10 @@ impl<V: Value> Index<V> {
         self.len
     }
 
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.by_job.keys().copied()
+    }
+
     pub fn len_of(&self, job: JobId) -> u64 {
         self.by_job.get(&job).map_or(0, |trie| trie.len)
     }
