@@ -1,6 +1,6 @@
 //! What a worker has heard of its jobs' bounds, in a form that its threads read without a lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,11 +13,13 @@ use allback_protocol::{BankId, JobId};
 /// work that it had pruned would be lost with it.
 #[derive(Default)]
 pub(crate) struct Bounds {
-    /// Each with the bank that has last told of them.
-    by_job: Mutex<BTreeMap<JobId, (BankId, Vec<Bound>)>>,
+    by_job: Mutex<ByJob>,
     /// Rises after each change.
     version: AtomicU64,
 }
+
+/// Each with the banks that tell of them. A home that retires may still do so after its heir has begun to.
+type ByJob = BTreeMap<JobId, (BTreeSet<BankId>, Vec<Bound>)>;
 
 /// One thread's copy of the bounds of one job. It is brought up to date as it is read.
 pub struct BoundsView {
@@ -33,18 +35,22 @@ impl Bounds {
         for (bank, changes) in &news.changes {
             for (_, fact) in &changes.facts {
                 if let Fact::Bounds(job, bounds) = fact {
-                    let (home, known) = by_job.entry(*job).or_insert((*bank, Vec::new()));
-                    *home = *bank;
+                    let (homes, known) = by_job.entry(*job).or_default();
+                    homes.insert(*bank);
                     Bound::merge(known, bounds.clone());
                 }
             }
-            by_job
-                .retain(|&job, (home, _)| home != bank || !changes.withdraws(Subject::Bounds(job)));
+            for (&job, (homes, _)) in by_job.iter_mut() {
+                homes.retain(|home| home != bank || !changes.withdraws(Subject::Bounds(job)));
+            }
         }
         // A bank that is removed withdraws nothing.
         if let Some(banks) = &news.banks {
-            by_job.retain(|_, (home, _)| banks.iter().any(|(bank, _)| bank == home));
+            for (homes, _) in by_job.values_mut() {
+                homes.retain(|home| banks.iter().any(|(bank, _)| bank == home));
+            }
         }
+        by_job.retain(|_, (homes, _)| !homes.is_empty());
         self.version.fetch_add(1, Relaxed);
     }
 
@@ -56,7 +62,7 @@ impl Bounds {
         self.lock().len()
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<JobId, (BankId, Vec<Bound>)>> {
+    fn lock(&self) -> MutexGuard<'_, ByJob> {
         self.by_job.lock().expect("nothing panics while it has the lock")
     }
 }
@@ -72,4 +78,25 @@ impl BoundsView {
         }
         self.bounds.iter().find(|bound| bound.name == name)
     }
+}
+
+#[test]
+fn a_bound_stays_when_its_old_home_goes_though_that_was_the_last_to_tell_of_it() {
+    use allback_protocol::bound::{Score, Sense};
+    use allback_protocol::feed::Changes;
+
+    let (old, bounds) = (BankId(3), Arc::new(Bounds::default()));
+    let job = JobId::new(old, 0);
+    let tell = |banks, changes| {
+        bounds.handle_news(&News { banks, changes, epoch: 0, domains_per_worker: None })
+    };
+    for bank in [BankId::FIRST, old] {
+        let bound = Bound { name: "least".into(), sense: Sense::Min, score: Score::Int(1) };
+        let facts = vec![(Default::default(), Fact::Bounds(job, vec![bound]))];
+        tell(None, vec![(bank, Changes { facts, ..Changes::default() })]);
+    }
+    tell(Some(vec![(BankId::FIRST, true)]), Vec::new());
+    assert!(bounds.view().get(job, "least").is_some());
+    tell(None, vec![(BankId::FIRST, Changes { listing: Some(Vec::new()), ..Changes::default() })]);
+    assert_eq!(bounds.remembered(), 0);
 }
