@@ -48,3 +48,21 @@ fn send_waiting_offers(bank: &mut Tree) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_offer_that_waited_keeps_its_credit() -> io::Result<()> {
+    use std::collections::BTreeMap;
+
+    use crate::Bank;
+    use crate::bank::task_report::TaskReport;
+
+    let mut bank = Bank::new(allback_protocol::BankId::FIRST);
+    let offer = TaskReport::empty(bank.ledger.open());
+    let by_job = BTreeMap::from([(offer.share.account(), vec![("its bound", offer)])]);
+    assert!(!bank.is_in_balance());
+    let mut tree = Tree::of(&bank)?;
+    tree.set("waiting_offers", Tree::of(&BTreeMap::from([("by_job", by_job)]))?)?;
+    send_waiting_offers(&mut tree)?;
+    assert!(tree.parse::<Bank>()?.is_in_balance());
+    Ok(())
+}
