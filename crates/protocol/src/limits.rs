@@ -203,18 +203,24 @@ impl Limit {
             ),
             Limit::Lemmas => (
                 Bytes(MAX_LEMMA_BYTES),
-                "for the lemmas of all jobs",
+                "for the lemmas of all jobs at one bank",
                 "delete jobs that keep theirs, or put large results in tables",
             ),
-            Limit::AllJobs => {
-                (Bytes(MAX_JOBS_BYTES), "for all jobs with their results", "delete finished jobs")
-            }
-            Limit::RunningJobs => {
-                (Count(MAX_RUNNING_JOBS), "running jobs", "wait for some, or cancel them")
-            }
-            Limit::Pins => {
-                (Count(MAX_PINS), "pins", "unpin some, or pin a table that contains many")
-            }
+            Limit::AllJobs => (
+                Bytes(MAX_JOBS_BYTES),
+                "for all jobs with their results at one bank",
+                "delete finished jobs",
+            ),
+            Limit::RunningJobs => (
+                Count(MAX_RUNNING_JOBS),
+                "running jobs of one bank",
+                "wait for some, or cancel them",
+            ),
+            Limit::Pins => (
+                Count(MAX_PINS),
+                "pins at one bank",
+                "unpin some, or pin a table that contains many",
+            ),
             Limit::KeptTables => (
                 Count(MAX_KEPT_TABLES),
                 "tables that one worker or client keeps",
