@@ -148,7 +148,8 @@ fn a_parked_task_is_listed_and_holds_back_only_the_verdict_until_it_is_retried()
             "{command}"
         );
     }
-    assert!(up.run("explain retried").stdout.contains("bank 0, parked"));
+    let home = client.job("retried").unwrap().id().home();
+    assert!(up.run("explain retried").stdout.contains(&format!("bank {home}, parked")));
     assert_eq!(total(&client, |bank| bank.tasks_surplus), 0);
     assert_eq!(up.run("cancel cancelled --json").json()["verdict"], "cancelled");
     up.run("retry cancelled").assert_error("has ended");
