@@ -44,6 +44,15 @@ A write-off now loses jobs and pins, of which nobody else knew the names. Each b
 Copying verdicts and pins there too would have made the first bank a limit again. The lost jobs' tasks at other banks have no home to end them, so each leader looks for those.
 `--one-home` is for operators who would rather lose no job or pin.
 
+## A home in doubt
+
+The outside check's `beyond-one-witness` rolled a bank back on every seat. While it waited for its witnesses, it denied six jobs that it had confirmed.
+The first bank had always answered while in doubt, but that scenario rolls back another, which used to be no home.
+
+A bank in doubt now points the caller to itself, and the caller asks again as it does while a shelf travels. Keeping the requests at the leader would have needed a limit on their bytes.
+A request with tables locates its home first, so it waits too, and `fresh_name` draws another name. The status, lists of jobs and a running job's status are still answered, since an operator needs them to find the missing witness.
+The price is that after a power loss no verdict can be awaited until every bank is back or written off.
+
 ## Joining, and revocations
 
 Any replica names three banks to a reader, with or without a leader. The danger was a worker that learns who is revoked from a bank that has been cut off.

@@ -1,10 +1,14 @@
-//! Callers who must wait for the log, or for the other replicas.
+//! Callers who must wait for the log, the other replicas, or the other banks.
 
 use allback_bank::{Role, Server, ServerConfig, Settings};
+use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, Profile, Query, ToBank};
+use allback_protocol::message::{
+    Answer, BankInfo, Caller, FromBank, Hello, Profile, Query, ToBank,
+};
+use allback_protocol::names::Matter;
 use allback_protocol::status::ReplicaStatus;
-use allback_protocol::{BankId, ClusterId, codec};
+use allback_protocol::{BankId, ClusterId, JobId, codec};
 
 #[test]
 fn a_worker_that_redials_while_the_log_stands_still_is_not_fenced() {
@@ -77,6 +81,38 @@ fn a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life() {
         bank.run(2, |it| matches!(it, FromBank::Pong)).is_some()
     });
     assert_eq!(signs.count(), 2);
+}
+
+#[test]
+fn a_bank_in_doubt_denies_no_job_and_takes_no_name() {
+    let job = JobId::new(BankId::FIRST, 0);
+    for has_a_witness in [false, true] {
+        let mut bank = Leader::new();
+        if has_a_witness {
+            let info =
+                BankInfo { id: BankId(1), nonce: 1, version: 0, replicas: vec!["m3".into()] };
+            let (batches, received) = Default::default();
+            bank.call(2, None, Caller::Bank { info, batches, received });
+            bank.run(2, |_| false);
+        }
+        bank.server.handle_role(Role::Follower { leader: None }, bank.now);
+        bank.server.handle_role(Role::Leader { roll_call: 2, lineage: 0 }, bank.now);
+        bank.call(1, None, Caller::Reader);
+        bank.run(2, |_| false);
+        for (id, query) in (0..).zip([
+            Query::JobNamed("forgotten".into()),
+            Query::Job { job, wait: true },
+            Query::Outputs { job, from: 0 },
+            Query::Home(Matter::of("new")),
+            Query::Request(Request::Cancel(job).into()),
+        ]) {
+            bank.send(1, &ToBank::Query { id, query });
+            let answer = bank.run(2, |it| matches!(it, FromBank::Answer { .. }));
+            let Some(FromBank::Answer { answer, .. }) = answer else { panic!("no answer to {id}") };
+            let is_put_off = matches!(answer, Answer::Refused(Refusal::Elsewhere(_)));
+            assert_eq!(is_put_off, has_a_witness, "{id}: {answer:?}");
+        }
+    }
 }
 
 struct Leader {

@@ -4,16 +4,21 @@
 //! they were, the bank holds tasks that it has given away already, and only the bank that took them can
 //! tell. Any other would take the same credit twice, and close an account early.
 //!
+//! Nor does it act as a home. It may have forgotten jobs and pins, and would deny them or start them twice.
+//!
 //! The roll call and the end of the doubt are both in the log, so each leader knows if it must doubt.
 
 use std::collections::BTreeSet;
 
 use allback_protocol::BankId;
+use allback_protocol::commit::Refusal;
 use allback_protocol::link::Time;
+use allback_protocol::message::Query;
 
 use super::ServerState;
 use super::leader::Leader;
 use crate::Bank;
+use crate::bank::homes;
 use crate::command::Command;
 
 impl Leader {
@@ -24,6 +29,23 @@ impl Leader {
         // The first bank must be among them, since it alone knows of every bank.
         let banks: BTreeSet<_> = bank.directory.ids().chain([BankId::FIRST]).collect();
         banks.into_iter().filter(|&id| self.doubts() && !vouches(id)).collect()
+    }
+
+    /// Refuses a query about a job or pin that this bank cannot answer for, or not yet.
+    pub fn check_home(&self, bank: &Bank, query: &Query) -> Result<(), Refusal> {
+        let Some(matter) = query.matter() else { return Ok(()) };
+        homes::check(bank, matter)?;
+        // To say that a job still runs settles nothing, and `explain` needs it to name the missing witness.
+        let finds_a_running_job = || match query {
+            Query::JobNamed(name) => bank.jobs.named(name).is_some_and(|it| bank.jobs.is_open(it)),
+            &Query::Job { job, wait: false } => bank.jobs.is_open(job),
+            _ => false,
+        };
+        if self.doubts() && !finds_a_running_job() {
+            // The caller asks again, as it does while a shelf is on its way. So no request is kept here.
+            return Err(Refusal::Elsewhere(bank.id));
+        }
+        Ok(())
     }
 
     pub fn resolve_doubt(&mut self, state: &mut ServerState, now: Time) {

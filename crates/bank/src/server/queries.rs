@@ -45,7 +45,7 @@ pub(super) fn take(
     let refusal = match &query {
         Query::Request(request) if !role.may_request(request) => Some(Refusal::NotAllowed(role)),
         // That only shows the way, so it does no harm if the state is old.
-        _ => query.matter().and_then(|matter| homes::check(bank, matter).err()),
+        _ => leader.check_home(bank, &query).err(),
     };
     if let Some(refusal) = refusal {
         links.send(link, &FromBank::Answer { id, answer: Answer::Refused(refusal) });
@@ -158,7 +158,7 @@ impl Leader {
 
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
-        if let Err(refusal) = admit(bank, query) {
+        if let Err(refusal) = self.check_home(bank, query).and_then(|()| admit(bank, query)) {
             return Some(Answer::Refused(refusal));
         }
         let jobs = &bank.jobs;
@@ -350,7 +350,6 @@ impl Leader {
 /// Refuses a query about jobs that are at another bank, or were lost with one.
 fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
     use Query::{Best, Job, JobNamed, Jobs, Lemma, Lemmas, Outputs};
-    query.matter().map_or(Ok(()), |matter| homes::check(bank, matter))?;
     match query {
         Jobs { .. } => homes::check(bank, Matter::Jobs(bank.id)),
         JobNamed(name) => bank.names.loss_of(&Name::Job(name.clone())).map_or(Ok(()), Err),
