@@ -97,3 +97,10 @@ named by now, but the line that follows takes 26.15 s where 26 are allowed. That
 
 A bank that drains keeps its shelves that are not empty, and takes new jobs on them. If those wait for shared goals and overlap, it [never retires](../known/banks/retirement_never_ends.sh).
 Holding such submits back would make them wait for as long as the longest job. A shelf should instead move with its finished jobs, as soon as none on it runs.
+
+## Two faults of a home that goes
+
+Both came from `allback-sim --removals`, each in one seed of some thousands. While every job's home was the first bank, which cannot be removed, neither could happen.
+
+- **A worker forgot a job's bounds.** It kept each with the bank that had last told of it, and a retiring home may tell after its heir. A task that waited for the bound then waited for ever. Now it keeps all the banks that tell.
+- **Seen keys outlived a lost home.** They were found through the job's list of owners, but goals can arrive before that. Now the keys themselves are searched.
