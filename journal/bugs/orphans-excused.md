@@ -13,3 +13,5 @@ the loans that were made from it, and counted none as taken back. Nor did one th
 
 With [loans within a bank](../local-loans.md) and [no nested unsaved tables](../flat-unsaved-tables.md), the strict rule flagged none of seeds 0 to 10,800 even before that fix. Seeds lend less than they did, so that alone proves little, and the seven cannot be replayed on this code.
 So `the_loans_of_a_hold_that_is_given_up_count_as_taken_back` stages the case, and fails without the fix.
+
+The count still missed one kind, which `--dice` found in one seed of some thousands: a run that descends from the hold on the holder itself. It is abandoned and never counts, but may end after the verdict. It is counted too now.
