@@ -117,6 +117,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A fleet that is never healthy](weather.md): how `weather` is drawn and bounded, and what surviving it costs elsewhere.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
+- [Rates since fac8da89](rates.md): the main job's shape held, and lines of hops got far slower.
 
 ## Bugs
 
