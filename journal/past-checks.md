@@ -1,6 +1,6 @@
 # Past runs of the black-box check
 
-Each whole run up to 4f1887ad, with what failed in it. [Faults](../docs/faults.md) has the current one.
+Each whole run up to 20c4d483, with what failed in it. [Faults](../docs/faults.md) has the current one.
 
 Commit **a184a50** was checked once on one machine, and **no promise was broken**. The run on 20 machines is of the older d3f06fb, which had no
 [loans](../docs/loans.md) and no shared cache, and was not repeated. Three fixes came later. After the last of them, at c3844ad, all 83 scenarios were run again with seed 6201.
@@ -32,6 +32,24 @@ A silent machine that the cluster can do without counts as healed from the start
 The 3.45 s comes from the scenario in which Python tasks hog the interpreter's lock, the 11.04 s from one that writes a bank off, and the 13.34 s is a file on a machine that was itself cut off for 12 s.
 Runs per task leave out the errors that the load makes on purpose, and tasks in cancelled scopes. A node counts as healthy unless a
 fault hit it, or cut it off from its bank, in the 8 s before.
+
+## At 20c4d483
+
+Commit 20c4d483 was checked once with seed 117064554, in the release profile. It took 25 minutes, with seven to eleven scenarios at a time on 20 cores of a machine at load averages of 24 to 134.
+
+    cargo build --release && python/test.sh && sudo target/release/allback-check run --seed 117064554 --jobs 7
+
+**148 of 152 scenarios passed.** All had 1,564 faults, 706,213 jobs, 9 million tasks and 2 million tables.
+No answer was wrong, no table was freed early, nothing confirmed was lost, and no job failed with `the runtime is at fault`.
+
+| failed | why |
+|---|---|
+| `quick-stop-and-notice` | **A worker exited with 0 while 19 of its tables had two other copies, not three.** Only two disks stayed when it got notice, and three more joined 30 ms later. Since that run, a home waits 2 s for more before fewer copies do. |
+| `stop-frontier` | **P5 was missed.** Before any fault, a short job's verdict took 6.2 s while the banks took in 800,000 tasks. The machine's load may explain it, but that is not shown. |
+| `long-cuts`, `long-one-way` | The check was wrong. It gave 20 s to a failing job whose task was rightly [tried](../docs/failures.md#a-task-that-errs) for 65 s. With that mended, both passed on the same build and seed. |
+
+In the others the slowest verdict took under 3.8 s, the longest stall 3.6 s, and the slowest free 12.3 s. A task had 1.002 runs on average.
+Five of 2,327 fences hit healthy workers, each of which had restarted itself. Some fixes to sick workers and to Python came after this run.
 
 ## At 4f1887ad
 
