@@ -43,6 +43,9 @@ impl Case<'_> {
                 self.broken(Promise::P6, at, "is cancelled, but nobody cancelled it".into());
             }
             Verdict::Cancelled => {}
+            Verdict::Suspended { .. } => {
+                self.broken(Promise::P6, at, "is suspended, but nobody suspended it".into());
+            }
             Verdict::Failed { reason } if self.is_written_off(reason, at) => {
                 self.report.jobs_written_off += 1;
             }

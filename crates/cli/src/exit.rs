@@ -15,6 +15,7 @@ pub enum Exit {
     Removed = 7,
     /// A replica's cluster was stopped. To start it again would start the cluster.
     Stopped = 8,
+    Suspended = 9,
     Interrupted = 130,
 }
 
@@ -22,7 +23,8 @@ pub const HELP: &str = "\
 Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
   1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
-  7 a replica's bank was retired or written off          8 its cluster was stopped";
+  7 a replica's bank was retired or written off          8 its cluster was stopped
+  9 the job was suspended";
 
 impl From<Option<&Verdict>> for Exit {
     fn from(verdict: Option<&Verdict>) -> Exit {
@@ -30,6 +32,7 @@ impl From<Option<&Verdict>> for Exit {
             Some(Verdict::Done) => Exit::Success,
             Some(Verdict::Failed { .. }) => Exit::Failed,
             Some(Verdict::Cancelled) => Exit::Cancelled,
+            Some(Verdict::Suspended { .. }) => Exit::Suspended,
             None => Exit::StillRunning,
         }
     }

@@ -13,6 +13,7 @@ use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
+use crate::suspension::{self, CutId, Progress};
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
@@ -282,6 +283,17 @@ pub enum Request {
         #[serde(with = "serde_bytes")]
         request: Vec<u8>,
     },
+    /// Takes a step in [suspending](suspension) a job.
+    Suspend(JobId, suspension::Order),
+    /// Keeps handles to the next of the tables that a bank keeps for a cut, in the order of their ids.
+    KeepCut {
+        /// The cut.
+        cut: CutId,
+        /// The bank.
+        bank: BankId,
+        /// The last table of the reply before this one.
+        after: Option<TableId>,
+    },
 }
 
 /// What a table holds besides its bytes.
@@ -313,6 +325,7 @@ impl Request {
         match self {
             Submit { tables, .. } => !tables.is_empty(),
             Cancel(_) | Retry(_) | Delete(_) | Unpin { .. } | Remove(_) => false,
+            Request::Suspend(..) => false,
             _ => true,
         }
     }
@@ -356,6 +369,8 @@ pub enum Reply {
     Later,
     /// Nothing was changed.
     Refused(Refusal),
+    /// How far a suspension has come.
+    Suspension(Progress),
 }
 
 /// Why a bank did not do what was asked.
@@ -400,6 +415,9 @@ pub enum Refusal {
     /// It takes credentials of another role.
     #[error("credentials of the role {0} do not allow that")]
     NotAllowed(Role),
+    /// The job has gone on or ended, and its [cut](suspension) has been dropped.
+    #[error("the suspension was interrupted")]
+    CutGone,
 }
 
 #[test]

@@ -18,6 +18,8 @@ use crate::names::{Matter, Name};
 use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
+use crate::suspension::CutId;
+use crate::suspension::records::Page;
 use crate::tables::{Disk, DiskId, FromCatalog, Reliance, ToCatalog, Usage};
 use crate::task::{Delivery, Label, Output};
 use crate::wait::{Need, Wait};
@@ -517,6 +519,15 @@ pub enum Query {
     Drain(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<WorkerId>),
     /// What this bank's tables would lose with these disks.
     Reliance(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<DiskId>),
+    /// One page of a bank's part of a cut.
+    CutPage {
+        /// Which cut.
+        cut: CutId,
+        /// Which bank.
+        bank: BankId,
+        /// The page's number.
+        page: u64,
+    },
 }
 
 /// The answer to a [`Query`].
@@ -560,4 +571,6 @@ pub enum Answer {
     Reliance(Reliance),
     /// The caller may not ask that.
     Refused(Refusal),
+    /// A page of a cut.
+    Page(Page),
 }

@@ -79,6 +79,8 @@ impl Request {
             Cancel(job) | Retry(job) | Delete(job) | KeepOutput { job, .. } => {
                 Some(Matter::Jobs(job.home()))
             }
+            Request::Suspend(job, _) => Some(Matter::Jobs(job.home())),
+            Request::KeepCut { bank, .. } => Some(Matter::Jobs(*bank)),
             _ => None,
         }
     }
@@ -92,6 +94,7 @@ impl Query {
             Request(request) => request.matter(),
             Home(matter) => Some(*matter),
             JobNamed(name) => Some(Matter::of(name)),
+            Query::CutPage { bank, .. } => Some(Matter::Jobs(*bank)),
             Job { job, .. }
             | Outputs { job, .. }
             | Best { job, .. }

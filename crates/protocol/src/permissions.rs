@@ -75,6 +75,8 @@ impl Role {
             | Request::Cancel(_)
             | Request::Retry(_)
             | Request::Delete(_)
+            | Request::Suspend(..)
+            | Request::KeepCut { .. }
             | Request::Pin { .. }
             | Request::Unpin { .. }
             | Request::KeepPinned { .. }

@@ -31,15 +31,21 @@ pub enum Verdict {
         /// Names the task and its error, or the limit.
         reason: String,
     },
+    /// It is unfinished, and goes on wherever it is resumed.
+    Suspended {
+        /// Where all of it was copied to.
+        place: String,
+    },
 }
 
 impl Verdict {
-    /// `done`, `cancelled` or `failed`.
+    /// `done`, `cancelled`, `failed` or `suspended`.
     pub fn word(&self) -> &'static str {
         match self {
             Verdict::Done => "done",
             Verdict::Cancelled => "cancelled",
             Verdict::Failed { .. } => "failed",
+            Verdict::Suspended { .. } => "suspended",
         }
     }
 
@@ -47,7 +53,7 @@ impl Verdict {
     pub fn reason(&self) -> Option<&str> {
         match self {
             Verdict::Failed { reason } => Some(reason),
-            Verdict::Done | Verdict::Cancelled => None,
+            Verdict::Done | Verdict::Cancelled | Verdict::Suspended { .. } => None,
         }
     }
 }
@@ -390,6 +396,9 @@ pub enum EventKind {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.word())?;
+        if let Verdict::Suspended { place } = self {
+            write!(f, " to {place}")?;
+        }
         self.reason().map_or(Ok(()), |reason| write!(f, ": {reason}"))
     }
 }

@@ -259,6 +259,7 @@ impl Checker {
                 assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
                 self.report.cancelled += 1;
             }
+            Verdict::Suspended { .. } => panic!("P6: job {id} was suspended by nobody"),
             Verdict::Failed { reason }
                 if exceeded.iter().any(|limit| reason.contains(&limit.to_string())) =>
             {

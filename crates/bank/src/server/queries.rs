@@ -203,6 +203,7 @@ impl Leader {
                 Answer::Reliance(reliance)
             }
             Query::Request(_) => return None,
+            Query::CutPage { .. } => Answer::Refused(Refusal::CutGone),
             Query::NamesAt { bank: at, after } => Answer::Names(
                 bank.names.at(*at, after.as_ref()).take(PAGE_ITEMS).cloned().collect(),
             ),

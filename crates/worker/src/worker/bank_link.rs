@@ -118,7 +118,8 @@ impl BankLink<'_> {
                 continue;
             }
             let outcome = match reply {
-                Reply::Ok => Outcome::Ok,
+                // Only readers suspend jobs.
+                Reply::Ok | Reply::Suspension(_) => Outcome::Ok,
                 Reply::Job(job) => Outcome::Job(job),
                 Reply::Table(table, extent) => {
                     Outcome::Table(self.worker.tasks.tables.keep(table), extent)
