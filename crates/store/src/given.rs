@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use allback_protocol::limits::MAX_TABLE_BYTES;
 use bytes::Bytes;
 
 use crate::StoreError;
@@ -98,6 +99,15 @@ impl TableBytes {
                 Some(bytes.into())
             }
             Place::Spool(_) | Place::Spilled(_) => None,
+        }
+    }
+
+    /// Refuses bytes that can never be saved.
+    pub(crate) fn check(&self) -> Result<(), StoreError> {
+        match &self.0 {
+            Place::Spilled(cause) => Err(self.blame(cause)),
+            _ if self.len() > MAX_TABLE_BYTES => Err(StoreError::TooLarge(self.len())),
+            _ => Ok(()),
         }
     }
 

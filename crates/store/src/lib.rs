@@ -7,6 +7,7 @@
 //!  store      the public face; it hands all work to a thread of its own
 //!  movers     more threads, for the bytes of large tables
 //!  put  claim  fetch  rent  serve  upkeep   what a node does
+//!  errands                                  how a suspended job's tables leave and return
 //!  given  writer                            what a put is given
 //!  copy  arrival  copy_writer               how one copy is sent, received and written
 //!  vetting  standing                        which bytes a disk takes, and vouches for
@@ -27,6 +28,7 @@ mod copy_writer;
 mod direct;
 mod drive;
 mod ebb;
+mod errands;
 mod error;
 mod excerpt;
 mod fetch;
@@ -63,6 +65,7 @@ mod writer;
 
 pub use cache::{Counted, Lent, Mapped, MemoryPool, Reader, memory_pools, private_bytes};
 pub use ebb::release_memory;
+pub use errands::MoveError;
 pub use error::StoreError;
 pub use folder::{is_part_of_folder, restore_folder};
 pub use given::TableBytes;

@@ -45,7 +45,7 @@ impl Store {
     /// The likeness of each table's own bytes, and whether it contains others.
     async fn describe(&self, tables: Vec<TableId>) -> Result<Vec<(Likeness, bool)>, StoreError> {
         let pick = |answer| match answer {
-            Answer::Description { likeness, is_container } => Some((likeness, is_container)),
+            Answer::Description { likeness, is_container, .. } => Some((likeness, is_container)),
             _ => None,
         };
         let ask = |table| self.ask_home(table, ToCatalog::Describe(table), pick);

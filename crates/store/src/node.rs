@@ -10,6 +10,7 @@ use allback_protocol::tables::DiskId;
 use crate::arrival::Arrivals;
 use crate::cache::{Cache, Watch};
 use crate::claim::Gates;
+use crate::drive::Drive;
 use crate::folder::Folder;
 use crate::home::Homes;
 use crate::movers::Movers;
@@ -20,6 +21,7 @@ use crate::rent::Rentals;
 use crate::serve::Turns;
 use crate::unsaved::Offers;
 use crate::uplink::Uplink;
+use crate::{TableWriter, errands};
 
 /// What all of a store's tasks share.
 pub(crate) struct StoreState {
@@ -40,6 +42,7 @@ pub(crate) struct StoreState {
     pub homes: Homes,
     pub peers: Peers,
     pub turns: Turns,
+    pub errands: errands::Turns,
     pub uplink: Uplink,
     pub movers: Arc<Movers>,
     pub fetched_bytes: AtomicU64,
@@ -48,6 +51,11 @@ pub(crate) struct StoreState {
 impl StoreState {
     pub fn owns(&self, disk: DiskId) -> bool {
         self.folder.as_ref().is_some_and(|folder| folder.id == disk)
+    }
+
+    pub fn writer(&self, runtime: tokio::runtime::Handle) -> TableWriter {
+        let own = self.folder.iter().map(|it| (it.root().to_owned(), it.drive.clone()));
+        TableWriter::new(runtime, own.chain([(self.temp_dir.clone(), Drive::new())]).collect())
     }
 
     /// How a request names the node that has `disk`.

@@ -19,7 +19,7 @@ use crate::rent::BATCH_PARTS;
 use crate::source::Source;
 use crate::uplink::{Rank, Sending};
 use crate::wire::{Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, send};
-use crate::{arrival, upkeep};
+use crate::{arrival, errands, upkeep};
 
 /// Readers take turns, in order, to be sent their chunks. Hundreds of connections that all sent at
 /// once would overrun the link's queue, and the lease would be lost with their packets.
@@ -119,6 +119,9 @@ async fn answer(
         },
         Wish::Save(save) => {
             arrival::receive(node, table, save, is_trusted, incoming, outgoing).await
+        }
+        Wish::Errand(order) => {
+            busy(outgoing, Box::pin(errands::serve(node, *order)).map(Ok)).await.map(Reply::Errand)
         }
         Wish::Repair(save) => tokio::select! {
             outcome = arrival::receive(node, table, save, is_trusted, incoming, outgoing) => outcome,

@@ -5,6 +5,7 @@
 //! parts: Request  ->      <- Reply::Sending, each part with its proof
 //! save:  Request, chunks, Step::Finish  ->      <- Reply::Saved, or Reply::Lacking and again from the chunks
 //! help:  Request, chunks, Step::End  ->      <- Reply::Received
+//! errand: Request  ->      <- Reply::Errand
 //! ```
 //!
 //! Each chunk is a frame of its own. A server that is busy sends empty frames, so a client can
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{error::Elapsed, timeout};
 
+use crate::errands::{Done, Order};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::precedence::Putter;
 
@@ -55,6 +57,7 @@ pub(crate) enum Wish {
     },
     /// A save that is given up once the disk is, since home can then name another.
     Repair(Save),
+    Errand(Box<Order>),
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -94,6 +97,8 @@ pub(crate) enum Reply {
     /// The chunks that have not come.
     Lacking(Vec<usize>),
     Refused(Refusal),
+    /// Nothing if it has failed.
+    Errand(Option<Done>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -196,6 +201,7 @@ impl Wish {
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
             Wish::Unsaved { .. } => 0,
+            Wish::Errand(_) => allback_place::OBJECT_BYTES as u64,
         }
     }
 }

@@ -58,7 +58,8 @@ impl Containers {
             ToCatalog::Describe(table) => {
                 let likeness = catalog.get(table)?.digest?.likeness;
                 let is_container = self.get(table).is_some_and(|it| !it.references.is_empty());
-                Some((table, Answer::Description { likeness, is_container }))
+                let has_cleanup = self.get(table).is_some_and(|it| it.cleanup.is_some());
+                Some((table, Answer::Description { likeness, is_container, has_cleanup }))
             }
             ToCatalog::References(table) => {
                 let contents = self.get(table)?;

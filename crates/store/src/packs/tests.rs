@@ -223,7 +223,7 @@ async fn a_pack_that_cannot_be_read_at_a_start_is_kept_and_read_later() {
         std::os::unix::fs::symlink(stand_in, disk.pack(0)).unwrap();
         disk.restart();
         fs::rename(real, disk.pack(0)).unwrap();
-        assert_eq!(disk.packs.index.lock().packs_with_garbage(), []);
+        assert_eq!(disk.packs.index.lock().packs_with_garbage(), [0u64; 0]);
         disk.packs.scan_again().await;
         disk.reclaim().await;
         disk.expect(0..3);

@@ -1,0 +1,143 @@
+//! Writing a copy beside the one before, which goes only once the new one is whole.
+//!
+//! Two writers may overlap, as a regular backup and a last suspend do, and there is no lock. Each claims its
+//! edition before it looks for objects to reuse, and writes its manifest before it looks for later claims.
+//! So either the earlier sees the later and removes nothing, or the later reuses only what the earlier keeps.
+
+use std::collections::{BTreeMap, HashSet};
+
+use bytes::{BufMut, Bytes, BytesMut};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+
+use crate::manifest::{FORMAT, Manifest};
+use crate::{Edition, Index, OBJECT_BYTES, Object, PlaceError, Saved, Storage};
+
+const REMOVALS_AT_ONCE: usize = 16;
+
+/// A copy that is being written. Until it is [sealed](Draft::seal), no reader sees it.
+pub struct Draft {
+    storage: Storage,
+    manifest: Manifest,
+    sections: BTreeMap<u8, Section>,
+}
+
+/// Pages of records that are to be read one after another.
+#[derive(Default)]
+struct Section {
+    objects: Vec<Object>,
+    unwritten: BytesMut,
+}
+
+impl Draft {
+    /// Claims an edition for the job of this `name`. Its `origin` tells it from any other job in the world,
+    /// and a place that has anything of another is refused.
+    pub async fn begin(storage: &Storage, name: &str, origin: &[u8]) -> Result<Draft, PlaceError> {
+        let job = Edition::job_of(origin);
+        let last = latest_number(storage, job).await?;
+        let nonce = getrandom::u64().map_err(|it| PlaceError::failed(storage, it))?;
+        let edition = Edition { number: last.saturating_add(1), nonce, job };
+        storage.put(&edition.claim(), name.to_owned().into()).await?;
+        // Another job may have found the place empty at the same moment.
+        if let Err(error) = latest_number(storage, job).await {
+            _ = storage.remove(edition.claim()).await;
+            return Err(error);
+        }
+        let (records, index, tables) = Default::default();
+        let manifest =
+            Manifest { format: FORMAT, edition, job: name.into(), records, index, tables };
+        Ok(Draft { storage: storage.clone(), manifest, sections: BTreeMap::new() })
+    }
+
+    /// The edition under which its objects are to be written.
+    pub fn edition(&self) -> Edition {
+        self.manifest.edition
+    }
+
+    /// The tables of the copy before, if it can be read. The caller must check each object that it reuses.
+    pub async fn earlier_tables(&self) -> Result<Index, PlaceError> {
+        match async { Saved::latest(&self.storage).await?.index().await }.await {
+            Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => Ok(Index::default()),
+            index => index,
+        }
+    }
+
+    /// Adds a page of records. It will be read after those of lower sections, and after earlier ones of its own.
+    pub async fn add_page(&mut self, section: u8, page: &[u8]) -> Result<(), PlaceError> {
+        let unwritten = &mut self.sections.entry(section).or_default().unwritten;
+        unwritten.put_u64_le(page.len() as u64);
+        unwritten.put_slice(page);
+        if unwritten.len() >= OBJECT_BYTES {
+            let full = unwritten.split_to(OBJECT_BYTES);
+            let objects = self.write(full.freeze()).await?;
+            self.sections.entry(section).or_default().objects.extend(objects);
+        }
+        Ok(())
+    }
+
+    /// Makes it the place's copy, durably, and says how many bytes it has. The objects of `index` must be written.
+    pub async fn seal(&mut self, index: &Index) -> Result<u64, PlaceError> {
+        for Section { objects, unwritten } in std::mem::take(&mut self.sections).into_values() {
+            let rest = self.write(unwritten.freeze()).await?;
+            self.manifest.records.extend(objects.into_iter().chain(rest));
+        }
+        let json = serde_json::to_vec(index).expect("it has only lists and structs");
+        self.manifest.index = self.write(json.into()).await?;
+        self.manifest.tables.clone_from(&index.objects);
+        // Others have written most of them, and this is where a reader will look.
+        self.manifest.find_objects(&self.storage).await?;
+        self.manifest.write(&self.storage).await?;
+        Ok(self.manifest.objects().map(|it| it.len).sum())
+    }
+
+    /// Once it is sealed, removes the copies before it and what is left of tries that were cut short.
+    pub async fn remove_stale(self) -> Result<(), PlaceError> {
+        let (own, editions) = (self.edition(), self.storage.editions().await?);
+        if editions.iter().any(|&it| it > own) {
+            return self.storage.remove(own.claim()).await;
+        }
+        let earlier = editions.iter().filter(|&&it| it < own);
+        self.remove(earlier.map(|it| it.manifest()).collect()).await?;
+        let (kept, all) =
+            (HashSet::<_>::from_iter(self.manifest.objects()), self.storage.objects().await?);
+        let stale = all
+            .iter()
+            .filter(|it| it.edition.job == own.job && it.edition <= own && !kept.contains(it));
+        self.remove(stale.map(Object::path).collect()).await?;
+        self.storage.remove_half_written(own).await;
+        self.remove(editions.iter().map(|it| it.claim()).collect()).await
+    }
+
+    /// After an error, removes what it has written, so that failing tries do not fill the place.
+    pub async fn discard(self) -> Result<(), PlaceError> {
+        // A manifest whose write gave an error may be there all the same, and hides the copy before.
+        if !self.manifest.index.is_empty() {
+            return Ok(());
+        }
+        let (own, all) = (self.edition(), self.storage.objects().await?);
+        self.remove(all.iter().filter(|it| it.edition == own).map(Object::path).collect()).await?;
+        self.storage.remove(own.claim()).await
+    }
+
+    async fn write(&self, mut bytes: Bytes) -> Result<Vec<Object>, PlaceError> {
+        let mut objects = Vec::new();
+        while !bytes.is_empty() {
+            let part = bytes.split_to(bytes.len().min(OBJECT_BYTES));
+            objects.push(self.storage.write(self.edition(), vec![part]).await?);
+        }
+        Ok(objects)
+    }
+
+    async fn remove(&self, paths: Vec<String>) -> Result<(), PlaceError> {
+        let removals = stream::iter(paths).map(|path| self.storage.remove(path));
+        removals.buffer_unordered(REMOVALS_AT_ONCE).try_collect().await
+    }
+}
+
+/// The highest number of any edition in a place, unless one is not of `job`.
+async fn latest_number(storage: &Storage, job: u64) -> Result<u64, PlaceError> {
+    let editions = storage.editions().await?;
+    if editions.iter().any(|it| it.job != job) {
+        return Err(PlaceError::OtherJob(storage.to_string()));
+    }
+    Ok(editions.iter().map(|it| it.number).max().unwrap_or(0))
+}

@@ -1,0 +1,61 @@
+//! What can go wrong at a place.
+
+use std::fmt::Display;
+
+/// Why a job's copy cannot be written or read. Only after [`PlaceError::Failed`] can it help to try again.
+#[derive(Debug, thiserror::Error)]
+pub enum PlaceError {
+    /// The address, or a setting for it, cannot work.
+    #[error("{0}")]
+    BadAddress(String),
+    /// The file system or the server gave an error.
+    #[error("cannot use {path}: {cause}")]
+    Failed {
+        /// The place, or an object in it.
+        path: String,
+        /// What was said, without any secret.
+        cause: String,
+    },
+    /// No copy was ever completed there.
+    #[error("{0} holds no whole copy of a job: there is nothing in its `manifests`")]
+    Empty(String),
+    /// A part of the copy is missing, or is not what was written.
+    #[error("the copy is damaged: {path} {fault}")]
+    Damaged {
+        /// The object or manifest.
+        path: String,
+        /// What is wrong with it.
+        fault: &'static str,
+    },
+    /// A place is for one job, since a new copy replaces the one before.
+    #[error("{0} belongs to another job: use a place of its own for each job")]
+    OtherJob(String),
+    /// A later release has written it.
+    #[error("{path} has format {format}, which only a later release of allback can read")]
+    TooNew {
+        /// The manifest.
+        path: String,
+        /// Its format.
+        format: u32,
+    },
+}
+
+impl PlaceError {
+    /// Keeps only the code of an S3 server's answer. The rest may repeat the request, with its session token.
+    pub(crate) fn failed(path: impl Display, cause: impl Display) -> PlaceError {
+        let mut cause = cause.to_string();
+        if let Some(start) = cause.find("<?xml").or(cause.find("<Error")) {
+            let answer = cause.split_off(start);
+            cause.extend(answer.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next()));
+        }
+        PlaceError::Failed { path: path.to_string(), cause }
+    }
+}
+
+#[test]
+fn an_answer_that_repeats_the_request_is_cut_down_to_its_code() {
+    let answer = "403 Forbidden: <?xml version=\"1.0\"?>\n<Error><Code>SignatureDoesNotMatch</Code>\
+                  <CanonicalRequest>x-amz-security-token:hush</CanonicalRequest></Error>";
+    let text = PlaceError::failed("s3://b", answer).to_string();
+    assert_eq!(text, "cannot use s3://b: 403 Forbidden: SignatureDoesNotMatch");
+}

@@ -1,0 +1,82 @@
+//! Where a place is, as a user names it.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::fmt;
+
+use object_store::aws::AmazonS3ConfigKey;
+use serde::{Deserialize, Serialize};
+
+use crate::PlaceError;
+
+/// A folder, or an address like `s3://bucket/prefix`. Any string or path converts to one.
+///
+/// For S3 it takes the usual variables, such as `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, `AWS_REGION` and
+/// `AWS_ENDPOINT_URL`. Without keys it uses the role of the machine or pod.
+#[derive(Clone)]
+pub struct Location {
+    text: OsString,
+    settings: Option<Settings>,
+}
+
+type Settings = BTreeMap<String, String>;
+
+/// The same on any machine. It may have secrets, so it has no `Debug`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Address {
+    Folder(OsString),
+    S3 { bucket: String, prefix: String, settings: Settings },
+}
+
+impl<T: AsRef<OsStr>> From<T> for Location {
+    fn from(text: T) -> Location {
+        Location { text: text.as_ref().into(), settings: None }
+    }
+}
+
+impl Location {
+    /// Has it take these variables for S3, and none of the process's.
+    pub fn with_variables<K: Into<String>, V: Into<String>>(
+        self,
+        variables: impl IntoIterator<Item = (K, V)>,
+    ) -> Location {
+        let settings = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
+        Location { settings: Some(settings.collect()), ..self }
+    }
+
+    pub(crate) fn resolve(self) -> Result<Address, PlaceError> {
+        // The text is not repeated, since a mistaken address may have a password in it.
+        let bad = || PlaceError::BadAddress("a place is a folder, or s3://BUCKET/PREFIX".into());
+        let Some((scheme, rest)) = self.text.to_str().and_then(|it| it.split_once("://")) else {
+            return Ok(Address::Folder(std::path::absolute(&self.text).map_err(|_| bad())?.into()));
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
+        if scheme != "s3" || bucket.is_empty() || !bucket.chars().all(is_plain) {
+            return Err(bad());
+        }
+        let prefix = object_store::path::Path::parse(prefix).map_err(|_| bad())?.into();
+        let mut settings = self.settings.unwrap_or_else(variables);
+        settings.retain(|name, value| key(name).is_some() && !value.is_empty());
+        Ok(Address::S3 { bucket: bucket.into(), prefix, settings })
+    }
+}
+
+/// The setting that a variable stands for.
+pub(crate) fn key(variable: &str) -> Option<AmazonS3ConfigKey> {
+    variable.starts_with("AWS_").then(|| variable.to_ascii_lowercase().parse().ok())?
+}
+
+fn variables() -> Settings {
+    let text = |it: OsString| it.into_string().ok();
+    std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value))).collect()
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Address::Folder(path) => path.display().fmt(f),
+            Address::S3 { bucket, prefix, .. } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The file that makes some objects a copy: JSON, and then a line with the BLAKE3 hash of that.
+//!
+//! Every later release must read it. A new field needs a default, and any other change a new format.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Edition, Object, PlaceError, Storage};
+
+pub(crate) const FORMAT: u32 = 1;
+/// The hash in hex, with a line break on each side.
+const TRAILER_BYTES: usize = 66;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub format: u32,
+    pub edition: Edition,
+    /// The job's name.
+    pub job: String,
+    /// Together these are the pages of records, each after its length in eight bytes.
+    pub records: Vec<Object>,
+    /// Together these are the [`Index`](crate::Index), as JSON.
+    pub index: Vec<Object>,
+    pub tables: Vec<Object>,
+}
+
+/// All that a manifest of any format is sure to have.
+#[derive(Deserialize)]
+struct Versioned {
+    format: u32,
+}
+
+impl Manifest {
+    pub async fn read(storage: &Storage, edition: Edition) -> Result<Manifest, PlaceError> {
+        let path = edition.manifest();
+        let bytes = storage.get(&path, u64::MAX).await?;
+        let (json, end) = bytes.split_at(bytes.len().saturating_sub(TRAILER_BYTES));
+        if end != trailer(json) {
+            return Err(storage.damaged(&path, "does not match its checksum"));
+        }
+        let unreadable = |_| storage.damaged(&path, "is not a manifest");
+        let Versioned { format } = serde_json::from_slice(json).map_err(unreadable)?;
+        if format > FORMAT {
+            return Err(PlaceError::TooNew { path: storage.show(&path), format });
+        }
+        let manifest: Manifest = serde_json::from_slice(json).map_err(unreadable)?;
+        if manifest.edition != edition {
+            return Err(storage.damaged(&path, "is the manifest of another copy"));
+        }
+        Ok(manifest)
+    }
+
+    pub async fn write(&self, storage: &Storage) -> Result<(), PlaceError> {
+        let mut bytes = serde_json::to_vec_pretty(self).expect("it has only lists and structs");
+        bytes.extend(trailer(&bytes));
+        storage.put(&self.edition.manifest(), bytes.into()).await
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.records.iter().chain(&self.index).chain(&self.tables)
+    }
+
+    /// Gives an error unless each of its objects is there, in its full size.
+    pub async fn find_objects(&self, storage: &Storage) -> Result<(), PlaceError> {
+        let found = storage.objects().await?;
+        let sizes: HashMap<_, _> = found.iter().map(|it| (it.path(), it.len)).collect();
+        self.objects().try_for_each(|object| match sizes.get(&object.path()) {
+            Some(&len) if len == object.len => Ok(()),
+            Some(_) => Err(storage.damaged(&object.path(), "has the wrong size")),
+            None => Err(storage.damaged(&object.path(), "is missing")),
+        })
+    }
+}
+
+fn trailer(json: &[u8]) -> Vec<u8> {
+    format!("\n{}\n", blake3::hash(json)).into()
+}

@@ -1,0 +1,187 @@
+//! Copies in a real folder: whole, damaged, cut short, and written by two at once.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use allback_place::{
+    Content, Draft, Index, OBJECT_BYTES, Piece, PlaceError, Saved, Storage, Table,
+};
+
+async fn place(folder: &Path) -> Storage {
+    Storage::create(folder.into()).await.unwrap()
+}
+
+/// Has one page and one table, which are both `text`.
+async fn draft(storage: &Storage, text: &'static str) -> (Draft, Index) {
+    let mut draft = Draft::begin(storage, "job", b"origin").await.unwrap();
+    draft.add_page(0, text.as_bytes()).await.unwrap();
+    let object = storage.write(draft.edition(), vec![text.into()]).await.unwrap();
+    let pieces = vec![Piece { object: 0, range: 0..text.len() }];
+    let contents = vec![Content { likeness: [0; 16], len: object.len, pieces }];
+    let tables = vec![Table { id: (0, 7), content: 0, references: Vec::new() }];
+    (draft, Index { tables, contents, objects: vec![object] })
+}
+
+async fn complete((mut draft, index): (Draft, Index)) {
+    draft.seal(&index).await.unwrap();
+    draft.remove_stale().await.unwrap();
+}
+
+/// All pages, and then all objects of tables.
+async fn read(storage: &Storage) -> Result<Vec<bytes::Bytes>, PlaceError> {
+    let (mut saved, mut all) = (Saved::open(storage).await?, Vec::new());
+    while let Some(page) = saved.next_page().await? {
+        all.push(page);
+    }
+    for object in saved.index().await?.objects {
+        all.push(storage.read(&object).await?);
+    }
+    Ok(all)
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    entries.flat_map(|it| if it.is_dir() { files(&it) } else { vec![it] }).collect()
+}
+
+#[tokio::test]
+async fn pages_of_any_size_come_back_by_section_and_then_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(&folder.path().join("not yet/made #1 %41")).await;
+    let mut draft = Draft::begin(&storage, "job", b"origin").await.unwrap();
+    let sizes = [(3, OBJECT_BYTES - 12), (0, 5), (3, 0), (1, OBJECT_BYTES + 1), (3, 9), (0, 1)];
+    let mut pages = sizes.map(|(section, len)| (section, vec![len as u8; len]));
+    for (section, page) in &pages {
+        draft.add_page(*section, page).await.unwrap();
+    }
+    complete((draft, Index::default())).await;
+    pages.sort_by_key(|&(section, _)| section);
+    assert!(read(&storage).await.unwrap() == pages.map(|(_, page)| page));
+}
+
+#[tokio::test]
+async fn any_change_to_any_file_is_refused_by_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    assert_eq!(files(folder.path()).len(), 4);
+    for file in files(folder.path()) {
+        let (sound, name) = (fs::read(&file).unwrap(), file.file_name().unwrap().to_str().unwrap());
+        let flip = |at: usize| [&sound[..at], &[sound[at] ^ 1], &sound[at + 1..]].concat();
+        let resized = [Vec::new(), sound[..sound.len() - 1].into(), [&sound[..], b"\n"].concat()];
+        for damaged in (0..sound.len()).map(flip).chain(resized) {
+            fs::remove_file(&file).and_then(|()| fs::write(&file, damaged)).unwrap();
+            let error = read(&storage).await.unwrap_err().to_string();
+            assert!(error.contains("damaged") && error.contains(name), "{error}");
+        }
+        fs::remove_file(&file).unwrap();
+        let error = read(&storage).await.unwrap_err().to_string();
+        assert!(error.contains(name) || error.contains("no whole copy"), "{error}");
+        fs::write(&file, sound).unwrap();
+    }
+    assert_eq!(read(&storage).await.unwrap(), ["first"; 2]);
+}
+
+#[tokio::test]
+async fn a_copy_stays_until_the_next_is_whole_and_then_only_our_stale_files_go() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    drop(draft(&storage, "cut short").await);
+    assert!(matches!(read(&storage).await, Err(PlaceError::Empty(_))));
+    let half_written = format!("{}#1", files(&folder.path().join("objects"))[0].display());
+    fs::write(half_written, "").unwrap();
+    complete(draft(&storage, "first").await).await;
+    let foreign = ["notes", "objects/notes", "objects/notes#1", "manifests/1", "claims/1-2-3"];
+    foreign.iter().for_each(|name| fs::write(folder.path().join(name), "").unwrap());
+
+    let second = draft(&storage, "second").await;
+    assert_eq!(read(&storage).await.unwrap(), ["first"; 2]);
+    complete(second).await;
+    draft(&storage, "failed").await.0.discard().await.unwrap();
+    assert_eq!(read(&storage).await.unwrap(), ["second"; 2]);
+    assert_eq!(files(folder.path()).len(), 4 + foreign.len());
+    assert!(foreign.iter().all(|name| folder.path().join(name).exists()));
+}
+
+#[tokio::test]
+async fn an_object_that_was_written_to_another_folder_keeps_a_copy_from_being_sealed() {
+    let (here, there) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (storage, other) = (place(here.path()).await, place(there.path()).await);
+    let (mut draft, mut index) = draft(&storage, "first").await;
+    assert!(other.find_claim(draft.edition()).await.is_err());
+    index.objects[0] = other.write(draft.edition(), vec!["there".into()]).await.unwrap();
+    assert!(draft.seal(&index).await.unwrap_err().to_string().contains("is missing"));
+    assert!(matches!(read(&storage).await, Err(PlaceError::Empty(_))));
+}
+
+#[tokio::test]
+async fn another_job_is_refused_even_if_its_copy_is_damaged_and_so_is_a_mixture() {
+    let (one, two) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (storage, other) = (place(one.path()).await, place(two.path()).await);
+    let is_refused = async || {
+        matches!(Draft::begin(&storage, "job", b"another").await, Err(PlaceError::OtherJob(_)))
+    };
+    let first = draft(&storage, "first").await;
+    assert!(is_refused().await);
+    complete(first).await;
+
+    complete((Draft::begin(&other, "job", b"another").await.unwrap(), Index::default())).await;
+    for file in files(one.path()) {
+        fs::copy(&file, two.path().join(file.strip_prefix(&one).unwrap())).unwrap();
+    }
+    assert!(read(&other).await.unwrap_err().to_string().contains("another job"));
+
+    fs::write(&files(&one.path().join("manifests"))[0], "damaged").unwrap();
+    assert!(is_refused().await);
+    complete(draft(&storage, "second").await).await;
+    assert_eq!(read(&storage).await.unwrap(), ["second"; 2]);
+}
+
+#[tokio::test]
+async fn a_copy_from_a_later_release_is_neither_read_nor_built_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    let json = r#"{"format": 99}"#;
+    let manifest = format!("{json}\n{}\n", blake3::hash(json.as_bytes()));
+    fs::write(&files(&folder.path().join("manifests"))[0], manifest).unwrap();
+    assert!(matches!(read(&storage).await, Err(PlaceError::TooNew { format: 99, .. })));
+    let earlier = draft(&storage, "second").await.0.earlier_tables().await;
+    assert!(matches!(earlier, Err(PlaceError::TooNew { .. })));
+}
+
+/// One writer reuses the table that it finds, and the other has no more use for that.
+#[tokio::test]
+async fn two_writers_leave_a_whole_copy_after_every_step_in_any_order() {
+    for turns in (0..=u8::MAX).filter(|turns| turns.count_ones() == 4) {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = place(folder.path()).await;
+        complete(draft(&storage, "first").await).await;
+        let (mut writers, mut steps) = ([None, None], [0; 2]);
+        for who in (0..8).map(|turn| usize::from(turns >> turn & 1)) {
+            writers[who] = match (steps[who], writers[who].take()) {
+                (0, _) => Some(draft(&storage, ["reuses", "replaces"][who]).await),
+                (1, Some((draft, _))) if who == 0 => {
+                    let earlier = draft.earlier_tables().await.unwrap();
+                    Some((draft, earlier))
+                }
+                (2, Some((mut draft, index))) => {
+                    draft.seal(&index).await.ok().map(|_| (draft, index))
+                }
+                (3, Some((draft, _))) => draft.remove_stale().await.map(|()| None).unwrap(),
+                (_, writer) => writer,
+            };
+            steps[who] += 1;
+            assert_eq!(read(&storage).await.unwrap().len(), 2, "{turns:08b}");
+        }
+        assert_ne!(read(&storage).await.unwrap()[0], "first", "{turns:08b}");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_address_is_refused_without_being_repeated() {
+    for address in ["", "s3://", "s3://key:hush@bucket/x", "ftp://hush/x", "s3://bucket/hush//x"] {
+        let error = Storage::create(address.into()).await.err().unwrap().to_string();
+        assert_eq!(error, "a place is a folder, or s3://BUCKET/PREFIX");
+    }
+}

@@ -1,0 +1,120 @@
+//! Who runs each of a client's errands.
+
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use allback_net::Connection;
+use allback_place::{OBJECT_BYTES, Storage};
+use allback_protocol::codec::encode;
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{BankId, TableId};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout};
+
+use super::run::run;
+use super::{Done, Errand, MoveError, Order, Turns};
+use crate::StoreError;
+use crate::node::StoreState;
+use crate::peers::Exchange;
+use crate::wire::{Failure, Reply, Request, Wish, recv_reply};
+
+/// How many errands a client has under way, or waiting for a worker. Each takes a connection.
+pub(super) const UNDER_WAY: usize = 256;
+/// A worker that has failed gets no errand for this long, so that they do not all wait for it in turn.
+const REST: Duration = Duration::from_secs(20);
+/// A worker whose mount hangs still answers. It has this long for each object.
+const OBJECT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The workers that help with one move.
+pub(super) struct Crew {
+    node: Arc<StoreState>,
+    storage: Storage,
+    members: Mutex<FxHashMap<DiskId, Arc<Member>>>,
+    warning: Once,
+}
+
+#[derive(Default)]
+struct Member {
+    turns: Turns,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Crew {
+    pub fn new(node: Arc<StoreState>, storage: Storage) -> Crew {
+        Crew { node, storage, members: Mutex::default(), warning: Once::new() }
+    }
+
+    /// Gives an errand to each of `disks` in turn until `pick` takes what came of it, or else runs it here.
+    pub async fn run<T>(
+        &self,
+        errand: Errand,
+        disks: &[Disk],
+        pick: impl Fn(Done) -> Option<T>,
+    ) -> Result<T, MoveError> {
+        for disk in disks {
+            if let Some(picked) = self.send(&errand, disk).await?.and_then(&pick) {
+                return Ok(picked);
+            }
+        }
+        let _turn = self.node.errands.0.acquire().await;
+        let (node, storage) = (self.node.clone(), self.storage.clone());
+        let here = async move {
+            loop {
+                match run(&node, &storage, &errand).await {
+                    Err(MoveError::Table(stalled @ StoreError::Stalled { .. })) => {
+                        tracing::warn!("{stalled}; waiting")
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
+        let done = self.node.movers.run(OBJECT_BYTES as u64, here).await?;
+        if !disks.is_empty() {
+            self.warning.call_once(|| {
+                tracing::warn!(
+                    "tables go through this machine, which is slower, since workers could not use {}: their logs \
+                     say why",
+                    self.storage
+                )
+            });
+        }
+        Ok(pick(done).expect("an errand ends in its own kind of outcome"))
+    }
+
+    async fn send(&self, errand: &Errand, disk: &Disk) -> Result<Option<Done>, MoveError> {
+        let member = self.members.lock().entry(disk.id).or_default().clone();
+        let _turn = member.turns.0.acquire().await;
+        if member.failed_at.lock().is_some_and(|at| at.elapsed() < REST) {
+            return Ok(None);
+        }
+        let order = Order { pass: self.storage.pass().await?, errand: errand.clone() };
+        // An errand names its own tables.
+        let (to, table) = (self.node.name(disk.id), TableId::new(BankId::FIRST, 0));
+        let request = encode(&Request { to, table, wish: Wish::Errand(order.into()) });
+        let mut call = Call { request, done: None };
+        let objects = if let Errand::Load(_, objects) = errand { objects.len() } else { 1 };
+        let patience = OBJECT_PATIENCE * objects.max(1) as u32;
+        _ = timeout(patience, self.node.peers.call(disk, &mut call)).await;
+        if call.done.is_none() {
+            *member.failed_at.lock() = Some(Instant::now());
+        }
+        Ok(call.done)
+    }
+}
+
+struct Call {
+    request: Bytes,
+    done: Option<Done>,
+}
+
+impl Exchange for Call {
+    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
+        on.send(&self.request).await?;
+        if let Reply::Errand(done) = recv_reply(on.split().0).await? {
+            self.done = done;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Moving a suspended job's tables to a place, and back into a cluster.
+//!
+//! The client plans the work, and sends each piece of it to a worker's store as an **errand**, over the link
+//! for tables. An errand is no task: it needs no slot, a worker that is draining still runs it, and the
+//! place's secrets pass through no bank. It keeps nothing once its connection has closed.
+//!
+//! Workers only make it faster. The client runs any errand that they fail at, so its error is the one that counts.
+//!
+//! ```text
+//!  export  import   the client's plans
+//!  crew             who gets each errand
+//!  run              what an errand does, on a worker or on the client
+//! ```
+
+mod crew;
+mod export;
+mod import;
+mod run;
+
+use std::ops::Range;
+
+use allback_place::{Content, Edition, Object, Pass, PlaceError};
+use allback_protocol::TableId;
+use allback_protocol::limits::MAX_KEPT_TABLES;
+use allback_protocol::tables::{Copies, Digest};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+pub(crate) use self::run::serve;
+use crate::StoreError;
+
+/// How many errands a node runs at once. Each has an object in memory, and one stream to S3 is slow.
+const ERRANDS_AT_ONCE: usize = 8;
+/// The most tables in one errand.
+const MAX_TABLES: usize = 1024;
+
+/// Why a job's tables could not be moved to a place, or from one.
+#[derive(Debug, thiserror::Error)]
+pub enum MoveError {
+    /// The place has failed, or its copy is damaged.
+    #[error(transparent)]
+    Place(#[from] PlaceError),
+    /// A table cannot be read or saved.
+    #[error(transparent)]
+    Table(#[from] StoreError),
+    /// This cluster would run the clean-up, and the copy would refer to an object that is gone.
+    #[error(
+        "a job cannot be suspended while it refers to an object with a clean-up, as table {0} is"
+    )]
+    HasCleanup(TableId),
+    /// The client that resumes the job has to hold them all.
+    #[error("a job cannot be suspended with {0} live tables: the limit is {MAX_KEPT_TABLES}")]
+    TooManyTables(usize),
+}
+
+/// An errand as it travels.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pass: Pass,
+    errand: Errand,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Errand {
+    /// Writes these bytes as one object, in order.
+    Write(Edition, Vec<Span>),
+    /// Looks whether an object is sound.
+    Check(Object),
+    /// Saves these tables in the cluster, from pieces of those objects.
+    Load(Vec<(TableId, Content)>, Vec<Object>),
+}
+
+/// Some whole chunks of a table.
+#[derive(Clone, Serialize, Deserialize)]
+struct Span {
+    table: TableId,
+    digest: Digest,
+    bytes: Range<usize>,
+}
+
+/// What came of an errand.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Done {
+    Written(Object),
+    Checked { is_sound: bool },
+    Loaded(Vec<Copies>),
+}
+
+/// A turn for each errand that may run on one node.
+pub(crate) struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns(Semaphore::new(ERRANDS_AT_ONCE))
+    }
+}
