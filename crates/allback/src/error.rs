@@ -34,6 +34,9 @@ pub enum Error {
     /// The reference was made by another client or worker in this process. Pin the table instead.
     #[error("the table reference belongs to another client or worker")]
     ForeignTable,
+    /// The cluster has not taken all of a suspended job, and keeps nothing of it.
+    #[error("the job was not resumed: {0}")]
+    NotResumed(String),
     /// A task or result is too large. Retrying cannot help.
     #[error("a payload of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}: put it in a table")]
     Oversized(usize),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crash::Crash;
 use crate::credential::Role;
-use crate::limits::{Limit, MAX_REQUESTS};
+use crate::limits::{Limit, MAX_CALLER_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUESTS};
 use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
@@ -17,7 +17,7 @@ use crate::suspension::{self, CutId, Progress};
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
-use crate::{AccountId, BankId, JobId, TableId, TaskId, codec};
+use crate::{AccountId, BankId, JobId, TableId, TaskId, codec, resumption};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -294,6 +294,8 @@ pub enum Request {
         /// The last table of the reply before this one.
         after: Option<TableId>,
     },
+    /// Takes a step in [resuming](resumption) a job.
+    Resume(resumption::Order),
 }
 
 /// What a table holds besides its bytes.
@@ -326,6 +328,11 @@ impl Request {
             Submit { tables, .. } => !tables.is_empty(),
             Cancel(_) | Retry(_) | Delete(_) | Unpin { .. } | Remove(_) => false,
             Request::Suspend(..) => false,
+            // A reader goes straight to the job's home, but may send only small frames.
+            Request::Resume(resumption::Order::Add(_, parcel)) => {
+                !parcel.tables.is_empty() || parcel.bytes() > MAX_CALLER_MESSAGE_BYTES * 3 / 4
+            }
+            Request::Resume(_) => false,
             _ => true,
         }
     }
@@ -334,12 +341,18 @@ impl Request {
     pub fn references(&self) -> usize {
         match self {
             Request::Submit { tables, .. } => tables.len(),
+            Request::Resume(resumption::Order::Add(_, parcel)) => parcel.tables.len(),
             Request::Fill { references, .. } => references.len(),
             Request::OpenTableWith(Contents { references, cleanup, .. }) => {
                 references.len() + cleanup.as_ref().map_or(0, |task| task.tables.len())
             }
             _ => 0,
         }
+    }
+
+    /// The limit on [`Request::payload_bytes`].
+    pub fn most_payload_bytes(&self) -> usize {
+        if let Request::Resume(_) = self { resumption::MAX_PAGE_BYTES } else { MAX_PAYLOAD_BYTES }
     }
 
     /// The size of the task in it, if there is one.
@@ -349,6 +362,7 @@ impl Request {
                 payload.len()
             }
             Request::OpenTableWith(Contents { cleanup: Some(task), .. }) => task.payload.len(),
+            Request::Resume(order) => order.bytes(),
             _ => 0,
         }
     }
@@ -371,6 +385,8 @@ pub enum Reply {
     Refused(Refusal),
     /// How far a suspension has come.
     Suspension(Progress),
+    /// How far a job that is resumed has come.
+    Resumption(resumption::Progress),
 }
 
 /// Why a bank did not do what was asked.

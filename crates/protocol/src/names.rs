@@ -80,6 +80,7 @@ impl Request {
                 Some(Matter::Jobs(job.home()))
             }
             Request::Suspend(job, _) => Some(Matter::Jobs(job.home())),
+            Request::Resume(order) => Some(order.matter()),
             Request::KeepCut { bank, .. } => Some(Matter::Jobs(*bank)),
             _ => None,
         }

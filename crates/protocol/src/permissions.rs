@@ -76,6 +76,7 @@ impl Role {
             | Request::Retry(_)
             | Request::Delete(_)
             | Request::Suspend(..)
+            | Request::Resume(_)
             | Request::KeepCut { .. }
             | Request::Pin { .. }
             | Request::Unpin { .. }

@@ -110,10 +110,10 @@ pub struct SharedTally {
 impl SharedTally {
     /// Adds `other` to this.
     pub fn merge(&mut self, other: SharedTally) {
-        self.goals += other.goals;
-        self.hits += other.hits;
-        self.finished += other.finished;
-        self.dropped += other.dropped;
+        self.goals = self.goals.saturating_add(other.goals);
+        self.hits = self.hits.saturating_add(other.hits);
+        self.finished = self.finished.saturating_add(other.finished);
+        self.dropped = self.dropped.saturating_add(other.dropped);
     }
 }
 

@@ -112,6 +112,8 @@ pub enum Need {
         /// Names the task, and its last error.
         reason: String,
     },
+    /// A job that is being resumed has not had all of its copy.
+    RestOfCopy,
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -146,6 +148,7 @@ impl Wait {
             Need::LargerWorker { .. } => "larger_worker",
             Need::Unhindered { .. } => "hindered",
             Need::Retry { .. } => "parked",
+            Need::RestOfCopy => "resuming",
             Need::Success { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -181,6 +184,10 @@ impl Wait {
                 "a task{} was stopped {runs} times through no fault of its own, and is being tried \
                  again. The last time, {reason}",
                 self.account.map_or(String::new(), |job| format!(" of job {job}"))
+            ),
+            Need::RestOfCopy => format!(
+                "job {} has been resumed only in part, and cannot end before the rest has come",
+                self.account.map_or("?".into(), |job| job.to_string()),
             ),
             Need::Retry { tasks, reason } => format!(
                 "job {} has {}, such as {reason}",
@@ -310,6 +317,9 @@ impl Wait {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
                     .into()
+            }
+            Need::RestOfCopy => {
+                "let `allback resume` finish, or run it again if it was cut short, or run `allback cancel JOB`".into()
             }
             Need::Retry { .. } => {
                 "remove the cause and run `allback retry JOB`, or run `allback cancel JOB`".into()

@@ -5,6 +5,8 @@ mod drain;
 mod homes;
 mod job;
 mod lists;
+#[expect(dead_code, reason = "nothing reads a copy yet")]
+mod loading;
 mod logs;
 mod removal;
 mod succession;
@@ -378,6 +380,7 @@ impl Client {
         match self.ask(Query::Request(request.into()))? {
             Answer::Reply(Reply::Ok) => Ok(Outcome::Ok),
             Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
+            Answer::Reply(Reply::Resumption(progress)) => Ok(Outcome::Resumption(progress)),
             _ => Err(Error::Protocol),
         }
     }

@@ -38,6 +38,7 @@ pub(super) enum Spot<'a> {
     Table(TableId),
     InTransit(BankId),
     Pledge,
+    Load,
     HeldBack,
 }
 
@@ -102,6 +103,7 @@ impl Bank {
             ("bytes of jobs", self.jobs.bytes()),
             ("parts of jobs", self.parts.remembered()),
             ("names", self.names.remembered(&self.directory)),
+            ("loads", self.loads.jobs().len()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),
@@ -227,6 +229,7 @@ impl Bank {
         self.jobs
             .shares()
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));
+        all(&mut self.loads.shares(), Spot::Load, unknown);
         all(&mut self.removals.shares(), Spot::InTransit(BankId::FIRST), unknown);
         self.pins
             .iter()

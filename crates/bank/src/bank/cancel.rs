@@ -78,6 +78,7 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.add(account);
+        self.loads.end(account);
         self.shared.end(&mut self.parts, account);
     }
 

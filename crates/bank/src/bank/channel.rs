@@ -81,6 +81,8 @@ pub(super) enum Item {
     SuccessElsewhere(Site, Sort, u16),
     /// About the [payloads](super::early_payloads) that a run of this job has sent ahead.
     Payload(JobId, RunId, PayloadMessage),
+    /// About those of a job that is being resumed.
+    SeenKeys(super::resume::SeenKeys),
 }
 
 impl Item {
@@ -91,6 +93,7 @@ impl Item {
             Item::TaskReport(report) => report.job,
             Item::Shared(message) => message.job(),
             Item::Payload(job, ..) => Some(*job),
+            Item::SeenKeys(message) => message.share().map(Share::account),
             _ => None,
         }
     }
@@ -135,6 +138,7 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
+            Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Spread(..) => Vec::new(),

@@ -8,7 +8,7 @@
 
 use super::deferred::Budget;
 use super::tables::CleanupJobs;
-use super::{Bank, Effect, cancel, deferred};
+use super::{Bank, Effect, cancel, deferred, resume};
 
 /// Closing an account takes about as long as dropping this many tasks.
 const CLOSING_UNITS: usize = 4;
@@ -21,6 +21,7 @@ enum Chore {
     PlaceChildren,
     LookUpGoals,
     DoDeferred,
+    ReleaseLoads,
     RouteSteps,
     Sweep,
     ClearDisk,
@@ -31,11 +32,12 @@ enum Chore {
 
 impl Chore {
     /// In this order, the fewest rounds are needed.
-    const ALL: [Chore; 10] = [
+    const ALL: [Chore; 11] = [
         Chore::PlaceDisplaced,
         Chore::PlaceChildren,
         Chore::LookUpGoals,
         Chore::DoDeferred,
+        Chore::ReleaseLoads,
         Chore::RouteSteps,
         Chore::Sweep,
         Chore::ClearDisk,
@@ -50,6 +52,7 @@ impl Chore {
             Chore::PlaceChildren => !bank.unplaced.is_empty(),
             Chore::LookUpGoals => bank.goals.due().next().is_some(),
             Chore::DoDeferred => bank.deferred.has_items(),
+            Chore::ReleaseLoads => bank.loads.has_ending(),
             Chore::RouteSteps => bank.shared.has_steps(),
             Chore::Sweep => bank.cancelled.needs_sweeping(),
             // While a cancellation still spreads, this would move millions of tasks that are about to die.
@@ -67,6 +70,7 @@ impl Chore {
             Chore::PlaceChildren => bank.place_unplaced(budget),
             Chore::LookUpGoals => bank.sift_goals(budget),
             Chore::DoDeferred => deferred::work_off(bank, budget),
+            Chore::ReleaseLoads => resume::release(bank, budget),
             Chore::RouteSteps => bank.route_steps(budget),
             Chore::Sweep => cancel::sweep(bank, budget),
             Chore::ClearDisk => {

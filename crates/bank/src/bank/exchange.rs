@@ -98,6 +98,7 @@ impl Bank {
             }
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
+            Item::SeenKeys(message) => message.handle(self),
             Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::Names(message) => self.names.handle(self.id, from, message),

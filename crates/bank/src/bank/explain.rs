@@ -96,6 +96,7 @@ impl Bank {
             Spot::Pausing => (HolderKind::Queued, format!("bank {}, between two tries", self.id)),
             Spot::Parked => (HolderKind::Queued, format!("bank {}, parked", self.id)),
             Spot::Spilled => (HolderKind::Queued, format!("bank {}, on disk", self.id)),
+            Spot::Load => (HolderKind::Staged, "a resume that has not finished".into()),
             Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
             Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),

@@ -111,6 +111,7 @@ impl Bank {
             + self.parts.scrap.bytes()
             + self.shared.bytes()
             + self.jobs.bytes()
+            + self.loads.bytes()
             + self.early_results.bytes()
             + self.channels.bytes()
             + self.catalog.len() * TABLE_BYTES

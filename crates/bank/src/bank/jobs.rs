@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::marks;
 use super::offers::Offers;
 use super::outputs::{OutputFiles, Outputs};
+use super::resume::Resumed;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -70,6 +71,8 @@ pub(crate) struct Job {
     /// When it was submitted, by the bank's [own clock](super::steady_clock).
     #[serde(default)]
     began_ms: Option<u64>,
+    #[serde(default)]
+    resumed: Option<Resumed>,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -138,6 +141,23 @@ impl Job {
     /// How long it has been running. One from before the bank had a clock counts as old.
     pub(super) fn age_ms(&self, now_ms: u64) -> u64 {
         self.began_ms.map_or(u64::MAX, |began_ms| now_ms - began_ms)
+    }
+
+    /// The call that submitted it, in this cluster or in the one where it was first suspended.
+    pub(super) fn origin(&self) -> Option<u64> {
+        self.first_task.call
+    }
+
+    /// Whether that is its verdict, or will be.
+    pub(super) fn is_suspended(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Ending(Verdict::Suspended { .. }) | Phase::Over(Verdict::Suspended { .. })
+        )
+    }
+
+    pub(super) fn resumed(&self) -> Option<Resumed> {
+        self.resumed
     }
 
     pub fn outputs(&self) -> &Outputs {
@@ -314,15 +334,25 @@ impl Jobs {
         match self.named(name) {
             Some(id) if self.by_id[&id].first_task.is_repeated_by(first_task) => Ok(Some(id)),
             Some(_) => Err(Refusal::NameTaken),
-            None if first_task.payload.len().max(10 * first_task.tables.len())
-                > MAX_PAYLOAD_BYTES =>
-            {
-                Err(Refusal::Oversized)
-            }
-            None if self.bytes > rules.jobs_bytes => Err(Refusal::OverLimit(Limit::AllJobs)),
-            None if self.running >= MAX_RUNNING_JOBS => Err(Refusal::OverLimit(Limit::RunningJobs)),
-            None => Ok(None),
+            None => self.check_room(first_task, rules).map(|()| None),
         }
+    }
+
+    /// Whether there may be one more job.
+    pub(super) fn check_room(&self, first_task: &FirstTask, rules: &Rules) -> Result<(), Refusal> {
+        if first_task.payload.len().max(10 * first_task.tables.len()) > MAX_PAYLOAD_BYTES {
+            Err(Refusal::Oversized)
+        } else if self.bytes > rules.jobs_bytes {
+            Err(Refusal::OverLimit(Limit::AllJobs))
+        } else if self.running >= MAX_RUNNING_JOBS {
+            Err(Refusal::OverLimit(Limit::RunningJobs))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn resumed_mut(&mut self, id: JobId) -> Option<&mut Option<Resumed>> {
+        self.by_id.get_mut(&id).map(|job| &mut job.resumed)
     }
 
     /// Adds a job that was [admitted](Jobs::admit).
@@ -344,6 +374,7 @@ impl Jobs {
             results_bytes,
             tables,
             began_ms: None,
+            resumed: None,
         };
         self.bytes += job.bytes();
         self.running += 1;

@@ -140,7 +140,7 @@ impl Lemmas {
     }
 
     /// Gives the place of the new record.
-    fn append(
+    pub(super) fn append(
         &mut self,
         job: JobId,
         lemma: Option<(GoalKey, bool)>,

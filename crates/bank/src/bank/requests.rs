@@ -16,7 +16,7 @@ use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect, homes};
+use super::{Bank, Effect, homes, resume};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -144,6 +144,7 @@ impl Bank {
             }
             Request::Retry(job) => self.retry_parked(job)?,
             Request::Delete(job) => self.delete(job)?,
+            Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Remove(order) => self.take_order(order)?,
             Request::Pin { name, .. } if self.pins.is_made_after(&name, made_by) => Reply::Ok,
             Request::Pin { name, extent, .. } => {

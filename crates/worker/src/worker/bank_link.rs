@@ -121,6 +121,7 @@ impl BankLink<'_> {
                 // Only readers suspend jobs.
                 Reply::Ok | Reply::Suspension(_) => Outcome::Ok,
                 Reply::Job(job) => Outcome::Job(job),
+                Reply::Resumption(progress) => Outcome::Resumption(progress),
                 Reply::Table(table, extent) => {
                     Outcome::Table(self.worker.tasks.tables.keep(table), extent)
                 }

@@ -165,6 +165,8 @@ pub enum Outcome {
     Ok,
     /// The job that was submitted.
     Job(JobId),
+    /// How far a job that is resumed has come.
+    Resumption(allback_protocol::resumption::Progress),
     /// A table, and its extent if it is pinned.
     Table(Handle, Extent),
     /// The tables in a table, with their extents.

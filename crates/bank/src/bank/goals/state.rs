@@ -104,6 +104,11 @@ impl Goals {
         goals.into_iter().flatten().map(|(_, task)| task).zip(are_new)
     }
 
+    /// Notes the keys that a resumed job had seen. They all differ, so the disk need not be read for them.
+    pub fn note_seen(&mut self, job: JobId, keys: &[GoalKey]) {
+        keys.iter().for_each(|&key| self.seen_keys.put(job, key, ()));
+    }
+
     /// Whether the job has too many seen keys. A modest job is never failed for what others have taken.
     pub fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
         self.seen_keys() > rules.seen_keys

@@ -2,9 +2,9 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
-use allback_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUESTS};
+use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::Lane;
-use allback_protocol::{BankId, WorkerId};
+use allback_protocol::{BankId, WorkerId, resumption};
 use serde::{Deserialize, Serialize};
 
 use crate::Bank;
@@ -96,13 +96,14 @@ fn split_tables(
 ) -> Result<Vec<Share>, Refusal> {
     let named = match request {
         Request::Submit { tables, .. } => &tables[..],
+        Request::Resume(resumption::Order::Add(_, parcel)) => &parcel.tables,
         Request::Pin { table, .. } => std::slice::from_ref(table),
         _ => &[],
     };
     let identity = bank.identities.committing(client);
     let is_held =
         |table| identity.handles.contains_key(table) && !identity.unfilled.contains(table);
-    if request.payload_bytes().max(10 * named.len()) > MAX_PAYLOAD_BYTES {
+    if request.payload_bytes().max(10 * named.len()) > request.most_payload_bytes() {
         return Err(Refusal::Oversized);
     } else if !named.iter().all(is_held) {
         return Err(Refusal::NoSuchTable);

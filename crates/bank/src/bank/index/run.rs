@@ -14,6 +14,8 @@ const KEY_BYTES: usize = 16;
 const WORD_BYTES: usize = 8;
 /// With five bits for each, about one key in a hundred that is not there gets through the filter.
 const KEYS_PER_WORD: usize = 5;
+/// Among keys that are spread evenly, a search seldom needs more. After that it bisects.
+const MOST_GUESSES: u32 = 12;
 
 /// What is kept with each key.
 pub(in crate::bank) trait Value: Copy + Default {
@@ -114,7 +116,11 @@ impl<'a, V: Value> KeyRun<'a, V> {
     /// Interpolation search.
     fn search(&self, key: GoalKey, mut guess: isize) -> Option<usize> {
         let (mut start, mut end) = (0, self.keys as isize);
+        let mut guesses = 0;
         while start < end {
+            guesses += 1;
+            // The keys of a resumed job come sorted, so they crowd a small part of their first run's range.
+            guess = if guesses > MOST_GUESSES { start.midpoint(end) } else { guess };
             let at = guess.clamp(start, end - 1);
             let found = GoalKey::from_bytes(&self.part.read_array(at as usize * KEY_BYTES));
             match found.cmp(&key) {

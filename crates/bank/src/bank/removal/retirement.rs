@@ -183,13 +183,18 @@ impl Bank {
                 || self.is_done_with_third_banks() && self.job_that_cannot_move().is_none())
     }
 
-    /// A running job that has its graph here, or seen keys. This bank stays until that has its verdict.
+    /// A running job that has its graph here, its load, or seen keys. This bank stays until that has its verdict.
     pub(crate) fn job_that_cannot_move(&self) -> Option<JobId> {
         let graphs = self.parts.iter().filter(|(_, part)| part.graph.is_some());
         let keys = self.goals.owners().iter().filter(|(_, owners)| owners.contains(&self.id));
         let lemmas =
             self.lemmas.disk_sizes().map(|(job, _)| job).filter(|&job| self.jobs.is_open(job));
-        graphs.map(|(job, _)| job).chain(lemmas).chain(keys.map(|(&job, _)| job)).next()
+        graphs
+            .map(|(job, _)| job)
+            .chain(lemmas)
+            .chain(self.loads.jobs())
+            .chain(keys.map(|(&job, _)| job))
+            .next()
     }
 
     /// Once accounts leave, no credit moves, so those banks can miss nothing after this.

@@ -17,7 +17,7 @@ use crate::bank::task::Task;
 /// The most edges that are worth reading ahead at once.
 const PREFETCHED_EDGES: usize = 256;
 
-pub(super) type NodeId = Key;
+pub(in crate::bank) type NodeId = Key;
 pub(super) type EdgeId = Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]

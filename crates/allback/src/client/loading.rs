@@ -1,0 +1,115 @@
+//! Hands the pages of a suspended job to the bank that is to be its home.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use allback_protocol::TableId;
+use allback_protocol::commit::Request;
+use allback_protocol::resumption::{Head, Loader, Order, Progress};
+use allback_protocol::suspension::records::{self, Page};
+use allback_worker::{Handle, Handles, Outcome};
+
+use super::{Client, Job};
+use crate::Error;
+use crate::error::check_name;
+
+/// How long to wait for a home that is busy, at first and at most.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
+
+/// A job that is being resumed. If this is dropped, the job stays open, and another load of its copy goes on with it.
+pub(crate) struct Load<'a> {
+    client: &'a Client,
+    name: String,
+    loader: Loader,
+}
+
+impl<'a> Load<'a> {
+    /// Finds out what has come of a copy under `job.name`. It changes nothing before the first page is added.
+    pub fn new(client: &'a Client, copy: u64, job: records::Job) -> Result<Load<'a>, Error> {
+        check_name(&job.name)?;
+        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job }));
+        let mut load = Load { client, name, loader };
+        load.catch_up(&Handles::new())?;
+        Ok(load)
+    }
+
+    /// Whether the job has had all of its pages, from this client or another.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.loader.progress(), Some(Progress::Whole(_)))
+    }
+
+    /// The job, once it has been made.
+    pub fn job(&self) -> Option<Job> {
+        match self.loader.progress()? {
+            Progress::Absent | Progress::Waiting => None,
+            Progress::Loading { job, .. } | Progress::Whole(job) | Progress::Ended(job) => {
+                Some(Job::submitted(self.client, job, &self.name))
+            }
+        }
+    }
+
+    /// Sends the [next page](Loader::add). `table` gives the table that has taken the place of an old one.
+    pub fn add(
+        &mut self,
+        mut page: Page,
+        table: impl Fn(TableId) -> Option<Handle>,
+    ) -> Result<(), Error> {
+        let mut named = HashMap::new();
+        page.visit_tables(|id| {
+            let new = named.entry(*id).or_insert_with(|| table(*id));
+            *id = new.as_ref().map_or(*id, Handle::table);
+        });
+        let Some(tables) = named.into_values().collect() else {
+            return self.abandon().and(Err(unsound("a table is missing")));
+        };
+        self.loader.add(page);
+        self.catch_up(&tables)
+    }
+
+    /// Lets the job end by itself from now on.
+    pub fn finish(mut self) -> Result<Job, Error> {
+        if let Err(flaw) = self.loader.finish() {
+            return self.abandon().and(Err(unsound(flaw)));
+        }
+        self.catch_up(&Handles::new())?;
+        self.job().ok_or(Error::Protocol)
+    }
+
+    /// Leaves nothing of a job that will never have all of its pages.
+    pub fn abandon(&self) -> Result<(), Error> {
+        let Some(job) = self.job() else { return Ok(()) };
+        match self.ask(Request::Resume(Order::Abandon(job.id())), &Handles::new())? {
+            Progress::Ended(_) => job.wait().and_then(|_| job.delete()),
+            _ => Ok(()),
+        }
+    }
+
+    fn catch_up(&mut self, tables: &Handles) -> Result<(), Error> {
+        let mut pause = PAUSES.0;
+        while let Some(request) = self.loader.request() {
+            if self.loader.must_pause() {
+                std::thread::sleep(pause);
+                pause = (pause + pause / 2).min(PAUSES.1);
+            }
+            let progress = self.ask(request, tables)?;
+            self.loader.handle(progress);
+        }
+        let (Some(Progress::Ended(_)), Some(job)) = (self.loader.progress(), self.job()) else {
+            return Ok(());
+        };
+        let verdict = job.wait()?.verdict.ok_or(Error::Protocol)?;
+        job.delete()?;
+        Err(Error::NotResumed(verdict.reason().unwrap_or("it was cancelled meanwhile").into()))
+    }
+
+    fn ask(&self, request: Request, tables: &Handles) -> Result<Progress, Error> {
+        match self.client.request(request, tables.clone())? {
+            Outcome::Resumption(progress) => Ok(progress),
+            _ => Err(Error::Protocol),
+        }
+    }
+}
+
+fn unsound(flaw: impl std::fmt::Display) -> Error {
+    Error::NotResumed(format!("its copy is not sound: {flaw}"))
+}

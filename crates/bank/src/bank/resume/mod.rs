@@ -1,0 +1,211 @@
+//! Builds a job from the pages of a suspended one, at the bank that is to be its home.
+//!
+//! A **load** is like a task that spawns for a long time and flushes as it goes. It holds a share of the job, and of each
+//! scope that it has opened, until it is told that no more comes. So the tasks that it has made can run at once, and
+//! nothing can close for lack of those that are still to come. `journal/resuming.md` has the reasons.
+//!
+//! Any client may send pages, so nothing in them is trusted. One that is not sound fails its job.
+
+mod forest;
+mod graph;
+mod load;
+mod maker;
+mod scopes;
+mod seen_keys;
+mod spread;
+#[cfg(test)]
+mod stories;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_credit::Share;
+use allback_protocol::JobId;
+use allback_protocol::commit::Refusal;
+use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
+use allback_protocol::names::Name;
+use allback_protocol::resumption::{Head, Order, Progress};
+use allback_protocol::status::Verdict;
+use allback_protocol::suspension::records;
+use serde::{Deserialize, Serialize};
+
+use self::load::Load;
+pub(super) use self::seen_keys::SeenKeys;
+use super::deferred::Budget;
+use super::jobs::FirstTask;
+use super::{Bank, homes, marks};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Loads {
+    by_job: BTreeMap<JobId, Box<Load>>,
+    /// Those that take no more pages, and are giving back their shares.
+    ending: BTreeSet<JobId>,
+}
+
+/// What a job keeps of having been resumed, so that a repeat of that finds it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Resumed {
+    copy: u64,
+    is_whole: bool,
+}
+
+/// Why a load fails its job.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error("its copy is not sound: {0}")]
+    Unsound(&'static str),
+    #[error("as it was resumed, the job went {0}")]
+    Over(Limit),
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), Fault> {
+    if holds { Ok(()) } else { Err(Fault::Unsound(otherwise)) }
+}
+
+impl Loads {
+    pub fn contains(&self, job: JobId) -> bool {
+        self.by_job.contains_key(&job)
+    }
+
+    pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
+        self.by_job.keys().copied()
+    }
+
+    /// The jobs that wait for more from a client.
+    pub fn unfinished(&self) -> impl Iterator<Item = JobId> {
+        self.jobs().filter(|job| !self.ending.contains(job))
+    }
+
+    /// If the job has a load, that takes no more pages.
+    pub(super) fn end(&mut self, job: JobId) {
+        self.ending.extend(self.contains(job).then_some(job));
+    }
+
+    pub(super) fn has_ending(&self) -> bool {
+        !self.ending.is_empty()
+    }
+
+    pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.by_job.values().flat_map(|load| load.shares())
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.by_job.values().map(|load| load.bytes()).sum()
+    }
+}
+
+/// The `shares` are those of the tables that a page names.
+pub(super) fn serve(
+    bank: &mut Bank,
+    order: Order,
+    shares: &mut [Share],
+) -> Result<Progress, Refusal> {
+    match order {
+        Order::Look(head) => look(bank, &head),
+        Order::Begin(head) => match look(bank, &head)? {
+            Progress::Absent => begin(bank, *head),
+            progress => Ok(progress),
+        },
+        Order::Ask(job) => progress_of(bank, job),
+        Order::Abandon(job) => {
+            if let Progress::Loading { .. } = progress_of(bank, job)? {
+                bank.end_early(job, Verdict::Cancelled);
+            }
+            progress_of(bank, job)
+        }
+        Order::Add(job, parcel) => advance(bank, job, |load, bank| load.add(bank, &parcel, shares)),
+        Order::Finish(job, pages) => advance(bank, job, |load, bank| {
+            load.finish(bank, pages)?;
+            bank.jobs.resumed_mut(job).into_iter().flatten().for_each(|it| it.is_whole = true);
+            Ok(())
+        }),
+    }
+}
+
+/// Has a job's load take one `step`, if it is ready for that.
+fn advance(
+    bank: &mut Bank,
+    job: JobId,
+    step: impl FnOnce(&mut Load, &mut Bank) -> Result<(), Fault>,
+) -> Result<Progress, Refusal> {
+    if let Progress::Loading { is_busy: false, .. } = progress_of(bank, job)? {
+        let mut load = bank.loads.by_job.remove(&job).expect("it is loading");
+        if let Err(fault) = step(&mut load, bank) {
+            bank.end_early(job, Verdict::Failed { reason: fault.to_string() });
+        }
+        bank.loads.by_job.insert(job, load);
+        // A cancellation in that step could not find the load.
+        if bank.cancelled.contains(&job) || progress_of(bank, job)? == Progress::Whole(job) {
+            bank.loads.end(job);
+        }
+    }
+    progress_of(bank, job)
+}
+
+/// Gives back the shares of loads that have ended. They may be millions.
+pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
+    while !budget.is_spent()
+        && let Some(job) = bank.loads.ending.pop_first()
+    {
+        let load = bank.loads.by_job.remove(&job).expect("only a load ends");
+        if let Some(rest) = load.release(bank, budget) {
+            bank.loads.by_job.insert(job, rest);
+            bank.loads.end(job);
+        }
+    }
+}
+
+fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refusal> {
+    let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
+    let job = bank.jobs.get(id).expect("it has a name");
+    let has_given_up = job.resumed().is_some() && progress_of(bank, id)? == Progress::Ended(id);
+    let is_same_search = job.origin() == record.first_task.call;
+    if has_given_up || is_same_search && job.is_suspended() {
+        Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting })
+    } else if job.resumed().is_some_and(|it| it.copy == *copy) {
+        progress_of(bank, id)
+    } else {
+        Err(Refusal::NameTaken)
+    }
+}
+
+fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, Refusal> {
+    let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
+    let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
+    if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
+        return Err(Refusal::Oversized);
+    }
+    let tables = Vec::new();
+    let first = FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call };
+    bank.jobs.check_room(&first, &bank.rules)?;
+    if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
+        return Err(Refusal::OverLimit(Limit::Lemmas));
+    }
+    if let Some(replaced) = bank.jobs.named(&name) {
+        bank.delete(replaced)?;
+    }
+
+    let mut share = bank.ledger.open();
+    let job = share.account();
+    // The sum is taken as it was recorded, so a task that went missing on the way here keeps the job from being done.
+    let mut report = marks::report(bank.ledger.split(&mut share), record.marks + -first.mark());
+    report.tally = record.tally;
+    counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
+    bank.names.add(bank.id, Name::Job(name.clone()));
+    bank.jobs.open(job, name, first, record.submitted_unix_ms);
+    *bank.jobs.resumed_mut(job).expect("it is open") = Some(Resumed { copy, is_whole: false });
+    bank.jobs.start_clock(job, bank.clock.now_ms().saturating_sub(record.age_ms));
+    bank.jobs.count_shared(job, record.shared);
+    bank.loads.by_job.insert(job, Load::new(share).into());
+    bank.send_home(report);
+    progress_of(bank, job)
+}
+
+fn progress_of(bank: &Bank, job: JobId) -> Result<Progress, Refusal> {
+    let resumed = bank.jobs.get(job).and_then(|it| it.resumed());
+    let resumed = resumed.ok_or_else(|| homes::why_missing(bank, job))?;
+    Ok(match bank.loads.by_job.get(&job) {
+        _ if resumed.is_whole => Progress::Whole(job),
+        Some(load) if !bank.loads.ending.contains(&job) => load.progress(),
+        _ => Progress::Ended(job),
+    })
+}

@@ -1,0 +1,62 @@
+//! Deals a resumed job's tasks out to the banks. One bank's disk might not hold what many have held.
+
+use allback_protocol::BankId;
+use allback_protocol::limits::shorten;
+use allback_protocol::message::Lane;
+use allback_protocol::suspension::records;
+use allback_protocol::task::Place;
+
+use super::Fault;
+use super::maker::Maker;
+use super::scopes::ScopeLoad;
+use crate::Bank;
+use crate::bank::channel::Item;
+
+/// Up to so many in a row go to one bank. They tend to share a scope and a priority, and each such mix costs memory
+/// at every bank where it waits.
+const LONGEST_ROW: usize = 256;
+
+pub(super) fn place(
+    bank: &mut Bank,
+    maker: &mut Maker,
+    scopes: &ScopeLoad,
+    records: Vec<records::Task>,
+) -> Result<(), Fault> {
+    let takers = takers(bank);
+    let row = (records.len() / takers.len()).clamp(1, LONGEST_ROW);
+    for (nth, mut record) in records.into_iter().enumerate() {
+        maker.check_task(&record)?;
+        let scope = record.scope.map(|name| scopes.share_for_member(bank, name)).transpose()?;
+        let parked = record.history.as_mut().and_then(|history| history.parked.take());
+        let task = maker.task(bank, record, scope);
+        let to = takers[(bank.position as usize + nth / row) % takers.len()];
+        bank.totals.tasks_logged += 1;
+        if let Some(mut reason) = parked {
+            shorten(&mut reason);
+            bank.fail_for_good(task, reason);
+        } else if to == bank.id || bank.cancelled.covers(&task.label()) {
+            bank.keep(task);
+        } else {
+            bank.channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
+        }
+    }
+    Ok(())
+}
+
+/// One that has not taken what it was sent is left out. What waits for it is in memory, and what stays here can go to disk.
+fn takers(bank: &Bank) -> Vec<BankId> {
+    let has_workers = bank.queues.has_workers();
+    let others = bank.directory.routes().iter().filter(|route| {
+        let id = route.info.id;
+        id != bank.id
+            && route.reachable
+            && (route.open || !has_workers)
+            && bank.removal(id).is_none()
+            && bank.channels.untaken_bytes(id) <= bank.channels.window_bytes()
+    });
+    let mut takers = Vec::from_iter(others.map(|route| route.info.id));
+    if takers.is_empty() || !has_workers || !bank.queues.known().is_empty() {
+        takers.push(bank.id);
+    }
+    takers
+}

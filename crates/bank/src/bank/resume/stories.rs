@@ -1,0 +1,476 @@
+//! A copy with a record of every sort is resumed on banks that each have one worker.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::bound::{Bound, Sense};
+use allback_protocol::commit::{Commit, Refusal, Reply, Report, Request, WorkerDemand};
+use allback_protocol::credential::Credential;
+use allback_protocol::fleet::mix;
+use allback_protocol::goal::GoalKey;
+use allback_protocol::mark::Mark;
+use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::resumption::{Head, Loader, Order, Parcel, Progress};
+use allback_protocol::scope::{Continuation, Role};
+use allback_protocol::status::Verdict;
+use allback_protocol::suspension::records::*;
+use allback_protocol::task::{Counter, Kind, Label, Output, Place, Spawn};
+use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId, codec};
+
+use crate::command::Command;
+use crate::{Bank, Rules};
+
+const KIND: Kind = Kind(8);
+/// The copy has seen so many keys, and its task `spawner` spawns a unique task for those and one more.
+const SEEN: u8 = 20;
+
+struct Cluster {
+    banks: Vec<Bank>,
+    /// The payload of each task that has run, with the results that it got.
+    ran: Vec<String>,
+    /// Nothing reaches this bank.
+    cut_off: Option<usize>,
+}
+
+fn apply(bank: &mut Bank, command: Command) {
+    bank.apply(&codec::encode(&command));
+}
+
+fn commit(bank: &mut Bank, commit: Commit) -> Vec<Reply> {
+    let (worker, role) = (WorkerId { bank: bank.id, serial: 0 }, Credential::PLAIN_TEXT.role);
+    let seq = bank.identities.live[&worker].commits + 1;
+    let commit = &codec::encode(&Commit { demand: WorkerDemand { width: 1, want: 1 }, ..commit });
+    apply(bank, Command::Commit { worker, role, seq, commit });
+    bank.identities.live[&worker].replies.clone()
+}
+
+impl Cluster {
+    fn new(banks: u16) -> Cluster {
+        let ids = || (0..banks).map(BankId);
+        let types = || [(KIND, "task")].into_iter().collect();
+        let found = |own| {
+            let mut bank = Bank::new(own);
+            let rules = Rules { work_per_entry: 8, run_keys: 4, ..Rules::default() };
+            apply(&mut bank, Command::Found { nonce: 1, rules });
+            for id in ids() {
+                let info = BankInfo { id, nonce: 1, version: 0, replicas: vec![] };
+                apply(&mut bank, Command::Learn(info));
+            }
+            for other in ids().filter(|&id| id != own) {
+                apply(&mut bank, Command::Route { bank: other, reachable: true, open: true });
+                apply(&mut bank, Command::Types { bank: other, types: types() });
+            }
+            let (nonce, pid, host, disk, inbox, memory) = Default::default();
+            let profile =
+                Profile { nonce, host, pid, slots: 1, disk, inbox, types: types(), memory };
+            apply(&mut bank, Command::Join(profile));
+            commit(&mut bank, Commit::default());
+            bank
+        };
+        Cluster { banks: ids().map(found).collect(), ran: Vec::new(), cut_off: None }
+    }
+
+    fn ask(&mut self, request: Request) -> Reply {
+        commit(&mut self.banks[0], Commit { requests: vec![request], ..Commit::default() })
+            .remove(0)
+    }
+
+    fn order(&mut self, order: Order) -> Reply {
+        self.ask(Request::Resume(order))
+    }
+
+    fn table(&mut self) -> TableId {
+        let Reply::Table(table, _) = self.ask(Request::OpenTable) else { panic!("it was refused") };
+        table
+    }
+
+    /// Gives a loader these pages, until a request is refused. All that can run does so after each request.
+    fn load(&mut self, head: Head, pages: &[Page]) -> Loader {
+        let mut loader = Loader::new(head);
+        self.drive(&mut loader);
+        for page in pages {
+            if loader.request().is_some() {
+                break;
+            }
+            loader.add(page.clone());
+            self.drive(&mut loader);
+        }
+        loader
+    }
+
+    fn resume(&mut self, pages: &[Page]) -> JobId {
+        let mut loader = self.load(head(pages), pages);
+        loader.finish().unwrap();
+        self.drive(&mut loader);
+        let Some(Progress::Whole(job)) = loader.progress() else {
+            panic!("{:?}", loader.progress())
+        };
+        job
+    }
+
+    fn drive(&mut self, loader: &mut Loader) {
+        while let Some(request) = loader.request() {
+            // A client whose leader has died asks again.
+            self.ask(request.clone());
+            let Reply::Resumption(progress) = self.ask(request) else { return };
+            loader.handle(progress);
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..10_000 {
+            if (0..self.banks.len()).filter(|&at| self.run_one(at) | self.send(at)).count() == 0 {
+                return;
+            }
+        }
+        panic!("the banks never come to rest");
+    }
+
+    /// Has the others take all that a bank has for them, and says whether anything has happened.
+    fn send(&mut self, from: usize) -> bool {
+        let mut is_busy = self.banks[from].is_behind();
+        let receivers = (0..self.banks.len()).filter(|&to| to != from && Some(to) != self.cut_off);
+        for lane in Lane::ALL {
+            apply(&mut self.banks[from], Command::Seal(lane));
+            for to in receivers.clone() {
+                let [sender, receiver] = self.banks.get_disjoint_mut([from, to]).unwrap();
+                let (from, to) = (sender.id, receiver.id);
+                let outbox = sender.channels.get(to).map(|it| &it.outboxes()[lane as usize]);
+                if let Some((prefix, items)) =
+                    outbox.and_then(|it| it.batch(receiver.received(from, lane) + 1))
+                {
+                    apply(receiver, Command::Batch { from, lane, prefix, items });
+                    let batches = Lane::ALL.map(|lane| receiver.received(from, lane));
+                    apply(sender, Command::Trim { to, batches });
+                    is_busy = true;
+                }
+            }
+        }
+        is_busy
+    }
+
+    /// A task emits its payload. A continuation adds its results to that, and `!` if its scope was cancelled.
+    fn run_one(&mut self, at: usize) -> bool {
+        let bank = &mut self.banks[at];
+        let tasks = &bank.identities.live.values().next().unwrap().tasks;
+        let Some(&id) = tasks.ids().first() else { return false };
+        let task = tasks.get(&id).unwrap();
+        let (label, text) = (task.label(), |bytes| String::from_utf8_lossy(bytes).into_owned());
+        let said = match codec::decode(&task.payload).ok().filter(|_| task.kind.has_results()) {
+            Some(Continuation { task, results, closing }) => {
+                let mut results = Vec::from_iter(results.iter().map(|it| text(it.payload)));
+                results.sort();
+                let cancelled = if closing.was_cancelled { "!" } else { "" };
+                format!("{}({}){cancelled}", text(task.payload), results.join(" "))
+            }
+            None => text(&task.payload),
+        };
+        let (marks, outputs) = (-task.mark, vec![output(&said)]);
+        let reports = vec![Report { marks, outputs, ..Report::empty(label.recipient()) }];
+        let sent = (0..=SEEN).filter(|_| said == "spawner").map(|n| Spawn {
+            label: Label { scope: None, ..label },
+            mark: Mark::ZERO,
+            place: Place::Once(GoalKey::of(&[n])),
+            tables: Default::default(),
+            payload: if n == SEEN { b"unseen" } else { b"seen" },
+        });
+        commit(
+            bank,
+            Commit { finished: vec![id], reports, sent: sent.collect(), ..Commit::default() },
+        );
+        self.ran.push(said);
+        true
+    }
+
+    fn verdict(&self, job: JobId) -> Option<&Verdict> {
+        self.banks[0].jobs.verdict(job)
+    }
+
+    fn results(&self, job: JobId) -> BTreeSet<String> {
+        let outputs = self.banks[0].jobs.outputs_since(job, 0);
+        outputs.map(|it| String::from_utf8(it.payload).unwrap()).collect()
+    }
+
+    /// Has the parked task run, and checks the answer.
+    fn expect_the_answer(&mut self, job: JobId) {
+        let status = self.banks[0].job_status(job, true).unwrap();
+        assert_eq!((status.verdict, status.parked.reasons), (None, vec!["it broke".into()]));
+        assert_eq!((status.counters["nodes"], status.bounds["best"]), (7, 5.into()));
+        self.ask(Request::Retry(job));
+        self.settle();
+        assert_eq!(self.verdict(job), Some(&Verdict::Done));
+        let all = [
+            "cancelled(won)!",
+            "early",
+            "outer(a b inner(c kept))",
+            "parked",
+            "root(in-lot in-lot nested(fresh) started)",
+            "spawner",
+            "unseen",
+        ];
+        assert_eq!(self.results(job), all.map(String::from).into());
+        assert_eq!(self.banks[0].job_status(job, false).unwrap().results, all.len() as u64);
+    }
+
+    fn expect_nothing_left(mut self, table: TableId) {
+        for job in Vec::from_iter(self.banks[0].jobs.from(None).map(|(job, _)| job)) {
+            self.ask(Request::Cancel(job));
+            self.settle();
+            assert_eq!(self.ask(Request::Delete(job)), Reply::Ok);
+        }
+        commit(&mut self.banks[0], Commit { dropped: vec![table], ..Commit::default() });
+        self.settle();
+        for bank in &self.banks {
+            let left =
+                Vec::from_iter(bank.remembered().into_iter().filter(|&(_, count)| count > 0));
+            assert_eq!(left, [], "at bank {}", bank.id);
+        }
+    }
+}
+
+fn output(text: &str) -> Output {
+    Output { tables: Default::default(), payload: text.into(), bound: None }
+}
+
+fn head(pages: &[Page]) -> Head {
+    let Page::Job(job) = &pages[0] else { panic!("the job comes first") };
+    Head { copy: 1, job: (**job).clone() }
+}
+
+/// Every task has the mark 1, and refers to `table`.
+fn copy(table: TableId) -> Vec<Page> {
+    let name = |serial| ScopeId::new(BankId(9), serial);
+    let task = |payload: &str, scope: Option<u64>| Task {
+        kind: KIND,
+        payload: payload.into(),
+        tables: [table].into_iter().collect(),
+        scope: scope.map(name),
+        depth: 3,
+        priority: 0,
+        family: Default::default(),
+        mark: Mark(1),
+        history: None,
+    };
+    let result = |text| Output { tables: [table].into_iter().collect(), ..output(text) };
+    let scope = |id, continuation, members, results| Scope {
+        id: name(id),
+        continuation,
+        is_part: false,
+        marks: Mark(members),
+        results,
+        ending: None,
+        is_cancelled: false,
+    };
+    let node = |id, owner, task| {
+        let (results, closing, is_refuted, is_over_limit, has_canceller, first_priority) =
+            Default::default();
+        Node {
+            id,
+            owner,
+            task,
+            results,
+            closing,
+            is_refuted,
+            is_over_limit,
+            has_canceller,
+            first_priority,
+        }
+    };
+    let goal = |id: u64, task| node(id, Owner::Waiters(GoalKey::of(&id.to_le_bytes())), task);
+    let edge = |from, to, role| Edge { from, to, role, times: 1, priority: 0 };
+    let wait = |from, to| edge(from, to, Some(Role::Plain));
+    let lots = |lots| Gathered { lots, ..Gathered::default() };
+    let best = Bound { name: "best".into(), sense: Sense::Max, score: 5.into() };
+    let parked = History { parked: Some("it broke".into()), ..History::default() };
+    let (type_name, payload, likeness, tally, shared) = Default::default();
+    let job = Job {
+        name: "job".into(),
+        first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
+        keeps_lemmas: true,
+        parks: true,
+        submitted_unix_ms: 0,
+        age_ms: 0,
+        marks: Mark(8),
+        tally,
+        counters: [("nodes".into(), Counter::Sum(7))].into(),
+        shared,
+    };
+    vec![
+        Page::Job(job.into()),
+        Page::Results(vec![
+            result("early"),
+            Output { bound: Some(best.into()), ..result("offer") },
+        ]),
+        Page::Lemmas(vec![
+            Lemma {
+                of: LemmaOf::Lot(4),
+                results: Gathered { own: vec![result("in-lot")], ..lots(vec![]) },
+            },
+            Lemma { of: LemmaOf::Lot(5), results: lots(vec![4, 4]) },
+            Lemma {
+                of: LemmaOf::Goal { key: GoalKey::of(b"lemma"), is_provisional: false },
+                results: lots(vec![5]),
+            },
+        ]),
+        Page::SeenKeys((0..SEEN).flat_map(|n| GoalKey::of(&[n]).to_bytes()).collect()),
+        Page::Scopes(vec![scope(2, task("inner", Some(1)), 1, vec![result("kept")])]),
+        Page::Scopes(vec![
+            scope(1, task("outer", None), 3, vec![]),
+            Scope {
+                ending: Some(Ending::Cancelled),
+                is_cancelled: true,
+                ..scope(3, task("cancelled", None), 9, vec![result("won")])
+            },
+            Scope {
+                is_part: true,
+                ..scope(
+                    4,
+                    Task { mark: Mark::ZERO, tables: Default::default(), ..task("", None) },
+                    1,
+                    vec![],
+                )
+            },
+        ]),
+        Page::Nodes(vec![
+            node(2, Owner::Node(1), Some(task("nested", None))),
+            Node { results: lots(vec![5]), ..node(1, Owner::Job, Some(task("root", None))) },
+            goal(3, Some(task("fresh", None))),
+            goal(4, None),
+            goal(5, Some(task("unwanted", None))),
+            goal(6, None),
+            goal(7, None),
+        ]),
+        // The last two goals are a ring.
+        Page::Edges(vec![
+            wait(2, 3),
+            edge(1, 2, None),
+            wait(1, 4),
+            wait(1, 6),
+            wait(6, 7),
+            wait(7, 6),
+        ]),
+        Page::Parts(vec![Part { scope: name(4), node: 4, is_live: true }]),
+        Page::Tasks(vec![task("a", Some(1)), task("spawner", None), task("c", Some(2))]),
+        Page::Tasks(vec![task("b", Some(1)), task("started", Some(4))]),
+        Page::Tasks(vec![Task { history: Some(parked.into()), ..task("parked", None) }]),
+    ]
+}
+
+#[test]
+fn a_copy_gives_the_same_answer_on_any_number_of_banks_and_a_repeat_finds_the_same_job() {
+    for banks in 1..=4 {
+        let mut cluster = Cluster::new(banks);
+        let table = cluster.table();
+        let job = cluster.resume(&copy(table));
+        cluster.expect_the_answer(job);
+        assert_eq!(
+            cluster.banks[0].lemmas.get(job, GoalKey::of(b"lemma")).unwrap().results.len(),
+            2
+        );
+        assert!(!cluster.ran.contains(&"unwanted".into()));
+
+        let ran = cluster.ran.len();
+        assert_eq!((cluster.resume(&copy(table)), cluster.ran.len()), (job, ran));
+        let other = Head { copy: 2, ..head(&copy(table)) };
+        assert_eq!(cluster.order(Order::Begin(other.into())), Reply::Refused(Refusal::NameTaken));
+        cluster.expect_nothing_left(table);
+    }
+}
+
+#[test]
+fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_anew() {
+    let pages = copy(TableId::new(BankId::FIRST, 0)).len();
+    for (sent, is_cancelled) in (1..=pages).flat_map(|sent| [(sent, false), (sent, true)]) {
+        let mut cluster = Cluster::new(3);
+        let table = cluster.table();
+        let pages = copy(table);
+        let progress = cluster.load(head(&pages), &pages[..sent]).progress();
+        let Some(Progress::Loading { job: first, .. }) = progress else { panic!("{progress:?}") };
+        assert_eq!(cluster.verdict(first), None);
+        if is_cancelled {
+            cluster.order(Order::Abandon(first));
+        }
+        let job = cluster.resume(&pages);
+        assert_eq!(job != first, is_cancelled);
+        cluster.order(Order::Abandon(job));
+        cluster.expect_the_answer(job);
+        cluster.expect_nothing_left(table);
+    }
+}
+
+#[test]
+fn no_task_is_taken_while_seen_keys_are_on_their_way() {
+    let mut cluster = Cluster::new(3);
+    let (table, unreached) = (cluster.table(), Some(2));
+    let pages = copy(table);
+    let progress = cluster.load(head(&pages), &pages[..3]).progress();
+    let Some(Progress::Loading { job, .. }) = progress else { panic!("{progress:?}") };
+    cluster.cut_off = unreached;
+    for (number, page) in (0..).zip(&pages).skip(3) {
+        let reply = cluster.order(Order::Add(job, Parcel::new(number, page.clone()).into()));
+        assert_eq!(reply, Reply::Resumption(Progress::Loading { job, pages: 4, is_busy: true }));
+        cluster.settle();
+    }
+    cluster.cut_off = None;
+    assert_eq!(cluster.resume(&pages), job);
+    cluster.expect_the_answer(job);
+}
+
+#[test]
+fn only_a_copy_of_the_same_job_takes_the_place_of_one_that_is_suspended() {
+    let mut cluster = Cluster::new(2);
+    let table = cluster.table();
+    let first = cluster.resume(&copy(table));
+    cluster.banks[0].end_early(first, Verdict::Suspended { place: String::new() });
+    let mut stranger = head(&copy(table));
+    (stranger.copy, stranger.job.first_task.call) = (2, Some(78));
+    assert_eq!(cluster.order(Order::Begin(stranger.into())), Reply::Refused(Refusal::NameTaken));
+    let job = cluster.resume(&copy(table));
+    assert!(!cluster.banks[0].jobs.contains(first));
+    cluster.expect_the_answer(job);
+    cluster.expect_nothing_left(table);
+}
+
+#[test]
+fn a_job_that_lacks_a_task_is_not_done_even_if_its_client_says_that_it_is_whole() {
+    let mut cluster = Cluster::new(2);
+    let mut pages = copy(cluster.table());
+    pages.pop();
+    let mut loader = cluster.load(head(&pages), &pages);
+    let Some(Progress::Loading { job, pages, .. }) = loader.progress() else {
+        panic!("it has ended")
+    };
+    assert!(loader.finish().is_err() && loader.request().is_none());
+    cluster.order(Order::Finish(job, pages));
+    cluster.settle();
+    assert!(matches!(cluster.verdict(job), Some(Verdict::Failed { .. })));
+}
+
+#[test]
+fn pages_that_are_changed_at_random_neither_stop_a_bank_nor_leave_anything_behind() {
+    let mut reasons = BTreeSet::new();
+    for seed in 0..1000 {
+        let mut draws = (seed << 16..).map(mix);
+        let mut below = |end: usize| draws.next().unwrap() as usize % end;
+        let mut cluster = Cluster::new(2);
+        let table = cluster.table();
+        let mut pages = copy(table);
+        for _ in 0..1 + below(4) {
+            let page = &mut pages[1 + below(11)];
+            let mut bytes = codec::encode(page).to_vec();
+            let at = below(bytes.len());
+            bytes[at] = [below(8) as u8, below(256) as u8, bytes[at] ^ 1][below(3)];
+            *page = codec::decode(&bytes).unwrap_or(page.clone());
+        }
+        if let Some(Progress::Loading { job, pages, .. }) =
+            cluster.load(head(&pages), &pages).progress()
+        {
+            cluster.order(Order::Finish(job, pages));
+            cluster.settle();
+        }
+        let verdict = cluster.verdict(cluster.banks[0].jobs.named("job").unwrap());
+        reasons.extend(verdict.and_then(Verdict::reason).map(String::from));
+        cluster.expect_nothing_left(table);
+    }
+    assert!(reasons.len() >= 10, "{reasons:#?}");
+}

@@ -1,0 +1,119 @@
+//! How a client builds a job from the [pages](Page) of a suspended one.
+//!
+//! The job's home takes them in order, and each once. It keeps the job open until it is told that there are no more.
+//! Every order is answered with how far the job has come, so any client that has the same copy can go on with it.
+//! A [`Loader`] says which order is next.
+
+mod loader;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::loader::Loader;
+use crate::names::Matter;
+use crate::suspension::records::{Job, Page};
+use crate::{JobId, TableId, VERSION, codec};
+
+/// The largest encoded page. Only a single record comes near it: a continuation with all of its results.
+pub const MAX_PAGE_BYTES: usize = 8 << 20;
+
+/// What a client asks of the home of a job that it resumes. Each is harmless to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Asks what has come of a copy under its job's name, and changes nothing.
+    Look(Box<Head>),
+    /// Makes the job, unless it is there already. This counts as its first page.
+    Begin(Box<Head>),
+    /// Asks how far the job has come.
+    Ask(JobId),
+    /// Gives it a page, unless it has had that, or is busy.
+    Add(JobId, Box<Parcel>),
+    /// Says that it has no more than so many pages.
+    Finish(JobId, u64),
+    /// Cancels it, unless it has had all of its pages.
+    Abandon(JobId),
+}
+
+/// Tells one copy of a job from any other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head {
+    /// Drawn at random when the copy was made.
+    pub copy: u64,
+    /// The job, with the name that it is to have.
+    pub job: Job,
+}
+
+/// A page on its way to its job's home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    /// How many pages come before it.
+    pub number: u64,
+    /// The tables that it names, each once.
+    pub tables: Vec<TableId>,
+    /// That of the protocol. A parcel may wait between two banks while they are upgraded.
+    version: u32,
+    /// Encoded, so that only the home spends time and memory on it.
+    page: Bytes,
+}
+
+/// What has come of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// No job has been made of it, and none is in its way.
+    Absent,
+    /// A job that it will replace has no verdict yet.
+    Waiting,
+    /// The job lacks pages, or the word that it has them all.
+    Loading {
+        /// The job.
+        job: JobId,
+        /// How many it has.
+        pages: u64,
+        /// Whether it takes no more until other banks have dealt with the last.
+        is_busy: bool,
+    },
+    /// The job has had all of its pages.
+    Whole(JobId),
+    /// It has failed or was cancelled before that. Its verdict will say so.
+    Ended(JobId),
+}
+
+impl Order {
+    pub(crate) fn matter(&self) -> Matter {
+        match self {
+            Order::Look(head) | Order::Begin(head) => Matter::of(&head.job.name),
+            Order::Ask(job) | Order::Add(job, _) | Order::Finish(job, _) | Order::Abandon(job) => {
+                Matter::Jobs(job.home())
+            }
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Order::Look(head) | Order::Begin(head) => head.job.first_task.payload.len(),
+            Order::Add(_, parcel) => parcel.bytes(),
+            Order::Ask(_) | Order::Finish(..) | Order::Abandon(_) => 0,
+        }
+    }
+}
+
+impl Parcel {
+    /// Packs a page whose tables have been renumbered.
+    pub fn new(number: u64, mut page: Page) -> Parcel {
+        let mut tables = Vec::new();
+        page.visit_tables(|table| tables.push(*table));
+        tables.sort_unstable();
+        tables.dedup();
+        Parcel { number, tables, version: VERSION, page: codec::encode(&page) }
+    }
+
+    /// The size of its page.
+    pub fn bytes(&self) -> usize {
+        self.page.len()
+    }
+
+    /// Its page, unless that is malformed.
+    pub fn open(&self) -> Option<Page> {
+        codec::decode(&self.page).ok().filter(|_| self.version == VERSION)
+    }
+}
