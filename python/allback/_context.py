@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _pickling, _threads
+from . import _native, _pickling, _poison, _threads, _unshipped
 from ._native import PendingTable, TableRef
 from ._pickling import PROTOCOL
 from ._tables import Tables
@@ -128,6 +128,32 @@ class Context(Tables):
         this then raises `Cancelled`. The task counts as finished, and `instead` is its only child.
         """
         self._native.on_failure(self._call(instead, args, kwargs))
+
+    def checkpoint(self, rest: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Saves this task's progress: from now on it is `rest` that runs if this run raises or is lost.
+
+        All that the run has spawned, emitted and counted so far takes effect now, exactly once. The run
+        goes on, and must still do the work of `rest`. Only while it `is_draining` does this raise
+        `Cancelled`, and `rest` then runs elsewhere. A `limit` ends if anything has taken effect.
+        """
+        if self._scopes:
+            raise AllbackError(
+                "a scope is saved whole: take the checkpoint after it, not inside it"
+            )
+        heir = self._call(rest, args, kwargs)
+        # Whatever would keep the run from counting at its end must do so now, even if the task catches it.
+        try:
+            self._check_scopes()
+            _poison.check()
+            if self._proof:
+                _unshipped.check_after(rest.name, self._proof)
+        except AllbackError as error:
+            _poison.fail(str(error))
+        self._native.checkpoint(heir)
+
+    def is_draining(self) -> bool:
+        """Whether this run should take a `checkpoint` now, because its worker is leaving."""
+        return self._native.is_draining()
 
     def excuse(self) -> None:
         """Says that this machine is at fault if the run raises, as when it lacks the solver.

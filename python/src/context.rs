@@ -77,6 +77,10 @@ impl Context {
         self.ask(py, Method::OnFailure(instead.for_worker()?))
     }
 
+    fn checkpoint(&self, py: Python, rest: Call) -> PyResult<()> {
+        self.ask(py, Method::Checkpoint(rest.for_worker()?))
+    }
+
     fn excuse(&self, py: Python) -> PyResult<()> {
         self.tell(py, Method::Excuse)
     }
@@ -179,7 +183,11 @@ impl Context {
     }
 
     fn is_cancelled(&self) -> PyResult<bool> {
-        Link::get()?.is_cancelled(self.turn)
+        Ok(Link::get()?.heard(self.turn)?.is_cancelled)
+    }
+
+    fn is_draining(&self) -> PyResult<bool> {
+        Ok(Link::get()?.heard(self.turn)?.is_draining)
     }
 
     fn worker(&self, py: Python) -> PyResult<String> {

@@ -43,12 +43,19 @@ struct State {
     end: End,
     turn: Turn,
     next_task: Option<Task>,
-    is_cancelled: bool,
+    heard: Heard,
     /// Questions are answered in order, so each is known by how many came before it.
     asked: u64,
     answered: u64,
     /// The questions whose callers still wait, with their answers once those have come.
     awaited: HashMap<u64, Option<(ByteBuf, Range<Number>)>>,
+}
+
+/// What the worker has said of the running task.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Heard {
+    pub is_cancelled: bool,
+    pub is_draining: bool,
 }
 
 /// The worker keeps something for as long as this lives.
@@ -82,8 +89,8 @@ impl Link {
         };
         let end = End::open(&File::from(files.next().ok_or(io::ErrorKind::InvalidData)?))?;
         let (bell, turn) = (end.bell().clone(), Turn(0));
-        let (next_task, is_cancelled, asked, answered, awaited) = Default::default();
-        let state = State { end, turn, next_task, is_cancelled, asked, answered, awaited };
+        let (next_task, heard, asked, answered, awaited) = Default::default();
+        let state = State { end, turn, next_task, heard, asked, answered, awaited };
         LINK.get_or_init(|| Link { state: Mutex::new(state), bell });
         // SAFETY: the handler only stores to an atomic, and an extension is never unloaded.
         unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
@@ -126,11 +133,11 @@ impl Link {
         answer.map_err(raise)
     }
 
-    pub fn is_cancelled(&self, turn: Turn) -> PyResult<bool> {
+    pub fn heard(&self, turn: Turn) -> PyResult<Heard> {
         let mut state = self.state.lock();
         state.ensure(turn)?;
         state.exchange();
-        Ok(state.is_cancelled)
+        Ok(state.heard)
     }
 
     /// The next task. If there is none, this waits for a while and gives none.
@@ -205,8 +212,9 @@ impl State {
         self.end.flush();
         while let Some(notice) = self.end.receive().expect("the worker has the same version") {
             match notice {
-                Notice::Task(task) => (self.next_task, self.is_cancelled) = (Some(task), false),
-                Notice::Cancelled => self.is_cancelled = true,
+                Notice::Task(task) => (self.next_task, self.heard) = (Some(task), Heard::default()),
+                Notice::Cancelled => self.heard.is_cancelled = true,
+                Notice::Draining => self.heard.is_draining = true,
                 Notice::Answer(bytes, numbers) => {
                     match self.awaited.get_mut(&self.answered) {
                         Some(answer) => *answer = Some((bytes, numbers)),

@@ -247,6 +247,7 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
             let claim = Some(claim.serial);
             Delivery {
                 is_given_up: false,
+                has_flushed: false,
                 label,
                 mark,
                 keyed,

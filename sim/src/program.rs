@@ -61,6 +61,8 @@ pub enum Step {
     Search,
     /// Flushes the children so far, under a name that no other step has.
     Flush,
+    /// Saves its progress, with its list of tables. A rerun begins at the next step.
+    Checkpoint,
     /// Adds a result.
     Emit {
         /// It refers to this many tables from the end of the list.

@@ -125,6 +125,10 @@ report! {
         followed,
         /// Flushes begun.
         flushes,
+        /// Checkpoints that were confirmed.
+        checkpoints,
+        /// Runs that began at a checkpoint.
+        resumed_runs,
         /// Bursts that the driver harvested.
         hand_overs,
         /// Runs of continuations that were begun.

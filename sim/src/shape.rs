@@ -88,6 +88,8 @@ pub struct Shape {
     pub forces_bursts: bool,
     /// Whether runs also send results ahead when they have only a few.
     pub forces_sending_ahead: bool,
+    /// Whether any run may take a checkpoint between any two steps.
+    pub forces_checkpoints: bool,
     /// Whether the checker's copy of each bank is restored from a snapshot before every entry.
     pub restores_always: bool,
     /// Whether the replicas' wall clocks are hours apart.
@@ -140,6 +142,7 @@ impl Default for Shape {
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: false,
+            forces_checkpoints: false,
             restores_always: false,
             spreads_names: false,
             trace: false,
@@ -196,6 +199,7 @@ impl Shape {
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: true,
+            forces_checkpoints: seed % 5 == 3,
             // It makes a run take twice as long.
             restores_always: (seed >> 24) % 24 == 0,
             has_skewed_clocks: false,

@@ -31,6 +31,12 @@ pub enum Error {
     /// A task flushed while it was spawning the members of a scope.
     #[error("a scope is flushed whole: flush after it, not inside it")]
     FlushInScope,
+    /// A task took a checkpoint while it was spawning the members of a scope.
+    #[error("a scope is saved whole: take the checkpoint after it, not inside it")]
+    CheckpointInScope,
+    /// A task that has flushed took a checkpoint with unflushed children. An earlier run may have flushed those.
+    #[error("a task that flushes must flush all its children before a checkpoint")]
+    UnflushedAtCheckpoint,
     /// The reference was made by another client or worker in this process. Pin the table instead.
     #[error("the table reference belongs to another client or worker")]
     ForeignTable,

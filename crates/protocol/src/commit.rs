@@ -32,6 +32,8 @@ pub struct Commit<'a> {
     /// New tasks that stay on this worker. They take the next [`TaskId::local`] numbers.
     #[serde(borrow)]
     pub logged: Vec<Spawn<'a>>,
+    /// Each of the `finished` that has ended at a checkpoint, with the one of the `logged` that takes its place.
+    pub heirs: Vec<(TaskId, TaskId)>,
     /// New tasks for the bank to place.
     #[serde(borrow)]
     pub sent: Vec<Spawn<'a>>,

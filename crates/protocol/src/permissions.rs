@@ -51,6 +51,7 @@ impl Role {
             logged.len() + sent.len() + claimed.len() + staged.len() + commit.scope_ends.len();
         let ended = finished.len()
             + confirmed.len()
+            + commit.heirs.len()
             + flushed.len()
             + erred.len()
             + commit.successes.len()

@@ -17,6 +17,8 @@ pub(crate) enum Message<'a> {
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
     OnFailure(Child<'a>),
+    Checkpoint(Child<'a>),
+    Draining,
     Wait {
         key: Vec<u8>,
         role: Role,
@@ -119,7 +121,7 @@ impl Message<'_> {
         use Message::*;
         matches!(self, Results | Unresolved | Outcome | Flush(_) | Where | Best(_))
             || matches!(self, Map(_) | Read { .. } | References(_) | About(_))
-            || matches!(self, Put(..) | PutFile(..) | Object(..))
+            || matches!(self, Put(..) | PutFile(..) | Object(..) | Checkpoint(_) | Draining)
     }
 }
 
@@ -135,6 +137,10 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
             Message::Limit(seconds(time)?, child(name, options, text)?)
         }
         ["on_failure", name, ref options @ ..] => Message::OnFailure(child(name, options, text)?),
+        ["checkpoint", name, ref options @ ..] => {
+            Message::Checkpoint(tables(options).and(child(name, options, text))?)
+        }
+        ["draining"] => Message::Draining,
         ["wait", key, name, ref options @ ..] => wait(key, name, options, text)?,
         ["unresolved"] => Message::Unresolved,
         ["outcome"] => Message::Outcome,

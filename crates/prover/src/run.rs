@@ -126,6 +126,12 @@ impl Conversation<'_> {
                     cx.limit_at(time, instead.place, &self.task(&line, instead)?)?;
                 }
                 Message::OnFailure(it) => cx.on_failure_at(it.place, &self.task(&line, it)?)?,
+                Message::Checkpoint(rest) => {
+                    cx.checkpoint(&self.task(&line, rest)?)?;
+                    self.answer(cx, &[b"saved"])?;
+                }
+                Message::Draining if cx.is_draining() => self.answer(cx, &[b"draining yes"])?,
+                Message::Draining => self.answer(cx, &[b"draining no"])?,
                 Message::Wait { key, role, goal } => {
                     cx.wait_as(role, key, &self.task(&line, goal)?)?
                 }

@@ -62,6 +62,7 @@ impl Story {
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
+            has_flushed: false,
             label,
             mark: Default::default(),
             keyed,

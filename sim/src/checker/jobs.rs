@@ -21,6 +21,8 @@ const LEAST_SPAN: Duration = Duration::from_millis(990);
 pub(super) struct Job {
     completed: FxHashSet<TaskNo>,
     stumbles: FxHashMap<TaskNo, u32>,
+    /// The step after the last checkpoint that each task has had confirmed.
+    saved: FxHashMap<TaskNo, usize>,
     /// How often each task has erred, and when first.
     errors: FxHashMap<TaskNo, (u32, Time)>,
     crashes: FxHashMap<TaskNo, u32>,
@@ -72,6 +74,20 @@ impl Checker {
         self.clock.trace(format_args!("{worker:?} completes task {task} of job {job}"));
         self.report.tasks += u64::from(self.job(job).completed.insert(task));
         self.is_running(worker, is_speculative, job, task);
+    }
+
+    /// A checkpoint of a task was confirmed, after which it goes on with this `step`.
+    pub fn saved_progress(&mut self, job: JobId, task: TaskNo, step: usize) {
+        let saved = self.job(job).saved.entry(task).or_default();
+        *saved = step.max(*saved);
+    }
+
+    /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
+    pub fn began_at(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo, step: usize) {
+        self.report.resumed_runs += u64::from(step > 0);
+        let saved = self.job(job).saved.get(&task).copied().unwrap_or(0);
+        let why = format_args!("checkpoint: task {task} of job {job} began at {step}, not {saved}");
+        self.demand(step >= saved || worker.is_none() || !self.is_live(worker), why);
     }
 
     /// A task starts in place of its parent, which was stopped.

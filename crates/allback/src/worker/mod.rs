@@ -6,6 +6,7 @@
 
 mod bounds;
 mod burst;
+mod checkpoint;
 mod context;
 mod crash;
 mod dynamic;

@@ -37,7 +37,7 @@ pub(super) struct Spending {
     unsent_results_bytes: u32,
     /// The size of its offers, which may wrap.
     offers_bytes: u32,
-    flushes: u32,
+    pub flushes: u32,
     tables: u32,
     /// When it first waited for a put, in nanoseconds since 1970, or else zero.
     pub puts_since: u64,
@@ -98,6 +98,12 @@ impl Spending {
         self.sent_children_bytes = self.sent_children_bytes.min(bytes as u32);
         self.asked_children_bytes = self.asked_children_bytes.min(bytes as u32);
         self.sent_children = self.sent_children.min(children as u32);
+    }
+
+    /// All its children and results have left for good.
+    pub fn note_checkpoint(&mut self) {
+        self.keep_children(0, 0);
+        (self.has_goals, self.unsent_results_bytes) = (false, 0);
     }
 
     pub fn flush(&mut self) -> Result<(), Error> {

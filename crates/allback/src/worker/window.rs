@@ -48,7 +48,7 @@ impl Context {
     }
 }
 
-/// An offer leaves at once, whatever the window. So its run waits afterwards, if that is used up.
+/// An offer or a checkpoint leaves at once, whatever the window. So its run waits afterwards, if that is used up.
 pub(super) fn wait_after_offers(cx: &mut Context) -> Result<(), Error> {
     if cx.identity.with(|state, _| state.worker.sending().has_used_up_window(cx.label.job)) {
         send_ahead(cx, Vec::new(), Vec::new())?;

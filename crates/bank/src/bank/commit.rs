@@ -15,6 +15,7 @@ use super::child_batch::ChildBatch;
 use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
+use super::heirs::Heirs;
 use super::identities::{Identity, ShareSource, Staged};
 use super::retries::{Cost, Replacement};
 use super::scopes::Opening;
@@ -90,7 +91,7 @@ impl Bank {
             pool.deposit(ledger, share);
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
-        let mut retried = Vec::new();
+        let (mut retried, mut heirs) = (Vec::new(), Heirs::new(commit.heirs));
         for id in &commit.confirmed {
             identity.staged.entry(*id).and_modify(|staged| staged.set_counts(true));
         }
@@ -102,6 +103,7 @@ impl Bank {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
                 reports.extend(share.map(TaskReport::abandoning));
             }
+            heirs.take_from(id, &mut task);
             if let Some(history) = task.history.take_if(|it| {
                 !it.tries.sites().is_empty() && it.replacement != Some(Replacement::Due)
             }) {
@@ -127,7 +129,8 @@ impl Bank {
 
         // Credit out.
         for spawn in &commit.logged {
-            identity.tasks.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
+            let task = Task { since: now, ..Task::accept(spawn, worker, pool, ledger) };
+            identity.tasks.log(heirs.endow(TaskId::local(identity.tasks.logged()), task));
         }
         let accept = |spawn: &Spawn| (spawn.place, Task::accept(spawn, worker, pool, ledger));
         let sent: Vec<_> = commit.sent.iter().map(accept).collect();

@@ -355,6 +355,7 @@ impl Task {
                 .history
                 .as_ref()
                 .is_some_and(|it| it.replacement == Some(Replacement::Due)),
+            has_flushed: self.flushes() > 0,
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),

@@ -5,6 +5,7 @@ mod bad_input;
 mod bounds;
 mod browser;
 mod bursts;
+mod checkpoints;
 mod come_and_go;
 mod commands;
 mod contents;

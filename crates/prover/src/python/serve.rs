@@ -101,6 +101,7 @@ impl Link {
         cx: &mut Context,
     ) -> Result<(), Error> {
         let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
+        let mut is_draining = false;
         loop {
             let request = self.hear(process, &|| false)?;
             let first_new = self.held.next;
@@ -129,6 +130,9 @@ impl Link {
                 (looked_at, is_cancelled) = (Instant::now(), cx.is_cancelled());
                 if is_cancelled {
                     self.notify(&Notice::Cancelled);
+                } else if !is_draining && cx.is_draining() {
+                    is_draining = true;
+                    self.notify(&Notice::Draining);
                 }
             }
         }
@@ -225,6 +229,7 @@ impl Calls<'_> {
             Method::Spawn(child) => self.spawn(child, cx)?,
             Method::Limit(time, call) => cx.limit_at(time, place(&call), &self.task(call)?)?,
             Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
+            Method::Checkpoint(rest) => cx.checkpoint(&self.task(rest)?)?,
             Method::Excuse => cx.excuse(),
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,

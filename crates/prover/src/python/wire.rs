@@ -15,7 +15,7 @@ pub use crate::output::{Body, Output};
 /// The process's first and only line. The worker answers with the file of their [rings](super::ring).
 ///
 /// Raise the number with any change here or there: the command and the package may be installed apart.
-pub const GREETING: &str = "allback python 2";
+pub const GREETING: &str = "allback python 3";
 
 /// Names a table, a view, a writer or a pending table that the worker holds for the process. None is used twice.
 pub type Number = u64;
@@ -41,6 +41,7 @@ pub enum Method {
     Spawn(Child),
     Limit(Duration, Call),
     OnFailure(Call),
+    Checkpoint(Call),
     Excuse,
     CancelScope,
     Flush(u64),
@@ -89,6 +90,8 @@ pub enum Notice {
     Task(Task),
     /// Nothing that the running task does can count. It is killed unless it returns soon.
     Cancelled,
+    /// The running task should take a checkpoint.
+    Draining,
     /// To the oldest question: an encoded `Result<_, Fault>`, and the numbers that are new in it.
     Answer(ByteBuf, Range<Number>),
 }

@@ -115,7 +115,14 @@ impl Finishing<'_> {
         effects.emitted.iter().for_each(|result| self.tasks.name(&result.tables, speculation));
         let changes = self.tasks.changes_in(speculation);
         let mut tally = effects.tally;
-        tally.merge(Tally { logged: is_logged.into(), moved: moved.into(), ..Tally::default() });
+        // At a checkpoint the task counts as still running.
+        if tally.finished > 0 {
+            tally.merge(Tally {
+                logged: is_logged.into(),
+                moved: moved.into(),
+                ..Tally::default()
+            });
+        }
         let marks = changes.add_marks(label.scope, effects.marks);
         changes.count(label.job, marks, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {

@@ -20,7 +20,7 @@ use allback_protocol::standing::Blame;
 use allback_protocol::task::{Place, Tally};
 
 use super::speculative::CLAIM_BYTES;
-use super::{Staging, State, Tasks};
+use super::{Staging, State, Tasks, Then};
 use crate::handles::Tables;
 use crate::speculation::{Awaited, Cover, MAX_HOLD, Speculation, SpeculationId};
 use crate::ticket::Ticket;
@@ -338,6 +338,11 @@ impl Step {
         };
         let results = staging.into_iter().flat_map(|it| &it.emitted).chain(offer);
         let children = staging.into_iter().flat_map(|it| &it.children);
-        children.flat_map(|it| &it.tables).chain(results.flat_map(|it| &it.tables))
+        let checkpoint = staging.into_iter().filter_map(|it| match &it.then {
+            Then::Checkpoint(it) => Some(it.effects.tables().chain(&it.heir.tables)),
+            _ => None,
+        });
+        let staged = children.flat_map(|it| &it.tables).chain(results.flat_map(|it| &it.tables));
+        staged.chain(checkpoint.flatten())
     }
 }

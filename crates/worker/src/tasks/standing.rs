@@ -27,8 +27,11 @@ pub(crate) struct Failure {
     pub is_replaceable: bool,
     /// As in [`Delivery`](allback_protocol::task::Delivery).
     pub is_given_up: bool,
+    pub has_flushed: bool,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,
+    /// Whether its run has heard that it is to end at its next checkpoint.
+    pub was_told_to_leave: bool,
 }
 
 /// Notes how runs have fared, for the bank to judge this worker by.
@@ -58,6 +61,11 @@ impl Reporting<'_> {
     /// The run of the task in `held[at]` has named a task to take its place.
     pub fn note_replaceable(&mut self, at: usize) {
         self.tasks.held[at].failure.is_replaceable = true;
+    }
+
+    /// The run of the task in `held[at]` has heard that it is to end at its next checkpoint.
+    pub fn note_told_to_leave(&mut self, at: usize) {
+        self.tasks.held[at].failure.was_told_to_leave = true;
     }
 
     /// Learns all the sorts that are barred here, and gives up their tasks that wait.

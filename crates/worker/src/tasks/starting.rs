@@ -70,7 +70,11 @@ impl Starting<'_> {
             is_reader,
             moved,
             hindered: delivery.hindered,
-            failure: standing::Failure { is_given_up: delivery.is_given_up, ..Default::default() },
+            failure: standing::Failure {
+                is_given_up: delivery.is_given_up,
+                has_flushed: delivery.has_flushed,
+                ..Default::default()
+            },
         });
         let mut needs = needs.unwrap_or_default();
         needs.least.extra_slots = label.extra_slots;

@@ -33,7 +33,8 @@ impl Stopping<'_> {
             let (job, news) = (self.tasks.held[*parent].call.label.job, self.tasks.windows.news());
             // Some may have set out already, and the run must wait for those.
             let is_full = news.is_full(job) && !news.is_shut(job);
-            let ticket = then.ticket().filter(|_| is_full && !emitted.is_empty());
+            let can_keep = then.last_effects().is_none() && !emitted.is_empty();
+            let ticket = then.ticket().filter(|_| is_full && can_keep);
             unwanted.extend(ticket.map(|ticket| (ticket, std::mem::take(emitted).into())));
             ticket.is_none()
         });

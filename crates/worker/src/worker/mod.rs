@@ -2,6 +2,7 @@
 
 mod ahead;
 mod bank_link;
+mod checkpoints;
 mod commits;
 mod driver;
 mod loans;
@@ -34,6 +35,7 @@ use bytes::Bytes;
 
 pub use self::ahead::RunsAhead;
 pub use self::bank_link::BankLink;
+pub use self::checkpoints::Checkpoints;
 pub use self::loans::Loans;
 pub use self::memory::RunMemory;
 pub use self::notice::Departure;

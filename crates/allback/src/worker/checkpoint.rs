@@ -1,0 +1,91 @@
+//! A long task that saves its progress.
+
+use allback_protocol::task::{Label, Place};
+
+use super::context::Context;
+use super::window::wait_after_offers;
+use crate::{Error, Task};
+
+impl Context {
+    /// Saves this task's progress: from now on it is `rest` that runs if this run errs or is lost. All that the run
+    /// has spawned, emitted and counted so far takes effect now, exactly once. It waits until the cluster has both.
+    ///
+    /// **The run goes on, and must still do the work of `rest`.** To return `Ok` says that all of it is done.
+    /// Only while it [is draining](Context::is_draining) does the run end here: this then gives
+    /// [`Error::Cancelled`], and `rest` runs elsewhere. Pass any error on.
+    ///
+    /// It stays the same task, with its scope, depth, priority, slots, tries and [flushed](Context::flush) names. A
+    /// [limit](Context::limit) ends if anything has taken effect, since the task that it names would do that again.
+    /// `rest` gets no [results](Context::results) of a scope, so it must hold what it needs of those.
+    ///
+    /// ```no_run
+    /// # use allback::{Context, Task, TaskError};
+    /// # fn is_prime(n: u64) -> bool { true }
+    /// #[derive(serde::Serialize, serde::Deserialize)]
+    /// struct Primes(std::ops::Range<u64>);
+    ///
+    /// impl Task for Primes {
+    ///     const NAME: &'static str = "primes";
+    ///
+    ///     fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
+    ///         while let Some(n) = self.0.next() {
+    ///             cx.add("primes", is_prime(n).into());
+    ///             if n % 1_000_000 == 0 || cx.is_draining() {
+    ///                 cx.checkpoint(&self)?;
+    ///             }
+    ///         }
+    ///         Ok(())
+    ///     }
+    /// }
+    /// ```
+    pub fn checkpoint(&mut self, rest: &impl Task) -> Result<(), Error> {
+        if self.spending.open_scopes > 0 {
+            return Err(Error::CheckpointInScope);
+        } else if self.was_told_to_stop || self.spending.is_void {
+            // It has left some of its work undone, which `rest` would take to be done.
+            return self.watch(Err(Error::Cancelled));
+        }
+        self.check_mapped()?;
+        let mut heir = self.replacement(Place::Anywhere, rest)?;
+        self.release_repeats();
+        let has_children = !self.children().is_empty() || self.spending.sent_children > 0;
+        if has_children
+            && (self.spending.flushes > 0
+                || self.with_own_run(|worker, run, _| worker.checkpoints().has_flushed_before(run)))
+        {
+            return Err(Error::UnflushedAtCheckpoint);
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
+        self.label = Label { kind: heir.label.kind, ..self.label };
+        heir.label = self.label;
+        self.spending.note_checkpoint();
+
+        let answer = self.identity.begin_asking(|worker, now| {
+            let mut burst = self.burst.lock();
+            let run = burst.single_out(worker, now);
+            worker.checkpoints().save(run, effects, heir, now)
+        });
+        self.await_bank(answer)?;
+        if self.with_own_run(|worker, run, now| worker.checkpoints().leave_if_due(run, now)) {
+            return self.watch(Err(Error::Cancelled));
+        }
+        wait_after_offers(self)
+    }
+
+    /// Whether this run should save its progress now, because its worker is leaving. Once that is so, the next
+    /// [checkpoint](Context::checkpoint) ends the run.
+    ///
+    /// A run that takes no notice has until [`drain_timeout`](crate::WorkerOptions::drain_timeout) to finish.
+    pub fn is_draining(&self) -> bool {
+        self.identity.with(|state, now| {
+            let mut burst = self.burst.lock();
+            let must_leave = state.worker.checkpoints().must_leave(burst.running());
+            if must_leave {
+                let run = burst.single_out(&mut state.worker, now);
+                state.worker.checkpoints().note_told_to_leave(run);
+            }
+            must_leave
+        })
+    }
+}
