@@ -115,7 +115,7 @@ impl Bank {
             ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier().bytes()),
             ("scopes", self.scopes.remembered() + self.audiences.len()),
-            ("goals", self.goals.remembered()),
+            ("goals", self.goals.seen_keys() as usize),
             ("bytes of blobs", self.blob_bytes() as usize),
             ("shared goals", self.shared.remembered()),
             ("lemmas", self.lemmas.remembered()),
@@ -159,7 +159,9 @@ impl Bank {
         }
         let mut find = |account| *surplus.entry(account).or_default() -= 1;
         visit_waiting(self, |task, _| task.job.iter().for_each(&mut find));
-        self.scopes.continuations().for_each(|(_, task)| find(task.job));
+        for (job, part) in self.parts.iter() {
+            part.scopes.continuations().for_each(|_| find(job));
+        }
         surplus.values().all(|&tasks| tasks == 0)
     }
 
@@ -212,15 +214,19 @@ impl Bank {
             }
             all(&mut identity.remote_calls.shares(), Spot::Handle(id), unknown);
         }
-        for (id, share) in self.early_results.shares() {
-            all(&mut once(share), Spot::Staged(id), unknown);
+        for (_, part) in self.parts.iter() {
+            for (id, share) in part.early_results.shares() {
+                all(&mut once(share), Spot::Staged(id), unknown);
+            }
+            for (_, task) in part.goals.waiting() {
+                all(&mut task.shares(), Spot::Queued, task.since);
+            }
+            for (id, share, since) in part.scopes.shares() {
+                all(&mut once(share), Spot::Scope(id), since);
+            }
+            all(&mut part.unplaced.shares(), Spot::Queued, unknown);
         }
-        self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         self.deferred.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
-        all(&mut self.unplaced.shares(), Spot::Queued, unknown);
-        self.scopes
-            .shares()
-            .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));
         all(
             &mut self.shared.shares(&self.parts).chain(self.lemmas.shares()),
             Spot::Shared,
@@ -261,7 +267,8 @@ pub(super) fn visit_waiting(bank: &Bank, mut visit: impl FnMut(&Waiting, Spot<'s
 fn holdings(bank: &Bank) -> impl Iterator<Item = &Bundle> {
     let queued = bank.parts.queues().map(|(.., tasks)| tasks.holdings());
     let all = queued.chain(child_batches(bank).map(|(children, _)| &children.holdings));
-    all.flat_map(TaskHoldings::sums).chain([bank.scopes.holdings().sums()])
+    let of_scopes = bank.parts.iter().map(|(_, part)| part.scopes.holdings().sums());
+    all.flat_map(TaskHoldings::sums).chain(of_scopes)
 }
 
 fn queues(bank: &Bank) -> impl Iterator<Item = (&TaskQueue, Spot<'static>)> {
@@ -276,6 +283,6 @@ fn child_batches(bank: &Bank) -> impl Iterator<Item = (&ChildBatch, Spot<'static
         let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
         child_batches.map(move |children| (children, Spot::Staged(id)))
     });
-    let others = bank.unplaced.child_batches().chain(bank.deferred.child_batches());
+    let others = bank.parts.unplaced().chain(bank.deferred.child_batches());
     staged.chain(others.map(|children| (children, Spot::Queued)))
 }

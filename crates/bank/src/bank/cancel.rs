@@ -12,7 +12,7 @@ use super::child_batch::ChildBatch;
 use super::continuations::SCOPE_UNITS;
 use super::deferred::Budget;
 use super::holdings::TaskHoldings;
-use super::scopes::Opening;
+use super::opening::Opening;
 use super::task::Task;
 use super::task_report::TaskReport;
 
@@ -196,7 +196,6 @@ pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
     while !budget.is_spent()
         && let Some(account) = bank.cancelled.next_to_sweep()
     {
-        bank.scopes.cancel_job(account, &mut bank.ledger);
         // These come first, so that the verdict need not wait for their scopes to close.
         bank.drop_continuations(account, budget);
         bank.parts.cancel(account, budget, &mut bank.ledger, &mut bank.deferred);
@@ -216,7 +215,8 @@ pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
 /// Frees some of the memory and the tables of dead tasks.
 pub(super) fn clear_scrap(bank: &mut Bank, budget: &mut Budget) {
     while !budget.is_spent() {
-        let (task, continuation) = (bank.parts.pop_scrap(), bank.scopes.pop_dead());
+        let (task, continuation) =
+            (bank.parts.pop_scrap(), bank.scopes.pop_dead(&mut bank.parts, &mut bank.ledger));
         if task.is_none() && continuation.is_none() {
             return;
         }

@@ -66,6 +66,10 @@ impl ChildBatch {
         Some((self.job?, self.bytes))
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn len(&self) -> usize {
         self.tasks.len()
     }

@@ -7,6 +7,7 @@
 //! many are, and none starves another. What is left over waits for the next entry, and keeps its credit until then.
 
 use super::deferred::Budget;
+use super::job_part::Has;
 use super::tables::CleanupJobs;
 use super::{Bank, Effect, cancel, deferred, resume};
 
@@ -49,8 +50,8 @@ impl Chore {
     fn is_due(self, bank: &Bank) -> bool {
         match self {
             Chore::PlaceDisplaced => bank.queues.has_displaced(),
-            Chore::PlaceChildren => !bank.unplaced.is_empty(),
-            Chore::LookUpGoals => bank.goals.due().next().is_some(),
+            Chore::PlaceChildren => bank.parts.any(Has::Unplaced),
+            Chore::LookUpGoals => bank.parts.any(Has::GoalsToLookUp),
             Chore::DoDeferred => bank.deferred.has_items(),
             Chore::ReleaseLoads => bank.loads.has_ending(),
             Chore::RouteSteps => bank.shared.has_steps(),
@@ -58,7 +59,7 @@ impl Chore {
             // While a cancellation still spreads, this would move millions of tasks that are about to die.
             Chore::ClearDisk if bank.cancelled.needs_sweeping() => false,
             Chore::ClearDisk => bank.parts.has_untidy_disk(|it| bank.queues.is_displaced(it)),
-            Chore::ClearScrap => !bank.parts.scrap.is_empty() || bank.scopes.has_dead(),
+            Chore::ClearScrap => !bank.parts.scrap.is_empty() || bank.parts.any(Has::DeadScopes),
             Chore::CloseAccounts => bank.ledger.is_unsettled() || bank.deferred.has_closings(),
             Chore::AdvanceGraphs => bank.shared.has_busy_graphs(),
         }
@@ -110,7 +111,8 @@ pub(super) fn run(bank: &mut Bank, effects: &mut Vec<Effect>) {
 /// Finds the accounts whose credit is all back.
 fn settle(bank: &mut Bank) {
     for account in bank.ledger.settle() {
-        let can_wait = bank.catalog.contains(account) || bank.scopes.is_dropped(account);
+        let can_wait =
+            bank.catalog.contains(account) || bank.scopes.is_dropped(&bank.parts, account);
         bank.deferred.close(account, can_wait);
     }
 }

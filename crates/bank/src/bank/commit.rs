@@ -17,8 +17,8 @@ use super::early_results::Early;
 use super::events::Stamp;
 use super::heirs::Heirs;
 use super::identities::{Identity, ShareSource, Staged};
+use super::opening::Opening;
 use super::retries::{Cost, Replacement};
-use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::{Ending, TaskReport};
 use super::vetting::{Breach, read_commit, spawns, vet};
@@ -67,9 +67,8 @@ impl Bank {
         lenders: Vec<(AccountId, ShareSource)>,
     ) {
         let now = self.events.now();
-        let Bank {
-            identities, pool, ledger, totals, unplaced, deferred, cancelled, epochs, ..
-        } = self;
+        let Bank { identities, pool, ledger, totals, parts, deferred, cancelled, epochs, .. } =
+            self;
         let identity = identities.committing(worker);
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
         let demand = identity.profile.runs_tasks().then_some(commit.demand);
@@ -115,7 +114,7 @@ impl Bank {
             }
             if let Some(mut staged) = identity.staged.remove(&id) {
                 deferred.add(staged.children.drain(..staged.unconfirmed).map(Deferred::Discard));
-                unplaced.extend(staged.children);
+                parts.add_unplaced(staged.children);
                 // The first cancellation that a scope hears of must bring the results of its task.
                 reports.extend(staged.reports.extract_if(.., |report| report.ending.is_some()));
                 deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
@@ -160,7 +159,7 @@ impl Bank {
             if let Some(task) = identity.tasks.get_mut(&parent) {
                 reports.extend(marks::of_flush(task, name, sums, ledger));
             }
-            unplaced.extend(flush(identity, parent, name, deferred));
+            parts.add_unplaced(flush(identity, parent, name, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             reports.extend(task.map(|task| TaskReport::over_limit(task, Limit::Flushes, ledger)));
         }

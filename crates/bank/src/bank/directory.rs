@@ -5,16 +5,18 @@
 
 use std::collections::BTreeSet;
 
-use allback_protocol::BankId;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Address;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::BankInfo;
 use allback_protocol::size::{Class, Sizes};
+use allback_protocol::{AccountId, BankId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Directory {
+    /// The bank that keeps this copy.
+    own: BankId,
     /// The members in order of id, this bank included.
     routes: Vec<Route>,
     membership: Membership,
@@ -53,6 +55,42 @@ impl Route {
 }
 
 impl Directory {
+    pub(super) fn new(own: BankId) -> Directory {
+        let (routes, membership, version, away) = Default::default();
+        Directory { own, routes, membership, version, away }
+    }
+
+    pub fn own(&self) -> BankId {
+        self.own
+    }
+
+    /// The other members.
+    pub fn others(&self) -> impl Iterator<Item = BankId> {
+        self.ids().filter(|&bank| bank != self.own)
+    }
+
+    /// The other members that are heard from.
+    pub fn reachable(&self) -> impl Iterator<Item = BankId> {
+        self.routes.iter().filter(|route| route.reachable).map(|route| route.info.id)
+    }
+
+    /// Whether this bank is the home of `account`, or has taken over from that.
+    pub fn answers_for(&self, account: AccountId) -> bool {
+        self.successor(account.home()) == self.own
+    }
+
+    /// The banks among which the keys of a job's goals are to be divided.
+    pub(super) fn choose_owners(&self) -> Vec<BankId> {
+        // In a cluster's first moments no route is open yet, and this bank would get every key.
+        let routes = self.routes.iter().filter(|it| it.open || !it.has_opened);
+        // One that has never opened may also be down, or in doubt.
+        let others = routes.map(|it| it.info.id).filter(|&it| it != self.own && !self.is_away(it));
+        let all = [self.own].into_iter().chain(others);
+        let mut owners = Vec::from_iter(all.filter(|&bank| self.removal(bank).is_none()));
+        owners.extend(owners.is_empty().then_some(BankId::FIRST));
+        owners
+    }
+
     pub fn routes(&self) -> &[Route] {
         &self.routes
     }

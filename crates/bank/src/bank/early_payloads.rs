@@ -157,9 +157,10 @@ pub(super) fn send(bank: &mut Bank, worker: WorkerId, parts: &[Part]) {
 
 /// Forgets the copies of the runs whose children have all been placed or undone.
 pub(super) fn tidy(bank: &mut Bank) {
-    let (now_ms, is_placing) =
-        (bank.clock.now_ms(), !bank.unplaced.is_empty() || bank.shared.has_unrouted());
+    let now_ms = bank.clock.now_ms();
     let is_over = |(worker, task): RunId, sent: &mut Sent| {
+        let is_placing = bank.parts.get(sent.job).is_some_and(|it| !it.unplaced.is_empty())
+            || bank.shared.has_unrouted();
         !bank.identities.live.get(&worker).is_some_and(|it| it.staged.contains_key(&task))
             && (!is_placing || now_ms >= *sent.ended_ms.get_or_insert(now_ms) + PATIENCE_MS)
     };

@@ -19,7 +19,7 @@ use allback_protocol::{BankId, JobId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::deferred::Deferred;
-use super::sizes::SizesByJob;
+use super::job_part::{Has, JobParts};
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -43,6 +43,7 @@ pub(crate) enum Early {
     Last(RunId),
 }
 
+/// Those of one job.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EarlyResults {
     by_run: BTreeMap<RunId, OfRun>,
@@ -58,38 +59,15 @@ struct OfRun {
 
 impl EarlyResults {
     /// Keeps a report of `run`.
-    pub(super) fn add(&mut self, run: RunId, report: TaskReport) {
+    pub(super) fn add(&mut self, run: RunId, report: TaskReport, has_ended: bool) {
         let of_run = self.by_run.entry(run).or_default();
         of_run.bytes += report.results_bytes();
         of_run.reports.push(report);
+        of_run.has_ended |= has_ended;
     }
 
-    /// The same once the run has ended. If such runs have far more here than can be filed, the report keeps no results,
-    /// and fails the job if the run counts. Each may always have an equal part of what can.
-    pub(super) fn add_last(
-        &mut self,
-        run: RunId,
-        mut report: TaskReport,
-        rules: &Rules,
-        ledger: &mut Ledger,
-    ) {
-        let own = self.by_run.get(&run).map_or(0, |it| it.bytes) + report.results_bytes();
-        let is_over = |is_rival: &dyn Fn(&OfRun) -> bool, limit: usize, times| {
-            let rivals = self.by_run.values().filter(|it| it.has_ended && is_rival(it));
-            let (runs, bytes) =
-                rivals.fold((0, 0), |(runs, bytes), it| (runs + 1, bytes + it.bytes));
-            bytes > limit.saturating_mul(times) && own > limit / runs
-        };
-        let is_of_job = |it: &OfRun| it.reports[0].job == report.job;
-        if is_over(&is_of_job, rules.job_results_bytes, FULL_LIMITS * SLACK) {
-            report.overflow(ledger);
-        } else if own > JOB_ALLOWANCE_BYTES && is_over(&|_| true, rules.jobs_bytes, SLACK) {
-            report.overflow(ledger);
-            let error = format!("the job went {}", Limit::AllJobs);
-            report.failure = Some(Failure { errors: 0, error });
-        }
-        self.add(run, report);
-        self.by_run.entry(run).and_modify(|it| it.has_ended = true);
+    pub fn is_empty(&self) -> bool {
+        self.by_run.is_empty()
     }
 
     /// Takes out the oldest report of any run, for the successor of a bank that retires.
@@ -101,17 +79,6 @@ impl EarlyResults {
             entry.remove();
         }
         Some((run, report))
-    }
-
-    /// The jobs for which this home is full, in order.
-    pub(super) fn full_jobs(&self, rules: &Rules) -> Vec<JobId> {
-        let mut sizes = SizesByJob::default();
-        self.by_run.values().for_each(|it| sizes.add((it.reports[0].share.account(), it.bytes)));
-        let most = match sizes.total() > rules.jobs_bytes {
-            true => JOB_ALLOWANCE_BYTES,
-            false => rules.job_results_bytes.saturating_mul(FULL_LIMITS),
-        };
-        sizes.iter().filter(|&(_, bytes)| bytes > most).map(|(job, _)| job).collect()
     }
 
     /// Gives the items that file the results of `run` in order, or undo them.
@@ -139,5 +106,53 @@ impl EarlyResults {
         self.by_run.iter().flat_map(|(&(worker, _), of_run)| {
             of_run.reports.iter().flat_map(TaskReport::shares).map(move |share| (worker, share))
         })
+    }
+}
+
+impl JobParts {
+    /// Keeps a report of `run`. If the runs that have ended have far more here than can be filed, the report of one keeps no
+    /// results, and fails the job if the run counts. Each may always have an equal part of what can.
+    pub(super) fn add_early_results(
+        &mut self,
+        run: RunId,
+        mut report: TaskReport,
+        has_ended: bool,
+        rules: &Rules,
+        ledger: &mut Ledger,
+    ) {
+        let job = report.share.account();
+        let earlier = self.get(job).and_then(|part| part.early_results.by_run.get(&run));
+        let own = earlier.map_or(0, |it| it.bytes) + report.results_bytes();
+        let is_over = |only: Option<JobId>, limit: usize, times| {
+            let parts =
+                self.with(Has::EarlyResults).filter(|it| only.is_none_or(|job| job == it.0));
+            let rivals = parts.flat_map(|(_, part)| part.early_results.by_run.values());
+            let sizes = rivals.filter(|it| it.has_ended).map(|it| it.bytes);
+            has_ended
+                && sizes.clone().sum::<usize>() > limit.saturating_mul(times)
+                && own > limit / sizes.count()
+        };
+        if is_over(Some(job), rules.job_results_bytes, FULL_LIMITS * SLACK) {
+            report.overflow(ledger);
+        } else if own > JOB_ALLOWANCE_BYTES && is_over(None, rules.jobs_bytes, SLACK) {
+            report.overflow(ledger);
+            let error = format!("the job went {}", Limit::AllJobs);
+            report.failure = Some(Failure { errors: 0, error });
+        }
+        self.change(job, |part| part.early_results.add(run, report, has_ended));
+    }
+
+    pub fn early_results_bytes(&self) -> usize {
+        self.with(Has::EarlyResults).map(|(_, part)| part.early_results.bytes()).sum()
+    }
+
+    /// The jobs for which this home is full, in order.
+    pub(super) fn full_jobs(&self, rules: &Rules) -> Vec<JobId> {
+        let most = match self.early_results_bytes() > rules.jobs_bytes {
+            true => JOB_ALLOWANCE_BYTES,
+            false => rules.job_results_bytes.saturating_mul(FULL_LIMITS),
+        };
+        let full = self.with(Has::EarlyResults).filter(|(_, it)| it.early_results.bytes() > most);
+        full.map(|(job, _)| job).collect()
     }
 }

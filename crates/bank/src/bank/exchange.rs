@@ -6,6 +6,7 @@ use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
 
 use super::channel::Item;
+use super::job_part::Has;
 use super::{Bank, Halt};
 
 impl Bank {
@@ -42,8 +43,9 @@ impl Bank {
             for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
-            for (&job, owners) in self.goals.owners().iter().filter(|(job, _)| is_home(job)) {
-                self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
+            for (job, part) in self.parts.with(Has::Owners).filter(|(job, _)| is_home(&job)) {
+                let owners = Item::Owners(job, part.goals.owners.clone());
+                self.channels.with(bank).push(Lane::Credit, &owners);
             }
             if let Some(news) = self.windows.said_by(self.id) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Windows(news.clone()));
@@ -96,8 +98,8 @@ impl Bank {
             Item::Payload(_, run, message) => {
                 super::early_payloads::receive(self, from, run, message)
             }
-            Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
-            Item::ForgetGoals(job) => _ = self.goals.forget(job),
+            Item::Owners(job, owners) => self.parts.change(job, |it| it.goals.owners = owners),
+            Item::ForgetGoals(job) => _ = self.forget_goals(job),
             Item::SeenKeys(message) => message.handle(self),
             Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::HeldBack(share) => self.epochs.hold_back([share]),

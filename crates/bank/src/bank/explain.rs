@@ -42,7 +42,7 @@ impl Bank {
         visit_waiting(self, |task, spot| {
             task.job.iter().for_each(|of| count(of, spot, task.since))
         });
-        for (id, task) in self.scopes.continuations() {
+        for (id, task) in self.parts.iter().flat_map(|(_, part)| part.scopes.continuations()) {
             count(task.job, Spot::Scope(id), task.since);
         }
         if let Some((shares, _)) = spots.get_mut(&Spot::Spilled) {

@@ -13,14 +13,10 @@ use super::Bank;
 use super::blobs::{Blobs, MissingBlob};
 use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
-use super::goals::Goals;
 use super::identities::Identities;
 use super::job_part::JobParts;
-use super::scopes::Scopes;
 use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
 use super::spill::Spill;
-use super::unplaced::Unplaced;
-
 use super::task_report::{Ending, Failure, TaskReport};
 use crate::command::Shortage;
 
@@ -31,18 +27,14 @@ const TABLE_BYTES: usize = 256;
 pub(crate) struct Frontier<'a> {
     identities: &'a Identities,
     parts: &'a JobParts,
-    unplaced: &'a Unplaced,
-    scopes: &'a Scopes,
-    goals: &'a Goals,
     cancelled: &'a Cancelled,
 }
 
 impl Frontier<'_> {
     /// What the tasks count against the limit on memory, those of jobs that are ending included until they are scrap.
     pub fn bytes(&self) -> usize {
-        let counted = self.counted_sizes().map(SizesByJob::total);
-        let queued = [self.parts.queued_bytes()];
-        counted.chain(queued).chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
+        let held = self.held().map(SizesByJob::total).chain([self.parts.frontier_bytes()]);
+        held.chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
     }
 
     /// The job with the most in memory, if those that are not ending anyway exceed `limit` together.
@@ -50,9 +42,7 @@ impl Frontier<'_> {
         if self.bytes() <= limit {
             return None;
         }
-        let counted = self.counted_sizes().flat_map(SizesByJob::iter);
-        let queued = self.parts.queues().map(|(job, _, tasks)| (job, tasks.bytes()));
-        Some(self.largest_job(counted.chain(queued).chain(self.other_sizes()), limit)?.0)
+        Some(self.largest_job(self.sizes(), limit)?.0)
     }
 
     /// The same for the tasks on disk.
@@ -68,8 +58,7 @@ impl Frontier<'_> {
 
     /// The jobs that have tasks here, and are not ending.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
-        let all = self.counted_sizes().flat_map(SizesByJob::iter).chain(self.other_sizes());
-        let jobs = std::collections::BTreeSet::from_iter(all.map(|(job, _)| job));
+        let jobs = std::collections::BTreeSet::from_iter(self.sizes().map(|(job, _)| job));
         jobs.into_iter().filter(|job| *job != CLEANUPS && !self.cancelled.contains(job))
     }
 
@@ -90,15 +79,19 @@ impl Frontier<'_> {
         jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
     }
 
-    fn counted_sizes(&self) -> impl Iterator<Item = &SizesByJob> {
-        let held = self.identities.live.values().map(|identity| identity.tasks.sizes());
-        held.chain([self.scopes.sizes(), self.goals.sizes()])
+    fn sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let parts = self.parts.iter().map(|(job, part)| (job, part.frontier_bytes()));
+        let held = self.held().flat_map(SizesByJob::iter);
+        parts.filter(|&(_, bytes)| bytes > 0).chain(held).chain(self.other_sizes())
+    }
+
+    fn held(&self) -> impl Iterator<Item = &SizesByJob> {
+        self.identities.live.values().map(|identity| identity.tasks.sizes())
     }
 
     fn other_sizes(&self) -> impl Iterator<Item = MemorySize> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let child_batches =
-            staged.flat_map(|staged| &staged.children).chain(self.unplaced.child_batches());
+        let child_batches = staged.flat_map(|staged| &staged.children);
         let spills = self.parts.spills().map(|(job, spill)| (job, spill.memory_bytes()));
         child_batches.filter_map(ChildBatch::memory_size).chain(spills)
     }
@@ -112,7 +105,7 @@ impl Bank {
             + self.shared.bytes()
             + self.jobs.bytes()
             + self.loads.bytes()
-            + self.early_results.bytes()
+            + self.parts.early_results_bytes()
             + self.channels.bytes()
             + self.catalog.len() * TABLE_BYTES
     }
@@ -133,8 +126,8 @@ impl Bank {
     }
 
     pub(crate) fn frontier(&self) -> Frontier<'_> {
-        let Bank { identities, parts, unplaced, scopes, goals, cancelled, .. } = self;
-        Frontier { identities, parts, unplaced, scopes, goals, cancelled }
+        let Bank { identities, parts, cancelled, .. } = self;
+        Frontier { identities, parts, cancelled }
     }
 
     /// The job that has the most on disk, as tasks, seen keys, lemmas and results, unless that is next to nothing.
@@ -230,8 +223,11 @@ impl Bank {
             self.drop_task(task);
             return Some(share);
         }
-        if let Some(share) = self.goals.share_of(job) {
-            return Some(self.ledger.split(share));
+        let ledger = &mut self.ledger;
+        let waiting =
+            self.parts.change(job, |it| it.goals.share(ledger).or_else(|| it.scopes.share(ledger)));
+        if waiting.is_some() {
+            return waiting;
         }
         let holders = self.identities.live.values_mut();
         let mut holders =
@@ -240,9 +236,6 @@ impl Bank {
             let tasks = identity.tasks.iter_mut().filter(|(_, task)| task.job() == job);
             tasks.min_by_key(|&(id, _)| id).map(|(_, task)| task)
         });
-        match held {
-            Some(task) => Some(self.ledger.split(&mut task.job)),
-            None => self.scopes.share_of(job, &mut self.ledger),
-        }
+        held.map(|task| self.ledger.split(&mut task.job))
     }
 }

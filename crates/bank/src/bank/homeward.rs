@@ -66,12 +66,13 @@ impl Bank {
 
     pub(super) fn take_early(&mut self, mut report: TaskReport) {
         match report.early.take().expect("only such reports are sent ahead") {
-            Early::Results(run) => self.early_results.add(run, report),
-            Early::Last(run) => {
-                self.early_results.add_last(run, report, &self.rules, &mut self.ledger)
+            early @ (Early::Results(run) | Early::Last(run)) => {
+                let has_ended = matches!(early, Early::Last(_));
+                self.parts.add_early_results(run, report, has_ended, &self.rules, &mut self.ledger)
             }
             Early::End { run, counts } => {
-                self.deferred.add(self.early_results.end(run, counts));
+                let job = report.share.account();
+                self.deferred.add(self.parts.change(job, |it| it.early_results.end(run, counts)));
                 report.discard(&mut self.ledger);
             }
         }

@@ -4,21 +4,27 @@
 //! So no bank has to be told that a job is over.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_credit::Ledger;
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, JobId, ScopeId};
+use allback_protocol::{AccountId, BankId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
+use super::child_batch::ChildBatch;
 use super::deferred::{Budget, DeferredWork};
+use super::early_results::EarlyResults;
+use super::goals::JobGoals;
 use super::holdings::Waiting;
 use super::levels::{Members, MembersOf};
 use super::ready_queue::{ReadyQueue, Rosters};
+use super::scopes::JobScopes;
 use super::scrap::Scrap;
 use super::shared::Graph;
 use super::spill::Spill;
 use super::task::Task;
 use super::task_queue::TaskQueue;
+use super::unplaced::Unplaced;
 
 /// There may be tens of thousands, so no entry goes through them all. Whoever gives jobs turns keeps a list
 /// of those that want one.
@@ -38,6 +44,24 @@ pub(crate) struct JobParts {
     spilled: BTreeSet<(JobId, ReadyQueue)>,
     /// The memory that the tasks in queues take.
     queued_bytes: usize,
+
+    // These sum up the rest, and `change` keeps them right.
+    lists: BTreeSet<(Has, JobId)>,
+    unqueued_bytes: usize,
+    /// The job whose children were placed last.
+    placed: Option<JobId>,
+}
+
+/// What the bank keeps a list of jobs for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Has {
+    Unplaced,
+    DeadScopes,
+    Owners,
+    GoalsToLookUp,
+    /// Bytes that count toward its [window](super::windows).
+    Pile,
+    EarlyResults,
 }
 
 /// One job's part of a bank.
@@ -46,6 +70,10 @@ pub(crate) struct JobParts {
 pub(crate) struct JobPart {
     /// Its tasks that wait for a worker. When all workers are alike and no task fails, it has one queue.
     queues: BTreeMap<ReadyQueue, Box<TaskQueue>>,
+    pub(super) unplaced: Unplaced,
+    pub(super) scopes: JobScopes,
+    pub(super) goals: JobGoals,
+    pub(super) early_results: EarlyResults,
     /// Its [waits for shared goals](super::shared), at its home.
     pub(super) graph: Option<Box<Graph>>,
 }
@@ -55,11 +83,38 @@ impl JobPart {
         self.queues.get(&queue).map(Box::as_ref)
     }
 
+    /// What it counts toward the limit on the frontier in memory.
+    pub(super) fn frontier_bytes(&self) -> usize {
+        self.queues.values().map(|tasks| tasks.bytes()).sum::<usize>() + self.unqueued_bytes()
+    }
+
+    /// The size of the goals and waits that have arrived, and are not dealt with. They shut its window.
+    pub(super) fn pile(&self) -> usize {
+        self.goals.bytes() + self.graph.as_ref().map_or(0, |graph| graph.untaken_bytes())
+    }
+
+    fn unqueued_bytes(&self) -> usize {
+        self.unplaced.bytes() + self.scopes.bytes() + self.goals.bytes()
+    }
+
+    fn lists(&self) -> [(Has, bool); 6] {
+        [
+            (Has::Unplaced, !self.unplaced.is_empty()),
+            (Has::DeadScopes, self.scopes.are_dead()),
+            (Has::Owners, !self.goals.owners.is_empty()),
+            (Has::GoalsToLookUp, self.goals.bytes() > 0),
+            (Has::Pile, self.pile() > 0),
+            (Has::EarlyResults, !self.early_results.is_empty()),
+        ]
+    }
+
     /// Forgets what is empty, and says whether that was all.
     fn tidy(&mut self) -> bool {
-        let JobPart { queues, graph } = self;
-        queues.retain(|_, tasks| tasks.len() > 0 || tasks.spill().is_some());
-        queues.is_empty() && graph.is_none()
+        self.queues.retain(|_, tasks| tasks.len() > 0 || tasks.spill().is_some());
+        self.queues.is_empty()
+            && self.graph.is_none()
+            && self.unqueued_bytes() == 0
+            && self.lists().iter().all(|(_, is_listed)| !is_listed)
     }
 }
 
@@ -68,15 +123,53 @@ impl JobParts {
         self.by_job.get(&job).map(Box::as_ref)
     }
 
-    pub(super) fn get_mut(&mut self, job: JobId) -> Option<&mut JobPart> {
+    /// Changes anything but the queues in the part of `job`, which is made if there is none.
+    pub(super) fn change<R>(&mut self, job: JobId, change: impl FnOnce(&mut JobPart) -> R) -> R {
         self.note_change(job);
-        self.by_job.get_mut(&job).map(Box::as_mut)
+        let part = self.by_job.entry(job).or_default();
+        let (bytes, lists) = (part.unqueued_bytes(), part.lists());
+        let result = change(part);
+        self.unqueued_bytes = self.unqueued_bytes + part.unqueued_bytes() - bytes;
+        for ((list, was_listed), (_, is_listed)) in lists.into_iter().zip(part.lists()) {
+            match (was_listed, is_listed) {
+                (false, true) => _ = self.lists.insert((list, job)),
+                (true, false) => _ = self.lists.remove(&(list, job)),
+                _ => {}
+            }
+        }
+        result
     }
 
-    /// The part of `job`, which is made if there is none.
-    pub(super) fn of(&mut self, job: JobId) -> &mut JobPart {
-        self.note_change(job);
-        self.by_job.entry(job).or_default()
+    /// The parts that have something, in the order of their jobs.
+    pub fn with(&self, list: Has) -> impl Iterator<Item = (JobId, &JobPart)> + Clone {
+        let listed = self.lists.range((list, JobId::new(BankId::FIRST, 0))..);
+        listed.take_while(move |it| it.0 == list).map(|&(_, job)| (job, &*self.by_job[&job]))
+    }
+
+    pub(super) fn any(&self, list: Has) -> bool {
+        self.with(list).next().is_some()
+    }
+
+    pub(super) fn jobs_with(&self, list: Has) -> Vec<JobId> {
+        self.with(list).map(|(job, _)| job).collect()
+    }
+
+    /// A job with children to place. They take turns, so that a short one does not wait behind millions.
+    pub(super) fn next_to_place(&mut self) -> Option<JobId> {
+        let after = self.placed.map_or(Unbounded, |job| Excluded((Has::Unplaced, job)));
+        let next = self.lists.range((after, Unbounded)).next().filter(|it| it.0 == Has::Unplaced);
+        self.placed = next.map(|it| it.1).or_else(|| Some(self.with(Has::Unplaced).next()?.0));
+        self.placed
+    }
+
+    /// The children of all jobs that wait to be placed.
+    pub fn unplaced(&self) -> impl Iterator<Item = &ChildBatch> {
+        self.with(Has::Unplaced).flat_map(|(_, part)| part.unplaced.child_batches())
+    }
+
+    /// A job without a verdict that keeps seen keys at `bank`.
+    pub(super) fn with_keys_at(&self, bank: BankId) -> Option<JobId> {
+        Some(self.with(Has::Owners).find(|(_, part)| part.goals.owners.contains(&bank))?.0)
     }
 
     pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = (JobId, &JobPart)> + Clone {
@@ -112,8 +205,17 @@ impl JobParts {
         self.queued_bytes
     }
 
+    /// The sum of [`JobPart::frontier_bytes`].
+    pub(super) fn frontier_bytes(&self) -> usize {
+        self.queued_bytes + self.unqueued_bytes
+    }
+
     pub(super) fn remembered(&self) -> usize {
-        self.by_job.len() + self.members.len() + self.spilled.len() + self.scrap.bytes()
+        self.by_job.len()
+            + self.lists.len()
+            + self.members.len()
+            + self.spilled.len()
+            + self.scrap.bytes()
     }
 
     pub(super) fn change_queue<R>(
@@ -143,7 +245,7 @@ impl JobParts {
         queues.into_iter().find_map(|queue| queue.take_untried(self, label))
     }
 
-    /// Gives back the credit of the queued tasks of a job or scope, and leaves the tasks as scrap. If some of
+    /// Gives back the credit of what waits for a job or scope, and leaves its queued tasks as scrap. If some of
     /// `budget` is left, those were all. A job takes one step, and a scope one for each level that it has in memory.
     pub(super) fn cancel(
         &mut self,
@@ -211,7 +313,7 @@ impl JobParts {
             self.spilled.remove(&(job, queue));
             self.scrap.add_queue(job, queue, tasks.cancel(ledger, deferred));
         }
-        self.note_change(job);
+        self.change(job, |part| part.scopes.cancel(job, ledger));
     }
 
     fn cancel_scope(&mut self, scope: ScopeId, budget: &mut Budget, ledger: &mut Ledger) {

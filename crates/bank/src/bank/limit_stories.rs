@@ -195,7 +195,7 @@ fn the_results_that_many_jobs_send_ahead_have_one_limit() {
         };
         story.commit(Commit { staged: vec![part], ..Commit::default() });
     }
-    assert!(story.bank.early_results.bytes() < 3 * LIMIT);
+    assert!(story.bank.parts.early_results_bytes() < 3 * LIMIT);
 
     let mut finish = |n: usize| {
         let task = vec![TaskId::delivered(n as u64)];
@@ -240,7 +240,7 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
             };
             story.commit(Commit { staged: vec![part], ..Commit::default() });
         }
-        assert!(story.bank.early_results.bytes() < 5 * LIMIT);
+        assert!(story.bank.parts.early_results_bytes() < 5 * LIMIT);
         story.commit(Commit { confirmed: vec![finished[6]], finished, ..Commit::default() });
         story.commit(Commit::default());
         assert_eq!(story.bank.jobs.verdict(job), Some(&Verdict::Done));
@@ -610,7 +610,8 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
         story.commit(Commit { staged: vec![part], ..Commit::default() });
     }
     story.commit(Commit { finished: vec![parent], ..Commit::default() });
-    assert!((30..40).contains(&story.bank.unplaced.len()), "{}", story.bank.unplaced.len());
+    let unplaced: usize = story.bank.parts.unplaced().map(|it| it.len()).sum();
+    assert!((30..40).contains(&unplaced), "{unplaced}");
 }
 
 #[test]
@@ -646,11 +647,18 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
             story.commit(Commit { given_up: vec![parent], ..Commit::default() });
         } else {
             story.commit(Commit { finished: vec![parent], ..Commit::default() });
-            let scope = story.bank.unplaced.shares().next().unwrap().account();
+            let scope = story
+                .bank
+                .parts
+                .iter()
+                .flat_map(|it| it.1.unplaced.shares())
+                .next()
+                .unwrap()
+                .account();
             story.bank.handle_cancel(if ending == "job cancelled" { job } else { scope });
         }
         let mut entries = 0;
-        while !story.bank.unplaced.is_empty() || story.bank.deferred.len() > 0 {
+        while story.bank.parts.unplaced().next().is_some() || story.bank.deferred.len() > 0 {
             story.bank.apply(&[]);
             entries += 1;
         }
@@ -908,10 +916,11 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
             story.commit(Commit { staged: vec![part], ..Commit::default() });
         }
         story.commit(Commit { finished: vec![parent], ..Commit::default() });
-        let scope = story.bank.unplaced.shares().next().unwrap().account();
+        let scope =
+            story.bank.parts.iter().flat_map(|it| it.1.unplaced.shares()).next().unwrap().account();
         story.bank.handle_cancel(if is_job_cancelled { job } else { scope });
         let (opened, mut entries) = (story.bank.ledger.next_account(), 0);
-        while !story.bank.unplaced.is_empty() {
+        while story.bank.parts.unplaced().next().is_some() {
             story.bank.apply(&[]);
             entries += 1;
         }

@@ -46,7 +46,6 @@ impl Bank {
         let has_some = |tasks: ReadyQueue| tasks.of(&self.parts, job).is_some();
         self.identities.live.values().any(|identity| identity.tasks.sizes().of(job) > 0)
             || self.queues.waiting().chain(self.queues.set_aside.pausing()).any(has_some)
-            || self.goals.sizes().of(job) > 0
             || self.has_deferred_work()
             || self.channels.bytes() > QUICK_BYTES
             || in_transit().any(|(account, ..)| account == job)

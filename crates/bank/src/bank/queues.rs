@@ -433,7 +433,7 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
             Profile { nonce, host, pid, slots: 1, disk, inbox, types, memory: Default::default() };
         identities.add(WorkerId { bank, serial }, profile, Default::default());
         queues.note_change();
-        queues.rematch(parts, &identities, &Directory::default());
+        queues.rematch(parts, &identities, &Directory::new(BankId::FIRST));
         while let Some(task) = queues.pop_displaced(parts, &mut Budget::new(usize::MAX)) {
             queues.push(parts, task);
         }

@@ -87,11 +87,15 @@ impl TaskReport {
         TaskReport { job: None, ending: Some(Ending::Abandoned), ..TaskReport::empty(scope) }
     }
 
+    /// Fails the job that `share` is of.
+    pub fn failing(share: Share, error: String) -> TaskReport {
+        TaskReport { failure: Some(Failure { errors: 0, error }), ..TaskReport::empty(share) }
+    }
+
     /// Fails the job of a task that has gone over a limit.
     pub fn over_limit(task: &mut Task, limit: Limit, ledger: &mut Ledger) -> TaskReport {
         let error = format!("a task at depth {} went {limit}", task.depth);
-        let failure = Some(Failure { errors: 0, error });
-        TaskReport { failure, ..TaskReport::empty(ledger.split(&mut task.job)) }
+        TaskReport::failing(ledger.split(&mut task.job), error)
     }
 
     /// Gives a report its shares, from `pool`.

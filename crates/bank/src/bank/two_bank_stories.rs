@@ -469,7 +469,7 @@ fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worke
         apply(&mut first, Command::Away(away));
         let job = submit(&mut first, &owners.to_string());
         first.goal_owner(job, GoalKey::of(b"goal"));
-        assert_eq!(first.goals.owners()[&job].len(), owners);
+        assert_eq!(first.parts.get(job).unwrap().goals.owners.len(), owners);
     }
 }
 
@@ -908,7 +908,9 @@ fn a_cancellation_that_meets_scopes_being_lifted_goes_on_without_the_graph() {
     // The second scope waits. The three inside it are not lifted.
     let id = identity(&second);
     let (_, label) = deepest(&second);
-    let waiting = (0..3).fold(label.scope.unwrap(), |inner, _| second.scopes.outer(inner).unwrap());
+    let waiting = (0..3).fold(label.scope.unwrap(), |inner, _| {
+        second.scopes.get(&second.parts, inner).unwrap().continuation.scope().unwrap()
+    });
     let mut wait = Task::first(second.ledger.issue(outermost).unwrap(), KIND, vec![], &[], id);
     let tasks = &mut second.identities.committing(id).tasks;
     let running = tasks.ids()[0];

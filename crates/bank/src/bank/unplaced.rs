@@ -1,4 +1,4 @@
-//! The children of very wide tasks, which are placed a part at a time.
+//! The children of a job's very wide tasks, which are placed a part at a time.
 //!
 //! They come out in the order of their spawning, since a scope's members are the children that follow it.
 
@@ -8,7 +8,8 @@ use allback_credit::{Ledger, Share};
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
-use super::scopes::Opening;
+use super::job_part::JobParts;
+use super::opening::Opening;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Unplaced {
@@ -16,6 +17,7 @@ pub(crate) struct Unplaced {
     /// The scopes whose members are among those. There are none once the last child batch has been
     /// placed.
     opening: Opening,
+    bytes: usize,
 }
 
 impl Unplaced {
@@ -23,18 +25,20 @@ impl Unplaced {
         self.child_batches.is_empty()
     }
 
-    /// How many children wait.
-    pub fn len(&self) -> usize {
-        self.child_batches.iter().map(ChildBatch::len).sum()
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    pub(super) fn extend(&mut self, child_batches: impl IntoIterator<Item = ChildBatch>) {
-        self.child_batches.extend(child_batches);
+    pub(super) fn push(&mut self, children: ChildBatch) {
+        self.bytes += children.bytes();
+        self.child_batches.push_back(children);
     }
 
     /// The next children, and the scopes to enclose them in. Hand those to [`Unplaced::resume`] afterwards.
     pub(super) fn pop(&mut self) -> Option<(ChildBatch, Opening)> {
-        Some((self.child_batches.pop_front()?, std::mem::take(&mut self.opening)))
+        let children = self.child_batches.pop_front()?;
+        self.bytes -= children.bytes();
+        Some((children, std::mem::take(&mut self.opening)))
     }
 
     /// Takes the scopes that are still short of members.
@@ -52,5 +56,15 @@ impl Unplaced {
     /// The shares that are not in its child batches.
     pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
         self.opening.shares()
+    }
+}
+
+impl JobParts {
+    pub(super) fn add_unplaced(&mut self, child_batches: impl IntoIterator<Item = ChildBatch>) {
+        for children in child_batches {
+            if let Some((job, _)) = children.memory_size() {
+                self.change(job, |part| part.unplaced.push(children));
+            }
+        }
     }
 }

@@ -17,6 +17,7 @@ use super::Bank;
 use super::channel::{Channels, Item};
 use super::deferred::BYTES_PER_UNIT;
 use super::directory::Directory;
+use super::job_part::Has;
 
 /// A channel may always have this much, since nobody knows what a link carries after a rest or an outage.
 /// The slowest that is no fault needs half a second for it.
@@ -97,14 +98,11 @@ impl Windows {
 
 /// Looks at every pile, at the end of an entry.
 pub(super) fn review(bank: &mut Bank) {
-    let mut arrived = BTreeMap::new();
-    for (job, bytes) in bank.goals.sizes().iter().chain(bank.shared.untaken()) {
-        *arrived.entry(job).or_default() += bytes;
-    }
+    let arrived = bank.parts.with(Has::Pile).map(|(job, part)| (job, part.pile())).collect();
     let limit = ARRIVED_ENTRIES * BYTES_PER_UNIT * bank.rules.work_per_entry as usize;
     let news = WindowNews {
         shut: bank.windows.too_much(arrived, limit).collect(),
-        full: bank.early_results.full_jobs(&bank.rules),
+        full: bank.parts.full_jobs(&bank.rules),
     };
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));

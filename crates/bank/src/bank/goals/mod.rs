@@ -22,10 +22,12 @@ use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId};
 
 pub(super) use self::state::Goals;
+pub(super) use self::waiting::JobGoals;
 use super::channel::Item;
 use super::deferred::Budget;
+use super::job_part::Has;
 use super::task::Task;
-use super::task_report::{Failure, TaskReport};
+use super::task_report::TaskReport;
 use super::{Bank, marks};
 
 impl Bank {
@@ -43,7 +45,7 @@ impl Bank {
         if self.directory.successor(task.job().home()) == self.id {
             self.route_goal(key, task);
         } else {
-            self.goals.push(key, task);
+            self.parts.change(task.job(), |it| it.goals.push(key, task));
         }
     }
 
@@ -52,12 +54,13 @@ impl Bank {
             return self.drop_task(task);
         }
         match self.goal_owner(task.job(), key) {
-            Some(owner) if owner == self.id => self.goals.push(key, task),
+            Some(owner) if owner == self.id => {
+                self.parts.change(task.job(), |it| it.goals.push(key, task))
+            }
             None if self.directory.successor(task.job().home()) == self.id => {
                 let error = "a clean-up task spawned a goal, but is in no job".into();
-                let failure = Some(Failure { errors: 0, error });
                 let share = self.ledger.split(&mut task.job);
-                self.send_home(TaskReport { failure, ..TaskReport::empty(share) });
+                self.send_home(TaskReport::failing(share, error));
                 self.drop_task(task);
             }
             owner => {
@@ -71,26 +74,18 @@ impl Bank {
     /// The bank that owns a key. Another bank than the job's home may not have heard yet, and must then go
     /// through that. The home knows it for every job but one of clean-up tasks.
     pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
-        if !self.goals.owners().contains_key(&job) && self.jobs.contains(job) {
-            // In a cluster's first moments no route is open yet, and this bank would get every key.
-            let routes = self.directory.routes().iter().filter(|it| it.open || !it.has_opened);
-            // One that has never opened may also be down, or in doubt.
-            let is_fit = |&bank: &BankId| {
-                bank != self.id && self.removal(bank).is_none() && !self.directory.is_away(bank)
-            };
-            let others = routes.map(|route| route.info.id).filter(is_fit);
-            let own = Some(self.id).filter(|&own| self.removal(own).is_none());
-            let mut owners: Vec<_> = own.into_iter().chain(others).collect();
-            owners.extend(owners.is_empty().then_some(BankId::FIRST));
+        let owner = |bank: &Bank| bank.parts.get(job)?.goals.owner(key);
+        owner(self).or_else(|| {
+            let owners = self.jobs.contains(job).then(|| self.directory.choose_owners())?;
             self.broadcast(&Item::Owners(job, owners.clone()));
-            self.goals.learn_owners(job, owners);
-        }
-        self.goals.owner(job, key)
+            self.parts.change(job, |part| part.goals.owners = owners);
+            owner(self)
+        })
     }
 
     /// Accepts those of the waiting goals whose keys have not been seen, as far as one entry may.
     pub(super) fn sift_goals(&mut self, budget: &mut Budget) {
-        let jobs: Vec<_> = self.goals.due().collect();
+        let jobs = self.parts.jobs_with(Has::GoalsToLookUp);
         let (most, (_, most_lookups)) = (budget.left(), self.lookups());
         // The limit on lookups is for the whole entry.
         budget.spend(most, 0);
@@ -98,13 +93,13 @@ impl Bank {
             if self.cancelled.contains(&job)
                 || self.removal(job.home()) == Some(Removal::WrittenOff)
             {
-                self.goals
-                    .take(job, most.div_ceil(jobs.len()))
-                    .for_each(|task| self.drop_task(task));
+                let goals = self.parts.change(job, |it| it.goals.take(most.div_ceil(jobs.len())));
+                goals.into_iter().flatten().for_each(|(_, task)| self.drop_task(task));
             } else {
                 let most = most.min(most_lookups as usize).div_ceil(jobs.len());
+                let goals = self.parts.change(job, |part| part.goals.take(most));
                 let mut duplicates = None;
-                for (mut task, is_new) in self.goals.look_up(job, most) {
+                for (mut task, is_new) in self.goals.look_up(job, goals) {
                     if !is_new {
                         let none = || marks::report(self.ledger.split(&mut task.job), Mark::ZERO);
                         duplicates.get_or_insert_with(none).marks -= task.mark;
@@ -131,11 +126,11 @@ impl Bank {
         self.place_here(Place::Anywhere, task);
     }
 
-    /// At its home: the job's account has closed.
-    pub(super) fn close_goals(&mut self, job: JobId) {
-        if self.goals.forget(job) {
-            self.broadcast(&Item::ForgetGoals(job));
-        }
+    /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
+    pub(super) fn forget_goals(&mut self, job: JobId) -> bool {
+        self.goals.forget(job);
+        self.parts.get(job).is_some()
+            && !self.parts.change(job, |part| std::mem::take(&mut part.goals.owners)).is_empty()
     }
 
     /// Fails the jobs of this home that had seen keys at a lost bank, since their goals could count twice. Forgets
@@ -145,10 +140,11 @@ impl Bank {
         if self.has_parted_with_tables() {
             return;
         }
-        for job in BTreeSet::from_iter(self.goals.jobs()) {
-            let owners = self.goals.owners().get(&job).cloned().unwrap_or_default();
+        // Goals can arrive before the list of owners.
+        for job in BTreeSet::from_iter(self.goals.jobs().chain(self.parts.jobs_with(Has::Owners))) {
+            let owners = self.parts.get(job).map_or(&[][..], |part| &part.goals.owners);
             if self.removal(job.home()) == Some(Removal::WrittenOff) {
-                self.goals.forget(job);
+                self.forget_goals(job);
             } else if let Some(lost) = owners.iter().find(|&&it| self.directory.is_lost(it)) {
                 let reason = format!(
                     "the keys of its goals were lost with bank {lost}, which was written off"

@@ -1,18 +1,14 @@
-//! What a bank keeps for goals. Of all that it is given under one key, only one is ever called the first.
+//! The seen keys of all jobs, which share their files. Of all goals under one key, only one is ever called the first.
 
-use std::collections::BTreeMap;
-
-use allback_credit::Share;
+use allback_protocol::JobId;
 use allback_protocol::goal::GoalKey;
-use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::waiting::Waiting;
+use super::waiting::Goal;
 use crate::Rules;
 use crate::bank::blobs::Blobs;
 use crate::bank::index::Index;
 use crate::bank::parts::Parts;
-use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
 
 /// A job is modest if so many of its size would be within the limit on seen keys.
@@ -25,9 +21,6 @@ const SHARED_BLOB_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(in crate::bank) struct Goals {
-    /// The banks among which each job's keys are divided. Its home decides, and tells the rest.
-    owners: BTreeMap<JobId, Vec<BankId>>,
-    waiting: Waiting,
     seen_keys: Index<()>,
     /// The older seen keys. Only running jobs have any, so those seldom need to share blobs.
     runs: Parts,
@@ -43,27 +36,9 @@ impl Goals {
         Goals { runs: Parts::merged_below(SHARED_BLOB_BYTES, MOST_OWN_BLOBS), ..Goals::default() }
     }
 
-    /// Whether some job that has no verdict yet keeps seen keys at `bank`.
-    pub fn is_owner(&self, bank: BankId) -> bool {
-        self.owners.values().any(|owners| owners.contains(&bank))
-    }
-
-    /// Each job that has goals, and the banks among which its keys are divided.
-    pub fn owners(&self) -> &BTreeMap<JobId, Vec<BankId>> {
-        &self.owners
-    }
-
-    /// The jobs that have owners or seen keys here, some twice. Goals can arrive before the list of owners.
+    /// The jobs that have seen keys here.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
-        self.owners.keys().copied().chain(self.seen_keys.jobs())
-    }
-
-    pub fn owner(&self, job: JobId, key: GoalKey) -> Option<BankId> {
-        self.owners.get(&job).map(|owners| owners[(key.low % owners.len() as u64) as usize])
-    }
-
-    pub fn learn_owners(&mut self, job: JobId, owners: Vec<BankId>) {
-        self.owners.insert(job, owners);
+        self.seen_keys.jobs()
     }
 
     pub fn limit_lookups(&mut self, limit: u32) {
@@ -75,29 +50,12 @@ impl Goals {
         (self.lookups, self.lookup_limit.unwrap_or(u32::MAX).min(rules.work_per_entry))
     }
 
-    /// Has a goal whose key this bank owns wait for its lookup.
-    pub fn push(&mut self, key: GoalKey, task: Task) {
-        self.waiting.push(key, task);
-    }
-
-    /// The jobs that have goals to look up.
-    pub fn due(&self) -> impl Iterator<Item = JobId> {
-        self.waiting.jobs()
-    }
-
-    /// Takes waiting goals without marking their keys.
-    pub fn take(&mut self, job: JobId, most: usize) -> impl Iterator<Item = Task> + use<> {
-        self.waiting.take(job, most).into_iter().flatten().map(|(_, task)| task)
-    }
-
-    /// Takes waiting goals and notes their keys as seen. Says of each whether it is the first with its
-    /// key.
+    /// Notes the keys of `goals` as seen. Says of each whether it is the first with its key.
     pub fn look_up(
         &mut self,
         job: JobId,
-        most: usize,
+        goals: Vec<Vec<Goal>>,
     ) -> impl Iterator<Item = (Task, bool)> + use<> {
-        let goals = self.waiting.take(job, most);
         let keys: Vec<_> = goals.iter().flatten().map(|&(key, _)| key).collect();
         self.lookups += keys.len() as u64;
         let are_new = self.seen_keys.insert(job, &keys, &self.runs);
@@ -120,12 +78,11 @@ impl Goals {
         self.seen_keys.tidy(rules.run_keys as usize, &mut self.runs);
     }
 
-    /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
-    pub fn forget(&mut self, job: JobId) -> bool {
+    /// The job's account has closed, so none of its goals can come any more.
+    pub fn forget(&mut self, job: JobId) {
         let before = self.runs.blobs.bytes();
         self.seen_keys.forget(job, &mut self.runs);
         self.forgotten += u64::from(self.runs.blobs.bytes() < before);
-        self.owners.remove(&job).is_some()
     }
 
     pub fn seen_keys(&self) -> u64 {
@@ -144,33 +101,16 @@ impl Goals {
         &mut self.runs.blobs
     }
 
-    pub fn waiting(&self) -> impl Iterator<Item = &Task> {
-        self.waiting.tasks()
-    }
-
-    /// The share of its job that one of the waiting goals holds.
-    pub fn share_of(&mut self, job: JobId) -> Option<&mut Share> {
-        self.waiting.first_of(job).map(|task| &mut task.job)
-    }
-
-    pub fn sizes(&self) -> &SizesByJob {
-        self.waiting.sizes()
-    }
-
     /// About what each job's seen keys take.
     pub fn disk_sizes(&self) -> impl Iterator<Item = (JobId, usize)> {
-        self.owners.keys().map(|&job| (job, self.seen_keys.len_of(job) as usize * GoalKey::BYTES))
-    }
-
-    pub fn remembered(&self) -> usize {
-        self.owners.len() + self.waiting.jobs().len() + self.seen_keys.len() as usize
+        self.jobs().map(|job| (job, self.seen_keys.len_of(job) as usize * GoalKey::BYTES))
     }
 }
 
 #[test]
 fn the_seen_keys_of_thousands_of_jobs_do_not_use_up_the_mappings() {
     let (mut goals, rules) = (Goals::new(), Rules { run_keys: 4, ..Rules::default() });
-    let jobs = || (0..10_000).map(|serial| JobId::new(BankId::FIRST, serial));
+    let jobs = || (0..10_000).map(|serial| JobId::new(allback_protocol::BankId::FIRST, serial));
     let keys = |job: JobId, round: u64| {
         [0, 1, 2, 3].map(|n| GoalKey::of(&(job.serial() << 8 | round << 2 | n).to_le_bytes()))
     };

@@ -78,7 +78,7 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_far_behind() {
     let mut owner = Bank::new(OTHER);
     owner.found(1, Rules { work_per_entry: 10, ..Rules::default() });
     owner.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
-    owner.goals.learn_owners(parent.job(), vec![OTHER]);
+    owner.parts.change(parent.job(), |part| part.goals.owners = vec![OTHER]);
     spawn(&mut owner, &mut parent, 1..1000, &[]);
     let mut ready_after_news = |owner: &Bank| {
         for (_, item) in owner.channels.in_transit(|_, _| 0) {
@@ -115,7 +115,7 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job(
     let mut parent = start(&mut owner, "job");
     let job = parent.job();
     other.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
-    other.goals.learn_owners(job, vec![BankId::FIRST]);
+    other.parts.change(job, |part| part.goals.owners = vec![BankId::FIRST]);
     spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
     other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
@@ -132,7 +132,7 @@ fn a_bank_that_has_only_just_joined_is_an_owner_and_one_that_has_gone_silent_is_
     bank.learn(BankInfo { id: BankId(3), nonce: 1, version: 0, replicas: Vec::new() });
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..1, &[]);
-    assert_eq!(bank.goals.owners()[&parent.job()], [0, 1, 3].map(BankId));
+    assert_eq!(bank.parts.get(parent.job()).unwrap().goals.owners, [0, 1, 3].map(BankId));
 }
 
 #[test]
@@ -197,13 +197,15 @@ fn seen_keys_go_with_a_lost_home_whose_list_of_owners_never_came() {
     let mut bank = first_of(2, Rules::default());
     let share = allback_credit::Ledger::new(OTHER, Rules::default().note_units).open();
     bank.receive_goal(GoalKey::of(b"key"), Task::first(share, Kind(0), Vec::new(), &[], CLIENT));
-    let job = bank.goals.due().next().unwrap();
-    bank.goals.look_up(job, 1).for_each(std::mem::forget);
+    let job = bank.parts.iter().next().unwrap().0;
+    let goals = bank.parts.change(job, |part| part.goals.take(1));
+    bank.goals.look_up(job, goals).for_each(std::mem::forget);
     assert_eq!(bank.goals.seen_keys(), 1);
     let mut membership = bank.directory.membership().clone();
     membership.version += 1;
     membership.removals.insert(OTHER, Removal::WrittenOff);
     bank.directory.adopt(membership);
     bank.lose_seen_keys();
-    assert_eq!(bank.goals.remembered(), 0);
+    bank.parts.tidy();
+    assert_eq!((bank.goals.seen_keys(), bank.parts.remembered()), (0, 0));
 }

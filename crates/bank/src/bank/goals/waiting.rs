@@ -1,76 +1,65 @@
-//! The goals that have reached their owner, and whose keys have not been looked up yet.
+//! One job's goals at a bank: who owns their keys, and those that wait here for their lookup.
 
 use std::collections::BTreeMap;
 
-use allback_protocol::JobId;
+use allback_credit::{Ledger, Share};
+use allback_protocol::BankId;
 use allback_protocol::goal::GoalKey;
 use serde::{Deserialize, Serialize};
 
-use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
 
-type Goal = (GoalKey, Task);
+pub(super) type Goal = (GoalKey, Task);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Waiting {
-    /// Nothing in it is empty.
-    by_job: BTreeMap<JobId, GoalLevels>,
-    sizes: SizesByJob,
+pub(in crate::bank) struct JobGoals {
+    /// The banks among which its keys are divided, if known. Its home decides, and tells the rest.
+    pub owners: Vec<BankId>,
+    /// By priority and depth, as tasks run. If lookups are what limits a search, taking the oldest first
+    /// would make it a breadth-first one, with a frontier to match. No level is empty.
+    waiting: BTreeMap<(i32, u32), Vec<Goal>>,
+    bytes: usize,
 }
 
-/// By priority and depth, as tasks run. If lookups are what limits a search, taking the oldest first
-/// would make it a breadth-first one, with a frontier to match.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct GoalLevels {
-    goals: BTreeMap<(i32, u32), Vec<Goal>>,
-    len: usize,
-}
-
-impl Waiting {
-    pub fn push(&mut self, key: GoalKey, task: Task) {
-        self.sizes.add(task.memory_size());
-        let levels = self.by_job.entry(task.job()).or_default();
-        levels.len += 1;
-        levels.goals.entry((task.priority, task.depth)).or_default().push((key, task));
+impl JobGoals {
+    pub fn owner(&self, key: GoalKey) -> Option<BankId> {
+        Some(self.owners[key.low.checked_rem(self.owners.len() as u64)? as usize])
     }
 
-    /// Takes the most pressing of a job's goals, in batches.
-    pub fn take(&mut self, job: JobId, mut most: usize) -> Vec<Vec<Goal>> {
-        let (Some(levels), mut taken) = (self.by_job.get_mut(&job), Vec::new()) else {
-            return Vec::new();
-        };
+    /// Has a goal whose key this bank owns wait for its lookup.
+    pub fn push(&mut self, key: GoalKey, task: Task) {
+        self.bytes += task.memory_size().1;
+        self.waiting.entry((task.priority, task.depth)).or_default().push((key, task));
+    }
+
+    /// Takes the most pressing, in batches.
+    pub fn take(&mut self, mut most: usize) -> Vec<Vec<Goal>> {
+        let mut taken = Vec::new();
         while most > 0
-            && let Some(mut level) = levels.goals.last_entry()
+            && let Some(mut level) = self.waiting.last_entry()
         {
             let goals = match level.get().len().saturating_sub(most) {
                 0 => level.remove(),
                 left => level.get_mut().split_off(left),
             };
-            (most, levels.len) = (most - goals.len(), levels.len - goals.len());
-            self.sizes.remove((job, goals.iter().map(|(_, task)| task.memory_size().1).sum()));
+            most -= goals.len();
+            self.bytes -= goals.iter().map(|(_, task)| task.memory_size().1).sum::<usize>();
             taken.push(goals);
-        }
-        if levels.len == 0 {
-            self.by_job.remove(&job);
         }
         taken
     }
 
-    pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
-        self.by_job.keys().copied()
+    pub fn waiting(&self) -> impl Iterator<Item = &Goal> {
+        self.waiting.values().flatten()
     }
 
-    pub fn tasks(&self) -> impl Iterator<Item = &Task> {
-        let levels = self.by_job.values().flat_map(|levels| levels.goals.values());
-        levels.flatten().map(|(_, task)| task)
+    /// The size of those that wait.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    pub fn first_of(&mut self, job: JobId) -> Option<&mut Task> {
-        let (_, task) = self.by_job.get_mut(&job)?.goals.values_mut().flatten().next()?;
-        Some(task)
-    }
-
-    pub fn sizes(&self) -> &SizesByJob {
-        &self.sizes
+    /// Another share of the job, if any goal waits.
+    pub fn share(&mut self, ledger: &mut Ledger) -> Option<Share> {
+        self.waiting.values_mut().flatten().next().map(|(_, task)| ledger.split(&mut task.job))
     }
 }

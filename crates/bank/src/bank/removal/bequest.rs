@@ -19,6 +19,7 @@ use super::RemovalMessage;
 use crate::Bank;
 use crate::bank::deferred::{Budget, Deferred};
 use crate::bank::early_results::RunId;
+use crate::bank::job_part::Has;
 use crate::bank::jobs::{Bulk, Job};
 use crate::bank::offers::Offers;
 use crate::bank::pins::Pin;
@@ -111,7 +112,9 @@ fn next_piece(bank: &mut Bank) -> Option<Piece> {
         bank.queues.set_aside.parked().find_map(|(_, it)| it.pop_next(&mut bank.parts))
     {
         return Some(Piece::Parked(task));
-    } else if let Some((run, report)) = bank.early_results.pop() {
+    } else if let Some(&job) = bank.parts.jobs_with(Has::EarlyResults).first()
+        && let Some((run, report)) = bank.parts.change(job, |part| part.early_results.pop())
+    {
         return Some(Piece::EarlyResults(run, report.into()));
     }
     let &mut Leaving { job, ref mut bulk, ref mut outputs, ref mut pages } =
@@ -164,7 +167,9 @@ pub(super) fn accept(bank: &mut Bank, piece: Piece) {
         Piece::EarlyResults((worker, _), report) if bank.directory.is_lost(worker.bank) => {
             bank.deferred.add([Deferred::Undo(*report)])
         }
-        Piece::EarlyResults(run, report) => bank.early_results.add(run, *report),
+        Piece::EarlyResults(run, report) => {
+            bank.parts.add_early_results(run, *report, false, &bank.rules, &mut bank.ledger)
+        }
         Piece::Outputs(job, more) => {
             let outputs = &mut arriving.entry(job).or_default().outputs;
             // Only the last piece stays in memory.

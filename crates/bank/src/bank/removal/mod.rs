@@ -29,6 +29,7 @@ use self::retirement::TransferredAccount;
 use self::stages::{Departure, Retirees, Stage};
 use super::channel::Item;
 use super::early_payloads::PayloadMessage;
+use super::job_part::Has;
 use super::{Bank, Halt};
 
 /// A bank's part in the removals that are under way.
@@ -269,7 +270,9 @@ impl Bank {
             self.early_payloads.part_from(bank);
             self.removals.retirees.remove(Stage::Vacated, bank);
             self.lose_seen_keys();
-            self.deferred.add(self.early_results.part_from(bank));
+            for job in self.parts.jobs_with(Has::EarlyResults) {
+                self.parts.change(job, |it| self.deferred.add(it.early_results.part_from(bank)));
+            }
             self.windows.hear(bank, Default::default());
         }
         if stage.is_complete() && self.id == BankId::FIRST {

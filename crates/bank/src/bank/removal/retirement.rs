@@ -23,7 +23,7 @@ use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::contents::Contents;
 use crate::bank::deferred::Budget;
-use crate::bank::scopes::Scope;
+use crate::bank::scopes::Moving;
 
 /// Sending an account takes about as long as sending this many tasks.
 const TRANSFER_UNITS: usize = 4;
@@ -38,7 +38,7 @@ pub(in crate::bank) struct TransferredAccount {
     books: Books,
     record: Option<Record>,
     contents: Option<Contents>,
-    scope: Option<Scope>,
+    scope: Option<Moving>,
     #[serde(default)]
     job: Option<bequest::Record>,
 }
@@ -50,7 +50,7 @@ impl TransferredAccount {
 
     fn shares(&self) -> impl Iterator<Item = &Share> {
         let contained = self.contents.iter().flat_map(Contents::shares);
-        contained.chain(self.scope.iter().flat_map(Scope::shares)).chain(self.books.pledges())
+        contained.chain(self.scope.iter().flat_map(Moving::shares)).chain(self.books.pledges())
     }
 
     pub fn credit_out(&self) -> Vec<Credit> {
@@ -82,7 +82,7 @@ impl Bank {
     pub(crate) fn may_hand_over(&self, bank: BankId) -> bool {
         self.removals.retirees.at(Stage::Vacated).any(|it| it == bank)
             && self.removal(bank) == Some(Removal::Draining)
-            && !self.goals.is_owner(bank)
+            && self.parts.with_keys_at(bank).is_none()
             && !self.removals.recount.is_on()
             && self.directory.admits_banks()
     }
@@ -186,15 +186,10 @@ impl Bank {
     /// A running job that has its graph here, its load, or seen keys. This bank stays until that has its verdict.
     pub(crate) fn job_that_cannot_move(&self) -> Option<JobId> {
         let graphs = self.parts.iter().filter(|(_, part)| part.graph.is_some());
-        let keys = self.goals.owners().iter().filter(|(_, owners)| owners.contains(&self.id));
         let lemmas =
             self.lemmas.disk_sizes().map(|(job, _)| job).filter(|&job| self.jobs.is_open(job));
-        graphs
-            .map(|(job, _)| job)
-            .chain(lemmas)
-            .chain(self.loads.jobs())
-            .chain(keys.map(|(&job, _)| job))
-            .next()
+        let others = lemmas.chain(self.loads.jobs()).chain(self.parts.with_keys_at(self.id));
+        graphs.map(|(job, _)| job).chain(others).next()
     }
 
     /// Once accounts leave, no credit moves, so those banks can miss nothing after this.
@@ -231,11 +226,12 @@ impl Bank {
             let account = books.account();
             let record = self.removals.departure.take_record(account);
             let contents = self.contents.remove(account);
-            let (scope, jobs_bytes) = (self.scopes.remove(account), self.jobs.counted_bytes());
+            let (scope, jobs_bytes) =
+                (self.scopes.remove(&mut self.parts, account), self.jobs.counted_bytes());
             let job = bequest::take_record(self, account);
             budget.spend(0, (jobs_bytes - self.jobs.counted_bytes()).min(MAX_PAYLOAD_BYTES));
             let transfer = TransferredAccount { books, record, contents, scope, job };
-            let bytes = transfer.scope.as_ref().map_or(0, Scope::bytes)
+            let bytes = transfer.scope.as_ref().map_or(0, Moving::bytes)
                 + transfer.contents.as_ref().map_or(0, Contents::bytes);
             budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
             self.tell_first_bank(RemovalMessage::TransferredAccount(transfer.into()));
@@ -289,8 +285,13 @@ impl Bank {
         }
         contents.into_iter().for_each(|contents| self.contents.adopt(account, contents));
         job.into_iter().for_each(|job| bequest::accept_record(self, account, job));
-        if let Some(scope) = scope {
-            self.keep_scope(account, scope);
+        match scope.map(|scope| scope.with(())) {
+            Some((scope, Some(task))) => self.keep_scope(account, scope.with(task).0),
+            Some((scope, None)) => {
+                scope.results.discard(&mut self.ledger);
+                self.scopes.insert_dropped(account);
+            }
+            None => {}
         }
     }
 }

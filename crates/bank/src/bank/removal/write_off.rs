@@ -112,7 +112,9 @@ impl Bank {
         if self.jobs.contains(account) {
             self.end_early(account, Verdict::Failed { reason });
         } else if self.scopes.contains(account) {
-            let failure = self.scopes.fail(account, reason, &mut self.ledger);
+            let failure = self.scopes.change(&mut self.parts, account, |all| {
+                all.fail(account, reason, &mut self.ledger)
+            });
             failure.into_iter().for_each(|report| self.send_home(report));
         } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
             self.ledger.issue(account).into_iter().for_each(|it| self.hold_back_everywhere(it));

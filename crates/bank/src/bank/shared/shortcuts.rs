@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{GraphMessage, Step};
 use crate::Bank;
+use crate::bank::scopes::JobScopes;
 
 /// One scope in so many is a landmark, and one in so many of each rank is of a higher one.
 const SPACING: u32 = 32;
@@ -34,20 +35,14 @@ impl Bank {
     /// Sends out a scout if a new scope is a landmark.
     pub(in crate::bank) fn find_shortcut(&mut self, id: ScopeId) {
         if self.landmark_rank(id) > 0
-            && let Some(outer) = self.scopes.outer(id)
+            && let Some(scope) = self.scopes.get(&self.parts, id)
+            && let Some(outer) = scope.continuation.scope()
         {
             self.run_errand(outer, Errand::Scout(id));
         }
     }
 
-    /// Has the shortcut of a scope lifted, once the scope has one and is lifted itself.
-    pub(in crate::bank) fn follow_shortcut(&mut self, id: ScopeId) {
-        if let Some(shortcut) = self.scopes.shortcut_of_part(id) {
-            self.run_errand(shortcut, Errand::Lift);
-        }
-    }
-
-    pub(super) fn run_errand(&mut self, mut id: ScopeId, errand: Errand) {
+    pub(in crate::bank) fn run_errand(&mut self, mut id: ScopeId, errand: Errand) {
         while self.scopes.contains(id) {
             match errand {
                 Errand::Scout(landmark)
@@ -55,17 +50,24 @@ impl Bank {
                 {
                     return self.run_errand(landmark, Errand::Report(id));
                 }
-                Errand::Scout(_) => match self.scopes.outer(id) {
+                Errand::Scout(_) => {
+                    let Some(scope) = self.scopes.get(&self.parts, id) else { return };
+                    let Some(outer) = scope.continuation.scope() else { return };
                     // The shortcut of a lower rank passes over none that the scout looks for.
-                    Some(outer) => id = self.scopes.shortcut(id).unwrap_or(outer),
-                    None => return,
-                },
+                    id = scope.shortcut.unwrap_or(outer);
+                }
                 Errand::Report(shortcut) => {
-                    self.scopes.set_shortcut(id, shortcut);
-                    return self.follow_shortcut(id);
+                    let note = |all: &mut JobScopes| all.set_shortcut(id, shortcut).then_some(());
+                    // The landmark may have been lifted while its scout was out.
+                    if self.scopes.change(&mut self.parts, id, note).is_some() {
+                        self.run_errand(shortcut, Errand::Lift);
+                    }
+                    return;
                 }
                 Errand::Lift => {
-                    let task = self.scopes.idle_member(id, self.events.now(), &mut self.ledger);
+                    let task = self.scopes.change(&mut self.parts, id, |all| {
+                        all.idle_member(id, self.events.now(), &mut self.ledger)
+                    });
                     return task
                         .into_iter()
                         .for_each(|task| self.shared.route(Step::Idle { task }));

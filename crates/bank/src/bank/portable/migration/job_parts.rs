@@ -19,7 +19,8 @@ use crate::bank::task_queue::TaskQueue;
 pub(super) fn gather(bank: &mut Tree) -> io::Result<()> {
     let mut parts = JobParts::default();
     for (job, graph) in bank.at("shared")?.take("graphs")?.entries()? {
-        parts.of(job.parse()?).graph = graph.parse()?;
+        let graph = graph.parse()?;
+        parts.change(job.parse()?, |part| part.graph = graph);
     }
     for (name, field) in bank.at("queues")?.entries()? {
         match &name.parse::<String>()?[..] {

@@ -7,6 +7,7 @@ mod job_parts;
 mod local_epochs;
 mod names;
 mod tree;
+mod whole_parts;
 mod windows;
 
 use std::io::{self, Read};
@@ -20,16 +21,19 @@ use crate::Bank;
 type Step = fn(&mut Tree) -> io::Result<()>;
 
 /// The first list brings a state of format 1 to format 2, and so on.
-pub(super) const STEPS: &[&[Step]] = &[&[
-    // Each step has a file of its own.
-    local_epochs::forget_other_banks,
-    windows::replace_throttles,
-    names::count,
-    job_parts::gather,
-]];
+pub(super) const STEPS: &[&[Step]] = &[
+    &[
+        // Each step has a file of its own.
+        local_epochs::forget_other_banks,
+        windows::replace_throttles,
+        names::count,
+        job_parts::gather,
+    ],
+    &[whole_parts::gather],
+];
 
 /// The same for each value that follows the bank.
-const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs]];
+const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs], &[]];
 
 /// Reads a bank that was written in `format`.
 pub(super) fn read_bank(source: &mut impl Read, format: u32) -> io::Result<Bank> {
