@@ -8,10 +8,14 @@
 
 use std::collections::BTreeSet;
 
+use allback_protocol::message::Lane;
 use allback_protocol::{BankId, ScopeId};
 use serde::{Deserialize, Serialize};
 
+use super::cancelled::Cancelled;
+use super::channel::{Channels, Item};
 use super::directory::Directory;
+use super::scopes::Scopes;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Audiences {
@@ -28,14 +32,29 @@ impl Audiences {
         self.banks.len()
     }
 
-    /// Takes note of the membership. If that has changed, all scopes before the `next` are for every bank, and it says so.
-    pub fn widen(&mut self, directory: &Directory, next: ScopeId) -> bool {
+    /// Brings the audiences up to date with the membership, and with where this entry has sent members.
+    pub fn extend(
+        &mut self,
+        next: ScopeId,
+        scopes: &Scopes,
+        cancelled: &Cancelled,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
         let version = directory.membership().version;
-        let has_changed = self.since.is_none_or(|(known, _)| known != version);
-        if has_changed {
+        if self.since.is_none_or(|(known, _)| known != version) {
             self.since = Some((version, next));
+            for &scope in cancelled.accounts().iter().filter(|&&it| scopes.contains(it)) {
+                self.tell(scope, &Item::Cancel(scope), directory, channels);
+            }
         }
-        has_changed
+        for (scope, bank) in channels.take_spread() {
+            if scope.home() == directory.own() {
+                self.add(scope, bank, scopes, cancelled, directory, channels);
+            } else if scope.home() != bank {
+                channels.with(scope.home()).push(Lane::Credit, &Item::Spread(scope, bank));
+            }
+        }
     }
 
     pub fn is_every_bank(&self, scope: ScopeId, directory: &Directory) -> bool {
@@ -43,17 +62,38 @@ impl Audiences {
         !self.since.is_some_and(is_later) || directory.removal(scope.home()).is_some()
     }
 
-    /// Says whether `bank` is new to the audience.
-    pub fn add(&mut self, scope: ScopeId, bank: BankId, directory: &Directory) -> bool {
-        !self.is_every_bank(scope, directory) && self.banks.insert((scope, bank))
+    /// Members have been sent to `bank`, perhaps after the others heard of a cancellation.
+    pub fn add(
+        &mut self,
+        scope: ScopeId,
+        bank: BankId,
+        scopes: &Scopes,
+        cancelled: &Cancelled,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
+        let is_new = scopes.contains(scope)
+            && !self.is_every_bank(scope, directory)
+            && self.banks.insert((scope, bank));
+        if is_new && cancelled.contains(&scope) {
+            channels.with(bank).push(Lane::Credit, &Item::Cancel(scope));
+            channels.is_credit_urgent = true;
+        }
     }
 
-    /// It may include this bank.
-    pub fn of(&self, scope: ScopeId, directory: &Directory) -> Vec<BankId> {
+    pub fn tell(
+        &self,
+        scope: ScopeId,
+        item: &Item,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
+        let tell = |bank| channels.with(bank).push(Lane::Credit, item);
         if self.is_every_bank(scope, directory) {
-            return directory.ids().collect();
+            return directory.others().for_each(tell);
         }
-        self.banks.range(entries_of(scope)).map(|&(_, bank)| bank).collect()
+        let banks = self.banks.range(entries_of(scope)).map(|&(_, bank)| bank);
+        banks.filter(|&bank| bank != directory.own()).for_each(tell);
     }
 
     pub fn forget(&mut self, scope: ScopeId) {

@@ -1,10 +1,9 @@
 //! Drops the tasks of a job or scope that ends early. Their credit comes back as usual.
 
 use allback_credit::Share;
-use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
-use allback_protocol::{AccountId, BankId, JobId, ScopeId, TaskId, WorkerId};
+use allback_protocol::{AccountId, JobId, ScopeId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -36,42 +35,8 @@ impl Bank {
     /// Has the tasks of a scope whose home is here dropped, wherever they are.
     pub(super) fn cancel(&mut self, scope: ScopeId) {
         if !self.cancelled.contains(&scope) {
-            self.tell_audience(scope, &Item::Cancel(scope));
+            self.audiences.tell(scope, &Item::Cancel(scope), &self.directory, &mut self.channels);
             self.handle_cancel(scope);
-        }
-    }
-
-    fn tell_audience(&mut self, scope: ScopeId, item: &Item) {
-        for bank in
-            self.audiences.of(scope, &self.directory).into_iter().filter(|&it| it != self.id)
-        {
-            self.channels.with(bank).push(Lane::Credit, item);
-        }
-    }
-
-    /// Brings the [audiences](super::audiences) up to date with where this entry has sent members.
-    pub(super) fn extend_audiences(&mut self) {
-        if self.audiences.widen(&self.directory, self.ledger.next_account()) {
-            let own = self.cancelled.accounts().iter().filter(|&&it| self.scopes.contains(it));
-            for scope in Vec::from_iter(own.copied()) {
-                self.tell_audience(scope, &Item::Cancel(scope));
-            }
-        }
-        for (scope, bank) in self.channels.take_spread() {
-            if scope.home() == self.id {
-                self.add_to_audience(scope, bank);
-            } else if scope.home() != bank {
-                self.channels.with(scope.home()).push(Lane::Credit, &Item::Spread(scope, bank));
-            }
-        }
-    }
-
-    pub(super) fn add_to_audience(&mut self, scope: ScopeId, bank: BankId) {
-        let is_new =
-            self.scopes.contains(scope) && self.audiences.add(scope, bank, &self.directory);
-        if is_new && self.cancelled.contains(&scope) {
-            self.channels.with(bank).push(Lane::Credit, &Item::Cancel(scope));
-            self.is_credit_urgent = true;
         }
     }
 
@@ -107,17 +72,10 @@ impl Bank {
         None
     }
 
-    /// The job has closed, so none of its tasks can come any more.
-    pub(super) fn forget_job(&mut self, job: JobId) {
-        if self.cancelled.remove(&job) {
-            self.broadcast(&Item::Forget(job));
-        }
-    }
-
-    /// The same for a scope.
+    /// The scope has closed, so none of its tasks can come any more.
     pub(super) fn forget(&mut self, scope: ScopeId) {
         if self.cancelled.remove(&scope) {
-            self.tell_audience(scope, &Item::Forget(scope));
+            self.audiences.tell(scope, &Item::Forget(scope), &self.directory, &mut self.channels);
         }
         self.audiences.forget(scope);
     }

@@ -175,6 +175,9 @@ pub(crate) struct Channels {
     pub(super) balance: Balance,
     /// The largest that a window gets.
     window_bytes: usize,
+    /// Whether this entry seals the credit lane whatever the pace. False between entries.
+    #[serde(default)]
+    pub(super) is_credit_urgent: bool,
 }
 
 /// The way to one bank. All credit that leaves goes through here.
@@ -183,6 +186,7 @@ pub(super) struct Sender<'a> {
     /// None while the bank's items are parked.
     balance: Option<&'a mut Balance>,
     window_bytes: usize,
+    is_credit_urgent: &'a mut bool,
 }
 
 /// This bank's end of the channel with one other bank.
@@ -224,8 +228,8 @@ pub(crate) struct Outbox {
 
 impl Channels {
     pub(super) fn new(window_bytes: usize) -> Channels {
-        let (by_bank, parked, balance) = Default::default();
-        Channels { by_bank, parked, balance, window_bytes }
+        let (by_bank, parked, balance, is_credit_urgent) = Default::default();
+        Channels { by_bank, parked, balance, window_bytes, is_credit_urgent }
     }
 
     /// This end of the channel with a member, once anything has gone through it.
@@ -235,12 +239,12 @@ impl Channels {
 
     /// Where to put what is addressed to `bank`, whether or not it is still a member.
     pub(super) fn with(&mut self, bank: BankId) -> Sender<'_> {
-        let window_bytes = self.window_bytes;
+        let (window_bytes, is_credit_urgent) = (self.window_bytes, &mut self.is_credit_urgent);
         match self.parked.get_mut(&bank) {
-            Some(channel) => Sender { channel, balance: None, window_bytes },
+            Some(channel) => Sender { channel, balance: None, window_bytes, is_credit_urgent },
             None => {
                 let channel = self.by_bank.entry(bank).or_default();
-                Sender { channel, balance: Some(&mut self.balance), window_bytes }
+                Sender { channel, balance: Some(&mut self.balance), window_bytes, is_credit_urgent }
             }
         }
     }
@@ -505,6 +509,11 @@ impl Channels {
     pub(super) fn seal(&mut self, lane: Lane) {
         self.by_bank.values_mut().for_each(|channel| channel.outboxes[lane as usize].seal());
     }
+
+    /// Once a retiring bank's accounts leave, no credit moves, so those banks can miss nothing after this.
+    pub(super) fn is_done_with_third_banks(&self) -> bool {
+        self.are_empty_for(|bank| bank != BankId::FIRST)
+    }
 }
 
 impl Sender<'_> {
@@ -533,16 +542,16 @@ impl Sender<'_> {
         &mut self.channel.owed
     }
 
-    /// Sends some of a report's offers in the lane for credit, if there is much work to overtake, and says whether it has.
+    /// Sends some of a report's offers in the lane for credit, if there is much work to overtake.
     /// They hold up credit, and take the link from other jobs. So it is one turn's worth in a round trip.
-    pub fn let_offers_overtake(&mut self, report: &mut TaskReport, ledger: &mut Ledger) -> bool {
+    pub fn let_offers_overtake(&mut self, report: &mut TaskReport, ledger: &mut Ledger) {
         let room =
             (self.window_bytes / TURNS_PER_WINDOW).saturating_sub(self.channel.overtaking_bytes);
         let room = if self.channel.is_busy() { room } else { 0 };
-        let Some(offers) = report.split_offers(room, ledger) else { return false };
+        let Some(offers) = report.split_offers(room, ledger) else { return };
         self.channel.overtaking_bytes += offers.results_bytes();
         self.push(Lane::Credit, &Item::TaskReport(Box::new(offers)));
-        true
+        *self.is_credit_urgent = true;
     }
 
     /// Notes an offer of `job`, and says whether it is better than those that are already waiting for the bank.

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use allback_protocol::commit::Refusal;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Address;
-use allback_protocol::membership::{Membership, Removal};
-use allback_protocol::message::BankInfo;
+use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Removal};
+use allback_protocol::message::{BankInfo, Lane};
 use allback_protocol::size::{Class, Sizes};
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, fleet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -225,5 +226,32 @@ impl Directory {
 
     fn find(&self, bank: BankId) -> Result<usize, usize> {
         self.routes.binary_search_by_key(&bank, |route| route.info.id)
+    }
+
+    /// How many of those are of workers and replicas, which are told secrets.
+    pub fn revoked_nodes(&self) -> usize {
+        self.membership.revoked.iter().filter(|it| it.role.is_trusted()).count()
+    }
+
+    pub(super) fn has_room_to_write_off(&self, more: usize) -> Result<(), Refusal> {
+        let Membership { written_off, revoked, .. } = self.membership();
+        let count = written_off.disks.len() + written_off.tables.len() + revoked.len() + more;
+        if count > MAX_WRITTEN_OFF { Err(Refusal::TooMuchWrittenOff) } else { Ok(()) }
+    }
+
+    /// The lanes that come in from the other members.
+    pub(super) fn incoming_lanes(&self) -> impl Iterator<Item = (BankId, Lane)> {
+        self.others().flat_map(|bank| Lane::ALL.map(|lane| (bank, lane)))
+    }
+
+    /// The other bank that a key maps to, if tasks can go there.
+    pub(super) fn bank_for(&self, key: u64, must_leave: bool) -> Option<BankId> {
+        fleet::bank_for(key, self.openness(), must_leave)
+    }
+
+    /// A bank that hands over sends all to the first, and must be done with the others.
+    pub(super) fn may_send(&self, class: Class, to: BankId) -> bool {
+        self.removal(self.own) != Some(Removal::HandingOver)
+            && self.get(to).is_some_and(|it| it.open && it.can_run(class))
     }
 }

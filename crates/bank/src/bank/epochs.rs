@@ -10,10 +10,14 @@
 
 use std::collections::BTreeMap;
 
-use allback_credit::Share;
+use allback_credit::{Ledger, Share};
 use allback_protocol::TableId;
 use allback_protocol::loan::{Cleared, Epoch};
+use allback_protocol::message::Lane;
 use serde::{Deserialize, Serialize};
+
+use super::channel::{Channels, Item};
+use super::directory::Directory;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Epochs {
@@ -70,6 +74,22 @@ impl Epochs {
 
     pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
         self.held_back.values().chain(self.awaiting_all.values()).flatten()
+    }
+
+    /// Keeps an account open until the workers of every bank have cleared an epoch. A table of a lost bank no
+    /// longer keeps what is inside it, and a worker of any bank may have counted on that.
+    pub(super) fn hold_back_everywhere(
+        &mut self,
+        mut share: Share,
+        ledger: &mut Ledger,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
+        for bank in directory.others() {
+            let item = Item::HeldBack(ledger.split(&mut share));
+            channels.with(bank).push(Lane::Credit, &item);
+        }
+        self.hold_back([share]);
     }
 }
 

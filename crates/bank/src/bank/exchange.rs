@@ -14,17 +14,7 @@ impl Bank {
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
             || lane == Lane::Credit
-                && (self.ledger.has_returns() || self.due_sums().next().is_some())
-    }
-
-    fn due_sums(&self) -> impl Iterator<Item = BankId> {
-        self.sums.banks().filter(|&bank| self.sends_sums_to(bank))
-    }
-
-    /// [Sums](super::sums) wait for a bank that cannot be reached. One that is leaving can keep nothing.
-    fn sends_sums_to(&self, bank: BankId) -> bool {
-        self.directory.get(bank).is_none_or(|route| route.reachable)
-            || self.removal(self.id).is_some()
+                && (self.ledger.has_returns() || self.sums.due(&self.directory).next().is_some())
     }
 
     /// A bank that is new must also hear what is being cancelled, and who owns goals.
@@ -35,7 +25,7 @@ impl Bank {
             return;
         }
         if self.directory.learn(info) && bank != self.id {
-            let is_home = |job: &&AccountId| self.directory.successor(job.home()) == self.id;
+            let is_home = |job: &&AccountId| self.directory.answers_for(**job);
             // Of any other it would never hear the end.
             let is_for_all = |&&it: &&AccountId| {
                 !self.scopes.contains(it) || self.audiences.is_every_bank(it, &self.directory)
@@ -55,18 +45,7 @@ impl Bank {
 
     pub(super) fn seal(&mut self, lane: Lane) {
         if lane == Lane::Credit {
-            for bank in Vec::from_iter(self.due_sums()) {
-                let mut channel = self.channels.with(bank);
-                self.sums.take(bank).for_each(|item| channel.push(lane, &item));
-            }
-            for (issuer, returns) in self.ledger.take_returns() {
-                if self.sends_sums_to(issuer) {
-                    let mut channel = self.channels.with(issuer);
-                    returns.into_iter().for_each(|it| channel.push(lane, &Item::Return(it)));
-                } else {
-                    returns.into_iter().for_each(|it| self.sums.add_return(it));
-                }
-            }
+            self.sums.send(&mut self.ledger, &self.directory, &mut self.channels);
         }
         self.channels.seal(lane);
     }
@@ -108,7 +87,14 @@ impl Bank {
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
-            Item::Spread(scope, bank) => self.add_to_audience(scope, bank),
+            Item::Spread(scope, bank) => self.audiences.add(
+                scope,
+                bank,
+                &self.scopes,
+                &self.cancelled,
+                &self.directory,
+                &mut self.channels,
+            ),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
             Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
             Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),
@@ -128,7 +114,7 @@ impl Bank {
 
     /// Tells every other bank.
     pub(super) fn broadcast(&mut self, item: &Item) {
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+        for bank in self.directory.others() {
             self.channels.with(bank).push(Lane::Credit, item);
         }
     }

@@ -4,16 +4,48 @@ use std::collections::BTreeMap;
 
 use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind, Suspect};
 use allback_protocol::limits::FRONTIER_TASK_BYTES;
-use allback_protocol::{AccountId, WorkerId};
+use allback_protocol::{AccountId, BankId, WorkerId};
 
 use super::Bank;
 use super::audit::{Spot, visit_waiting};
 use super::events::Stamp;
 use super::holdings::Waiting;
-use super::identities::Identity;
+use super::identities::{Identities, Identity};
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
 pub(crate) const QUICK_ITEMS: usize = 100_000;
+
+impl Spot<'_> {
+    fn describe(self, bank: BankId, identities: &Identities) -> (HolderKind, String) {
+        let identity = |id: WorkerId| {
+            // Results that are sent ahead wait at their job's home, for a worker of any bank.
+            let Some(Identity { profile, .. }) = identities.live.get(&id) else {
+                return format!("worker {id}");
+            };
+            let role = if profile.slots > 0 { "worker" } else { "client" };
+            format!("{role} {id} (process {} on {})", profile.pid, profile.host)
+        };
+        match self {
+            Spot::Task(id) => (HolderKind::Task, identity(id)),
+            Spot::Scrap => (HolderKind::Queued, format!("bank {bank}, cancelled")),
+            Spot::Queued | Spot::Holding => (HolderKind::Queued, format!("bank {bank}")),
+            Spot::Pausing => (HolderKind::Queued, format!("bank {bank}, between two tries")),
+            Spot::Parked => (HolderKind::Queued, format!("bank {bank}, parked")),
+            Spot::Spilled => (HolderKind::Queued, format!("bank {bank}, on disk")),
+            Spot::Load => (HolderKind::Staged, "a resume that has not finished".into()),
+            Spot::Staged(id) => (HolderKind::Staged, identity(id)),
+            Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
+            Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),
+            Spot::Handle(id) => (HolderKind::Handle, identity(id)),
+            Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
+            Spot::Result(name) => (HolderKind::Result, format!("job {name}")),
+            Spot::Table(id) => (HolderKind::Table, format!("table {id}")),
+            Spot::InTransit(to) => (HolderKind::InTransit, format!("bank {bank} to bank {to}")),
+            Spot::HeldBack => (HolderKind::HeldBack, format!("bank {bank}")),
+            Spot::Pledge => (HolderKind::Pledge, format!("bank {bank}")),
+        }
+    }
+}
 
 impl Bank {
     /// How many items an explanation reads, if that is quick enough to be done between two entries.
@@ -51,7 +83,7 @@ impl Bank {
         let (open_as, suspect) = (self.open_as(account), self.suspect(account));
         let mut explanation = Explanation { open_as, suspect, ..Explanation::new(account) };
         for (spot, (shares, seconds)) in spots {
-            let (kind, name) = self.describe(spot);
+            let (kind, name) = spot.describe(self.id, &self.identities);
             explanation.add(kind, Holder { bank: self.id, name, shares, seconds });
         }
         explanation
@@ -78,37 +110,5 @@ impl Bank {
         (self.jobs.is_open(account).then_some(AccountKind::Job))
             .or(self.scopes.contains(account).then_some(AccountKind::Scope))
             .or(self.catalog.contains(account).then_some(AccountKind::Table))
-    }
-
-    fn describe(&self, spot: Spot) -> (HolderKind, String) {
-        let identity = |id: WorkerId| {
-            // Results that are sent ahead wait at their job's home, for a worker of any bank.
-            let Some(Identity { profile, .. }) = self.identities.live.get(&id) else {
-                return format!("worker {id}");
-            };
-            let role = if profile.slots > 0 { "worker" } else { "client" };
-            format!("{role} {id} (process {} on {})", profile.pid, profile.host)
-        };
-        match spot {
-            Spot::Task(id) => (HolderKind::Task, identity(id)),
-            Spot::Scrap => (HolderKind::Queued, format!("bank {}, cancelled", self.id)),
-            Spot::Queued | Spot::Holding => (HolderKind::Queued, format!("bank {}", self.id)),
-            Spot::Pausing => (HolderKind::Queued, format!("bank {}, between two tries", self.id)),
-            Spot::Parked => (HolderKind::Queued, format!("bank {}, parked", self.id)),
-            Spot::Spilled => (HolderKind::Queued, format!("bank {}, on disk", self.id)),
-            Spot::Load => (HolderKind::Staged, "a resume that has not finished".into()),
-            Spot::Staged(id) => (HolderKind::Staged, identity(id)),
-            Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
-            Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),
-            Spot::Handle(id) => (HolderKind::Handle, identity(id)),
-            Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
-            Spot::Result(name) => (HolderKind::Result, format!("job {name}")),
-            Spot::Table(id) => (HolderKind::Table, format!("table {id}")),
-            Spot::InTransit(to) => {
-                (HolderKind::InTransit, format!("bank {} to bank {to}", self.id))
-            }
-            Spot::HeldBack => (HolderKind::HeldBack, format!("bank {}", self.id)),
-            Spot::Pledge => (HolderKind::Pledge, format!("bank {}", self.id)),
-        }
     }
 }

@@ -8,10 +8,22 @@ use allback_protocol::standing::FailedRun;
 use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
+use super::identities::Identities;
 use super::retries::Cost;
 use super::task::Task;
 use super::task_report::TaskReport;
 use super::{Bank, Halt};
+
+impl Identities {
+    /// The bank must halt if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
+    /// now, and it would finish those without having run them.
+    pub(super) fn check_returning(&self, worker: WorkerId, deliveries: u64) -> Option<Halt> {
+        let known = self.live.get(&worker)?.delivered_at_roll_call?;
+        let proof = (deliveries > known)
+            .then(|| format!("{worker} has deliveries that it does not know of"))?;
+        Some(Halt(format!("it has lost state that it acknowledged ({proof})")))
+    }
+}
 
 impl Bank {
     pub(super) fn join(&mut self, mut profile: Profile) {
@@ -46,18 +58,8 @@ impl Bank {
                 newcomer.tasks.deliver(task, true);
             }
         }
-        self.identities.committing(worker).revoked_before = self.revoked_nodes();
+        self.identities.committing(worker).revoked_before = self.directory.revoked_nodes();
         self.queues.note_change();
-    }
-
-    /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
-    /// now, and it would finish those without having run them.
-    pub(super) fn check_returning(&mut self, worker: WorkerId, deliveries: u64) {
-        let Some(identity) = self.identities.live.get(&worker) else { return };
-        if identity.delivered_at_roll_call.is_some_and(|known| deliveries > known) {
-            let proof = format!("{worker} has deliveries that it does not know of");
-            self.halt = Some(Halt(format!("it has lost state that it acknowledged ({proof})")));
-        }
     }
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
@@ -72,7 +74,7 @@ impl Bank {
         worker: WorkerId,
         reason: String,
     ) {
-        fatal.extend(self.recall_last_words(worker));
+        fatal.extend(self.identities.recall_last_words(worker));
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         for (_, task) in identity.tasks.iter_mut() {
             let fences = &mut task.history.get_or_insert_default().fences;
@@ -154,8 +156,6 @@ fn a_stale_hello_does_not_excuse_the_next() {
     });
     let worker = bank.identities.with_nonce(1).unwrap();
     bank.identities.doubt();
-    bank.check_returning(worker, 0);
-    assert!(bank.halt.is_none());
-    bank.check_returning(worker, 1);
-    assert!(bank.halt.is_some());
+    assert!(bank.identities.check_returning(worker, 0).is_none());
+    assert!(bank.identities.check_returning(worker, 1).is_some());
 }

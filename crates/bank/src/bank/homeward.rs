@@ -18,7 +18,7 @@ impl Bank {
         if self.scopes.contains(account) {
             return self.file_for_scope(report);
         }
-        if self.directory.successor(account.home()) == self.id {
+        if self.directory.answers_for(account) {
             return self.file_for_job(report);
         }
         let is_for_scope = report.job != Some(account);
@@ -27,7 +27,7 @@ impl Bank {
         }
         let mut channel = self.channels.with(account.home());
         // A job may have a second's worth of work waiting here, and its offers are promised in less.
-        self.is_credit_urgent |= channel.let_offers_overtake(&mut report, &mut self.ledger);
+        channel.let_offers_overtake(&mut report, &mut self.ledger);
         // While home is down no bound moves, so every task may offer. That alone must not shut the job's window.
         report.retain_offers(|bound| channel.is_news(account, bound), &mut self.ledger);
         let (bytes, has_results) =

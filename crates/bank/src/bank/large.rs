@@ -8,9 +8,11 @@ use std::cmp::Reverse;
 use allback_protocol::WorkerId;
 use allback_sched::standing::Standings;
 
-use super::Bank;
 use super::identities::{Identities, Identity};
+use super::job_part::JobParts;
+use super::queues::Queues;
 use super::task::Task;
+use super::windows::Windows;
 
 /// How soon a worker could start a large task. The later are sooner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,24 +20,6 @@ pub(super) enum Prospect {
     AfterLarge,
     AfterSmall,
     AtOnce,
-}
-
-impl Bank {
-    pub(super) fn feed_large(&mut self) {
-        let mut queues = Vec::from_iter(self.queues.large());
-        // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
-        let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
-        queues.rotate_left(first);
-        for tasks in queues {
-            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows) {
-                let Some(worker) = self.identities.soonest_for(&task, &self.standings) else {
-                    tasks.put_back(&mut self.parts, task);
-                    break;
-                };
-                self.identities.committing(worker).tasks.deliver(task, false);
-            }
-        }
-    }
 }
 
 impl Identities {
@@ -66,6 +50,29 @@ impl Identities {
             Some((first, !is_shunned, identity.prospect(task)?, risk, room, worker))
         });
         ranked.max().map(|(.., worker)| worker)
+    }
+
+    pub(super) fn feed_large(
+        &mut self,
+        queues: &Queues,
+        parts: &mut JobParts,
+        windows: &Windows,
+        standings: &Standings,
+        position: u64,
+    ) {
+        let mut queues = Vec::from_iter(queues.large());
+        // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
+        let first = allback_protocol::fleet::mix(position) as usize % queues.len().max(1);
+        queues.rotate_left(first);
+        for tasks in queues {
+            while let Some(task) = tasks.pop_ready(parts, windows) {
+                let Some(worker) = self.soonest_for(&task, standings) else {
+                    tasks.put_back(parts, task);
+                    break;
+                };
+                self.committing(worker).tasks.deliver(task, false);
+            }
+        }
     }
 }
 

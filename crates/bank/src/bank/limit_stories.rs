@@ -1051,6 +1051,9 @@ fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_el
     story.bank.directory.learn(info);
     settle(&mut story, Command::Types { bank, types: types(elsewhere) });
     story.bank.directory.route(bank, true, true);
-    assert_eq!(story.bank.strays(bank), [((elsewhere.into(), job), (0, 0))]);
+    assert_eq!(
+        story.bank.queues.strays(&story.bank.parts, bank, &story.bank.directory),
+        [((elsewhere.into(), job), (0, 0))]
+    );
     assert_eq!(story.bank.queues.len(&story.bank.parts), kinds.len() - 1);
 }

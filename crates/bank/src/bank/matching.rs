@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::kind::Unmatched;
-use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::size::Class;
 use allback_protocol::task::{Kind, Place};
@@ -15,10 +14,12 @@ use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, JobId};
 
 use super::Bank;
-use super::channel::Item;
+use super::channel::{Channels, Item};
 use super::deferred::Budget;
+use super::directory::Directory;
 use super::identities::Identity;
-use super::queues::{banks_that_run, other_banks, workers};
+use super::job_part::JobParts;
+use super::queues::{Queues, banks_that_run, other_banks, workers};
 use super::task::Task;
 use super::task_queue::TaskQueue;
 
@@ -28,24 +29,101 @@ const MAX_OTHERS: usize = 4;
 /// Finding the place for another try takes about as long as moving so many tasks.
 const AIM_UNITS: usize = 8;
 
-impl Bank {
+impl Queues {
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
-    pub(super) fn enqueue(&mut self, place: Place, task: Task) {
+    pub(super) fn enqueue(
+        &mut self,
+        parts: &mut JobParts,
+        place: Place,
+        task: Task,
+        position: u64,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
         let class = task.class();
-        if self.queues.hands_out(class) {
-            return self.queues.push(&mut self.parts, task);
+        if self.hands_out(class) {
+            return self.push(parts, task);
         }
-        let banks = banks_that_run(&self.directory, class);
+        let banks = banks_that_run(directory, class);
         let choice = match place {
             Place::Key(key) | Place::Reader(key) => key,
-            _ => self.position,
+            _ => position,
         };
         match banks.clone().nth(choice as usize % banks.count().max(1)) {
-            Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
-            None => self.queues.push(&mut self.parts, task),
+            Some(bank) => channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
+            None => self.push(parts, task),
         }
     }
 
+    /// The types and jobs of the strays that could go to bank `to`, each with the rank of its best.
+    pub fn strays(
+        &self,
+        parts: &JobParts,
+        to: BankId,
+        directory: &Directory,
+    ) -> Vec<((Class, JobId), (i32, u32))> {
+        let queues = self.unmatched().filter(move |(class, _)| directory.may_send(*class, to));
+        let by_job = queues.flat_map(|(class, tasks)| {
+            tasks.jobs(parts).filter_map(move |(job, it)| Some(((class, job), it.best()?)))
+        });
+        by_job.collect()
+    }
+
+    /// Whether a worker here can run such tasks, and fewer than so many `bytes` of the job's wait for it,
+    /// or none as good as the `best`. A search may never run out of worse ones until that has run.
+    pub fn is_short_of(
+        &self,
+        parts: &JobParts,
+        (class, job): (Class, JobId),
+        best: (i32, u32),
+        bytes: u32,
+    ) -> bool {
+        let has_enough = |tasks: &TaskQueue| {
+            (tasks.levels().task_bytes() >= bytes as usize || tasks.spill().is_some())
+                && tasks.best() >= Some(best)
+        };
+        let tasks = self.of_class(class).and_then(|queue| queue.of(parts, job));
+        self.can_run(class) && !tasks.is_some_and(has_enough)
+    }
+
+    /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
+    pub(super) fn send_strays(
+        &mut self,
+        parts: &mut JobParts,
+        to: BankId,
+        wanted: &[(Class, JobId)],
+        bytes: u32,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
+        let queued = channels.queued().filter(|&(bank, _)| bank == to);
+        let backed_up: BTreeSet<_> = queued.flat_map(|(_, it)| it.jobs()).collect();
+        // More would shut their job's window.
+        let part = channels.window_bytes() / 2 / wanted.len().max(1);
+        for &(class, job) in wanted {
+            if backed_up.contains(&job) || !directory.may_send(class, to) {
+                continue;
+            }
+            // All that run the class may ask in one entry.
+            let takers = banks_that_run(directory, class).count();
+            let mut left = (part / takers).min(bytes as usize).max(1);
+            while left > 0
+                && let Some(task) = self.pop_of_class(parts, class, job)
+            {
+                left = left.saturating_sub(task.memory_size().1);
+                channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            }
+        }
+    }
+
+    /// The name of a type that some worker within reach knows.
+    fn name_of<'a>(&'a self, kind: Kind, directory: &'a Directory) -> Option<&'a str> {
+        let all = other_banks(directory).map(|it| &it.types).chain([self.known()]);
+        all.flat_map(|types| types.iter()).find(|it| it.0 == kind).map(|(_, name)| name)
+    }
+}
+
+impl Bank {
     /// Has a task that was waiting already, here or at another bank, go on waiting here. One that
     /// has failed takes its [next step](super::retries::Next).
     pub(super) fn keep(&mut self, mut task: Task) {
@@ -58,59 +136,6 @@ impl Bank {
         }
         task.since = self.events.now();
         self.queues.push(&mut self.parts, task);
-    }
-
-    /// The types and jobs of the strays that could go to bank `to`, each with the rank of its best.
-    pub(crate) fn strays(&self, to: BankId) -> Vec<((Class, JobId), (i32, u32))> {
-        let queues = self.queues.unmatched().filter(move |(class, _)| self.may_send(*class, to));
-        let by_job = queues.flat_map(|(class, tasks)| {
-            tasks.jobs(&self.parts).filter_map(move |(job, it)| Some(((class, job), it.best()?)))
-        });
-        by_job.collect()
-    }
-
-    /// Whether a worker here can run such tasks, and fewer than so many `bytes` of the job's wait for it,
-    /// or none as good as the `best`. A search may never run out of worse ones until that has run.
-    pub(crate) fn is_short_of(
-        &self,
-        (class, job): (Class, JobId),
-        best: (i32, u32),
-        bytes: u32,
-    ) -> bool {
-        let has_enough = |tasks: &TaskQueue| {
-            (tasks.levels().task_bytes() >= bytes as usize || tasks.spill().is_some())
-                && tasks.best() >= Some(best)
-        };
-        let tasks = self.queues.of_class(class).and_then(|queue| queue.of(&self.parts, job));
-        self.queues.can_run(class) && !tasks.is_some_and(has_enough)
-    }
-
-    /// Sends about so many `bytes` of each that is `wanted`, but none of a job that has no room in the channel.
-    pub(super) fn send_strays(&mut self, to: BankId, wanted: &[(Class, JobId)], bytes: u32) {
-        let queued = self.channels.queued().filter(|&(bank, _)| bank == to);
-        let backed_up: BTreeSet<_> = queued.flat_map(|(_, it)| it.jobs()).collect();
-        // More would shut their job's window.
-        let part = self.channels.window_bytes() / 2 / wanted.len().max(1);
-        for &(class, job) in wanted {
-            if backed_up.contains(&job) || !self.may_send(class, to) {
-                continue;
-            }
-            // All that run the class may ask in one entry.
-            let takers = banks_that_run(&self.directory, class).count();
-            let mut left = (part / takers).min(bytes as usize).max(1);
-            while left > 0
-                && let Some(task) = self.queues.pop_of_class(&mut self.parts, class, job)
-            {
-                left = left.saturating_sub(task.memory_size().1);
-                self.channels.with(to).push(Lane::Work, &Item::Task(Place::Anywhere, task));
-            }
-        }
-    }
-
-    /// A bank that hands over sends all to the first, and must be done with the others.
-    fn may_send(&self, class: Class, to: BankId) -> bool {
-        self.removal(self.id) != Some(Removal::HandingOver)
-            && self.directory.get(to).is_some_and(|it| it.open && it.can_run(class))
     }
 
     /// The tasks that no worker can run, by job and type, or `only` those of one job.
@@ -128,18 +153,12 @@ impl Bank {
         let examples = jobs.filter_map(|(job, tasks)| Some((job, tasks.example(Task::class)?, 1)));
         by_job.chain(examples).take(MAX_LISTED).map(|(job, class, tasks)| {
             let unmatched = self.describe_unmatched(job, class.kind, tasks);
-            let need = match (class.size, self.name_of(class.kind)) {
+            let need = match (class.size, self.queues.name_of(class.kind, &self.directory)) {
                 (Some(size), Some(name)) => Need::LargerWorker { name: name.into(), tasks, size },
                 _ => Need::Worker(unmatched),
             };
             Wait { bank: self.id, account: Some(job), need }
         })
-    }
-
-    /// The name of a type that some worker within reach knows.
-    fn name_of(&self, kind: Kind) -> Option<&str> {
-        let all = other_banks(&self.directory).map(|it| &it.types).chain([self.queues.known()]);
-        all.flat_map(|types| types.iter()).find(|it| it.0 == kind).map(|(_, name)| name)
     }
 
     fn describe_unmatched(&self, job: JobId, kind: Kind, tasks: u64) -> Unmatched {

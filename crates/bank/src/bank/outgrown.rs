@@ -10,6 +10,8 @@ use allback_protocol::standing::{Blame, FailedRun};
 
 use super::Bank;
 use super::held_tasks::HeldTasks;
+use super::identities::Identities;
+use super::queues::Queues;
 use super::retries::Replacement;
 
 /// One entry gives up on so many tasks of each job.
@@ -32,6 +34,40 @@ impl HeldTasks {
     }
 }
 
+impl Queues {
+    /// The tasks that wait though workers have their type and their slots, because they have outgrown all of those.
+    pub fn outgrown(&self) -> impl Iterator<Item = Class> {
+        self.unmatched().map(|(class, _)| class).filter(|&class| {
+            let size = class.size.map(|size| Size { memory_mib: 0, ..size });
+            !self.can_run_anywhere(class) && self.can_run_anywhere(Class { size, ..class })
+        })
+    }
+}
+
+impl Identities {
+    /// Such word may come after the fence, when the task could be anywhere. If it is to blame, it will be on a worker
+    /// that is fenced again. So that is when to look for word of the time before.
+    pub(super) fn recall_last_words(&mut self, fenced: WorkerId) -> Vec<FailedRun> {
+        let killed = self.live.values().filter_map(|it| it.profile.memory.killed.as_ref());
+        let mut words = BTreeMap::from_iter(
+            killed.map(|it| ((it.nonce, it.outgrowth.task), it.outgrowth.clone())),
+        );
+        let Some(identity) = self.live.get_mut(&fenced) else { return Vec::new() };
+        let mut found = Vec::new();
+        for (&task, held) in identity.tasks.iter_mut() {
+            let last = held
+                .history
+                .get_or_insert_default()
+                .last_fence
+                .replace((identity.profile.nonce, task));
+            found.extend(last.and_then(|it| words.remove(&it)).map(|it| Outgrowth { task, ..it }));
+        }
+        let fatal = found.iter().filter_map(fatal_run).collect();
+        found.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
+        fatal
+    }
+}
+
 impl Bank {
     /// Takes a newcomer's word for what the process before it was running, if that has not been fenced yet.
     pub(super) fn hear_last_words(&mut self, newcomer: &mut Profile) {
@@ -48,40 +84,9 @@ impl Bank {
         }
     }
 
-    /// Such word may come after the fence, when the task could be anywhere. If it is to blame, it will be on a worker
-    /// that is fenced again. So that is when to look for word of the time before.
-    pub(super) fn recall_last_words(&mut self, fenced: WorkerId) -> Vec<FailedRun> {
-        let killed =
-            self.identities.live.values().filter_map(|it| it.profile.memory.killed.as_ref());
-        let mut words = BTreeMap::from_iter(
-            killed.map(|it| ((it.nonce, it.outgrowth.task), it.outgrowth.clone())),
-        );
-        let Some(identity) = self.identities.live.get_mut(&fenced) else { return Vec::new() };
-        let mut found = Vec::new();
-        for (&task, held) in identity.tasks.iter_mut() {
-            let last = held
-                .history
-                .get_or_insert_default()
-                .last_fence
-                .replace((identity.profile.nonce, task));
-            found.extend(last.and_then(|it| words.remove(&it)).map(|it| Outgrowth { task, ..it }));
-        }
-        let fatal = found.iter().filter_map(fatal_run).collect();
-        found.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
-        fatal
-    }
-
-    /// The tasks that wait though workers have their type and their slots, because they have outgrown all of those.
-    pub(crate) fn outgrown(&self) -> impl Iterator<Item = Class> {
-        self.queues.unmatched().map(|(class, _)| class).filter(|&class| {
-            let size = class.size.map(|size| Size { memory_mib: 0, ..size });
-            !self.queues.can_run_anywhere(class)
-                && self.queues.can_run_anywhere(Class { size, ..class })
-        })
-    }
-
     pub(super) fn fail_outgrown(&mut self, class: Class) {
-        let tasks = self.queues.of_class(class).filter(|_| self.outgrown().any(|it| it == class));
+        let tasks =
+            self.queues.of_class(class).filter(|_| self.queues.outgrown().any(|it| it == class));
         let jobs = Vec::from_iter(
             tasks.into_iter().flat_map(|it| it.jobs(&self.parts)).map(|(job, _)| job),
         );

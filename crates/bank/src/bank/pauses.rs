@@ -13,8 +13,8 @@ use allback_protocol::JobId;
 use allback_protocol::message::Lane;
 use serde::{Deserialize, Serialize};
 
-use super::Bank;
-use super::channel::Item;
+use super::channel::{Channels, Item};
+use super::directory::Directory;
 
 /// A chase is over once no scope has been dropped for this long.
 const BREAK_MS: u64 = 1000;
@@ -108,8 +108,20 @@ impl Pauses {
         self.paused.entry(job).or_insert(pause).dropped_ms = now_ms;
     }
 
+    /// Pauses the jobs whose chase has lasted too long. A bank that is out of reach would hear of it too late.
+    pub(super) fn review(&mut self, now_ms: u64, directory: &Directory, channels: &mut Channels) {
+        self.note_time(now_ms);
+        let due = self.due(now_ms);
+        due.iter().for_each(|&job| self.begin(job, now_ms));
+        let dropping = self.take_news(now_ms).into_iter().map(Item::Dropping);
+        for item in due.into_iter().map(Item::Pause).chain(dropping) {
+            directory.reachable().for_each(|bank| channels.with(bank).push(Lane::Credit, &item));
+            channels.is_credit_urgent = true;
+        }
+    }
+
     /// Ends what is over by now. A clock that jumps, either way, only ends it early.
-    pub(super) fn note_time(&mut self, now_ms: u64) {
+    fn note_time(&mut self, now_ms: u64) {
         let is_within = |ms, then: u64| now_ms.checked_sub(then).is_some_and(|age| age < ms);
         self.chases.retain(|_, chase| is_within(BREAK_MS, chase.dropped_ms));
         self.paused.retain(|_, pause| {
@@ -131,31 +143,6 @@ impl Pauses {
 
     fn due(&self, now_ms: u64) -> Vec<JobId> {
         self.chases.iter().filter(|(_, it)| it.is_too_long(now_ms)).map(|(&job, _)| job).collect()
-    }
-}
-
-impl Bank {
-    /// Pauses the jobs whose chase has lasted too long.
-    pub(super) fn review_pauses(&mut self) {
-        let now_ms = self.events.unix_ms;
-        self.pauses.note_time(now_ms);
-        for job in self.pauses.due(now_ms) {
-            self.pauses.begin(job, now_ms);
-            self.tell_reachable(&Item::Pause(job));
-        }
-        for job in self.pauses.take_news(now_ms) {
-            self.tell_reachable(&Item::Dropping(job));
-        }
-    }
-
-    /// A bank that is out of reach would hear of it too late.
-    fn tell_reachable(&mut self, item: &Item) {
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-            if self.directory.get(bank).is_some_and(|route| route.reachable) {
-                self.channels.with(bank).push(Lane::Credit, item);
-            }
-        }
-        self.is_credit_urgent = true;
     }
 }
 

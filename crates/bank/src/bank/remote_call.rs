@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use allback_credit::Share;
+use allback_catalog::Catalog;
+use allback_credit::{Ledger, Share};
 use allback_protocol::commit::Reply;
+use allback_protocol::limits::MAX_RESERVED_IDS;
+use allback_protocol::nesting::Extent;
 use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use super::contents::{Contents, References};
+use super::contents::{Containers, Contents, References};
 use super::homes::forwarding::Forwarded;
+use crate::Rules;
 
 /// Tells a worker's remote calls apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,9 +163,68 @@ impl RemoteCall {
     }
 }
 
+impl TableWork {
+    /// Does it, and gives the shares that came of it.
+    pub fn run(
+        self,
+        containers: &mut Containers,
+        catalog: &mut Catalog,
+        ledger: &mut Ledger,
+        rules: &Rules,
+    ) -> (Purpose, References) {
+        match self {
+            TableWork::Split(share) => {
+                let table = share.account();
+                let references = containers.split(table, ledger);
+                ledger.give_back(share);
+                (Purpose::References(table), references)
+            }
+            TableWork::Issue(table) => (Purpose::Borrowed(table), issue(table, catalog, ledger)),
+            TableWork::ReserveIds(home, count) => {
+                (Purpose::ReservedIds(home), reserve_ids(count, catalog, ledger))
+            }
+            TableWork::Fill(table, contents) => {
+                let is_full = contents.is_a_clients
+                    && containers.of_clients() >= rules.clients_references
+                    || containers.is_too_much_for_tasks(&contents, rules.tasks_references);
+                let adds_nothing =
+                    contents.references.is_empty() || containers.get(table).is_some();
+                if is_full && !adds_nothing {
+                    // Shares that come back are what tells of a limit.
+                    return (Purpose::Fill(table), contents.references);
+                }
+                match catalog.contains(table) {
+                    true => containers.fill(table, *contents, ledger),
+                    false => contents.discard(ledger),
+                }
+                (Purpose::Fill(table), Vec::new())
+            }
+        }
+    }
+}
+
+/// One more share of a table whose account is here, if it is open.
+fn issue(table: TableId, catalog: &mut Catalog, ledger: &mut Ledger) -> References {
+    if catalog.is_orphan(table) {
+        // The count found no share of it. Without one, the borrower would clear its epoch and
+        // then see the table freed under its handle.
+        ledger.revive(table);
+        catalog.adopt(table, None);
+    }
+    let is_table = catalog.contains(table) || catalog.is_orphan(table);
+    let share = is_table.then(|| ledger.issue(table)).flatten();
+    share.map(|share| (share, Extent::default())).into_iter().collect()
+}
+
+fn reserve_ids(count: u32, catalog: &mut Catalog, ledger: &mut Ledger) -> References {
+    let reserved_ids: Vec<_> = (0..count.min(MAX_RESERVED_IDS)).map(|_| ledger.open()).collect();
+    reserved_ids.iter().for_each(|share| catalog.reserve_id(share.account()));
+    reserved_ids.into_iter().map(|share| (share, Extent::default())).collect()
+}
+
 #[test]
 fn a_call_that_is_made_again_keeps_only_its_first_answer() {
-    let mut ledger = allback_credit::Ledger::new(BankId::FIRST, 64);
+    let mut ledger = Ledger::new(BankId::FIRST, 64);
     let mut answer = || vec![(ledger.open(), Default::default())];
     let (mut calls, purpose) = (RemoteCalls::default(), Purpose::ReservedIds(BankId(1)));
     calls.begin(purpose);

@@ -15,8 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
-use super::identities::Identity;
+use super::identities::{Identities, Identity};
+use super::job_part::JobParts;
+use super::queues::Queues;
 use super::task::{History, Task};
+use super::windows::Windows;
 
 /// So many of a queue's next tasks are passed over in search of one that a doubted worker may have.
 const MAX_PASSED_OVER: usize = 8;
@@ -72,6 +75,67 @@ impl Identity {
         };
         self.can_run(task) && self.standing.rations.iter().all(allows)
     }
+
+    /// Which runs of the jobs that a worker has are late, if it is slow.
+    pub fn late_runs(&self, standings: &Standings) -> impl Iterator<Item = Late> {
+        let jobs =
+            self.tasks.sizes().iter().filter_map(|(job, _)| self.standing.site.zip(Some(job)));
+        jobs.flat_map(|(site, job)| standings.late_runs(site, job))
+    }
+
+    /// A worker's load, without the slots that are idle because it may not have the tasks that there are.
+    /// Others would shed tasks for those without end, and other banks would not be given them.
+    pub fn usable_load(&self, now_ms: u64) -> WorkerLoad {
+        let (load, Standing { passed_over_ms, .. }) = (self.load(), &self.standing);
+        if passed_over_ms.is_none_or(|at| now_ms >= at + PASSED_OVER_MS) {
+            return load;
+        }
+        let width = load.demand.width.min(load.tasks);
+        WorkerLoad { demand: WorkerDemand { width, want: width }, ..load }
+    }
+}
+
+impl Identities {
+    pub(super) fn review_standings(&mut self, standings: &mut Standings, now_ms: u64) {
+        let takers = |sort: Sort| {
+            let open = self.live.values().filter(|it| it.demand.want > 0);
+            let able = open.filter(|it| it.profile.types.contains(sort.kind));
+            able.filter_map(|it| it.standing.site).collect()
+        };
+        if !standings.review(takers, now_ms) {
+            return;
+        }
+        for Identity { standing, .. } in self.live.values_mut() {
+            standing.rations = standing.site.map_or(Vec::new(), |it| standings.rations(it));
+            standing.passed_over_ms.take_if(|_| standing.rations.is_empty());
+        }
+    }
+
+    /// Fills the doubted workers up to `limit`, with what the others have left and they may have.
+    pub(super) fn feed_doubted(
+        &mut self,
+        queues: &Queues,
+        parts: &mut JobParts,
+        windows: &Windows,
+        now_ms: u64,
+        limit: impl Fn(&Identity) -> u32,
+    ) {
+        for identity in self.live.values_mut().filter(|it| it.standing.is_doubted()) {
+            for (kind, tasks) in queues.small() {
+                let mut passed_over = Vec::new();
+                while kind.is_none_or(|kind| identity.profile.types.contains(kind))
+                    && identity.load().tasks < limit(identity)
+                    && passed_over.len() < MAX_PASSED_OVER
+                    && let Some(task) = tasks.pop_ready(parts, windows)
+                {
+                    let takes = identity.takes(&task);
+                    identity.standing.passed_over_ms = (!takes).then_some(now_ms);
+                    if takes { identity.tasks.deliver(task, false) } else { passed_over.push(task) }
+                }
+                passed_over.into_iter().rev().for_each(|task| tasks.push(parts, task));
+            }
+        }
+    }
 }
 
 impl Bank {
@@ -86,27 +150,6 @@ impl Bank {
         // A type has a second kind, for first tasks in JSON, and two equal series would spoil the metrics.
         let by_type = bars.map(|bar| ((bar.task_type.clone(), bar.job), bar));
         BTreeMap::from_iter(by_type).into_values().collect()
-    }
-
-    /// Which runs of the jobs that a worker has are late, if it is slow.
-    pub(crate) fn late_runs(&self, identity: &Identity) -> impl Iterator<Item = Late> {
-        let jobs = identity
-            .tasks
-            .sizes()
-            .iter()
-            .filter_map(|(job, _)| identity.standing.site.zip(Some(job)));
-        jobs.flat_map(|(site, job)| self.standings.late_runs(site, job))
-    }
-
-    /// A worker's load, without the slots that are idle because it may not have the tasks that there are.
-    /// Others would shed tasks for those without end, and other banks would not be given them.
-    pub(crate) fn usable_load(&self, identity: &Identity) -> WorkerLoad {
-        let (load, Standing { passed_over_ms, .. }) = (identity.load(), &identity.standing);
-        if passed_over_ms.is_none_or(|at| self.clock.now_ms() >= at + PASSED_OVER_MS) {
-            return load;
-        }
-        let width = load.demand.width.min(load.tasks);
-        WorkerLoad { demand: WorkerDemand { width, want: width }, ..load }
     }
 
     /// Where a live worker is. A newcomer takes over the site, and so the standing, of the one that it replaces.
@@ -149,43 +192,6 @@ impl Bank {
                     let item = Item::SuccessElsewhere(site, sort, share);
                     self.channels.with(site.bank).push(Lane::Credit, &item);
                 }
-            }
-        }
-    }
-
-    pub(super) fn review_standings(&mut self) {
-        let takers = |sort: Sort| {
-            let open = self.identities.live.values().filter(|it| it.demand.want > 0);
-            let able = open.filter(|it| it.profile.types.contains(sort.kind));
-            able.filter_map(|it| it.standing.site).collect()
-        };
-        if !self.standings.review(takers, self.clock.now_ms()) {
-            return;
-        }
-        for Identity { standing, .. } in self.identities.live.values_mut() {
-            standing.rations = standing.site.map_or(Vec::new(), |it| self.standings.rations(it));
-            standing.passed_over_ms.take_if(|_| standing.rations.is_empty());
-        }
-    }
-
-    /// Fills the doubted workers up to `limit`, with what the others have left and they may have.
-    pub(super) fn feed_doubted(&mut self, limit: impl Fn(&Identity) -> u32) {
-        if self.standings.review_at().is_none() {
-            return;
-        }
-        for identity in self.identities.live.values_mut().filter(|it| it.standing.is_doubted()) {
-            for (kind, tasks) in self.queues.small() {
-                let mut passed_over = Vec::new();
-                while kind.is_none_or(|kind| identity.profile.types.contains(kind))
-                    && identity.load().tasks < limit(identity)
-                    && passed_over.len() < MAX_PASSED_OVER
-                    && let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows)
-                {
-                    let takes = identity.takes(&task);
-                    identity.standing.passed_over_ms = (!takes).then_some(self.clock.now_ms());
-                    if takes { identity.tasks.deliver(task, false) } else { passed_over.push(task) }
-                }
-                passed_over.into_iter().rev().for_each(|task| tasks.push(&mut self.parts, task));
             }
         }
     }

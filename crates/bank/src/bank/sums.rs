@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use allback_credit::{Credit, Issuer, Ledger, Return, Share};
+use allback_protocol::message::Lane;
 use allback_protocol::{AccountId, BankId};
 use serde::{Deserialize, Serialize};
 
-use super::channel::Item;
+use super::channel::{Channels, Item};
+use super::directory::Directory;
 use super::task_report::TaskReport;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ impl Sums {
     }
 
     /// Takes credit that cannot go to its issuer for now.
-    pub fn add_return(&mut self, credit: Return) {
+    fn add_return(&mut self, credit: Return) {
         let (account, issuer, _) = credit.credit();
         let owed = self.by_bank.entry(issuer.bank(account)).or_default();
         match owed.returns.entry((account, issuer)) {
@@ -51,16 +53,27 @@ impl Sums {
         }
     }
 
-    /// The banks for which something waits.
-    pub fn banks(&self) -> impl Iterator<Item = BankId> {
-        self.by_bank.keys().copied()
+    /// The banks for which something waits, and can be sent.
+    pub fn due(&self, directory: &Directory) -> impl Iterator<Item = BankId> {
+        self.by_bank.keys().copied().filter(|&bank| can_send(bank, directory))
     }
 
-    /// Gives up all that waits for `bank`.
-    pub fn take(&mut self, bank: BankId) -> impl Iterator<Item = Item> + use<> {
-        let Owed { counts, returns } = self.by_bank.remove(&bank).unwrap_or_default();
-        let counts = counts.into_values().map(|report| Item::TaskReport(Box::new(report)));
-        counts.chain(returns.into_values().map(Item::Return))
+    /// Sends that, and the credit that the ledger has for other banks.
+    pub fn send(&mut self, ledger: &mut Ledger, directory: &Directory, channels: &mut Channels) {
+        for (bank, owed) in self.by_bank.extract_if(.., |&bank, _| can_send(bank, directory)) {
+            let mut channel = channels.with(bank);
+            let counts = owed.counts.into_values().map(|report| Item::TaskReport(Box::new(report)));
+            let items = counts.chain(owed.returns.into_values().map(Item::Return));
+            items.for_each(|item| channel.push(Lane::Credit, &item));
+        }
+        for (issuer, returns) in ledger.take_returns() {
+            if can_send(issuer, directory) {
+                let mut channel = channels.with(issuer);
+                returns.into_iter().for_each(|it| channel.push(Lane::Credit, &Item::Return(it)));
+            } else {
+                returns.into_iter().for_each(|it| self.add_return(it));
+            }
+        }
     }
 
     /// All the credit here, with the bank that it is for.
@@ -70,4 +83,10 @@ impl Sums {
             shares.chain(owed.returns.values().map(Return::credit)).map(move |it| (bank, it))
         })
     }
+}
+
+/// Sums wait for a bank that cannot be reached, but one that is leaving can keep nothing.
+fn can_send(to: BankId, directory: &Directory) -> bool {
+    directory.get(to).is_none_or(|route| route.reachable)
+        || directory.removal(directory.own()).is_some()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
-use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESERVED_IDS};
+use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
@@ -29,7 +29,9 @@ impl Bank {
     pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
         let share = self.ledger.open();
         self.catalog.open(share.account());
-        contents.into_iter().for_each(|contents| self.keep_contents(share.account(), contents));
+        contents
+            .into_iter()
+            .for_each(|contents| self.contents.fill(share.account(), contents, &mut self.ledger));
         self.totals.tables_created += 1;
         share
     }
@@ -158,23 +160,11 @@ impl Bank {
         Ok(Reply::Table(self.hand_out(worker, share), extent))
     }
 
-    /// One more share of a table whose account is here, if it is open.
-    fn issue(&mut self, table: TableId) -> References {
-        if self.catalog.is_orphan(table) {
-            // The count found no share of it. Without one, the borrower would clear its epoch and
-            // then see the table freed under its handle.
-            self.ledger.revive(table);
-            self.catalog.adopt(table, None);
-        }
-        let is_table = self.catalog.contains(table) || self.catalog.is_orphan(table);
-        let share = is_table.then(|| self.ledger.issue(table)).flatten();
-        share.map(|share| (share, Extent::default())).into_iter().collect()
-    }
-
     pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
         match remote_call {
             RemoteCall::Out(worker, work) => {
-                let (purpose, references) = self.do_at_home(work);
+                let (purpose, references) =
+                    work.run(&mut self.contents, &mut self.catalog, &mut self.ledger, &self.rules);
                 let answer = RemoteCall::Back(worker, purpose, references);
                 self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
@@ -206,7 +196,7 @@ impl Bank {
         };
         for (share, _) in references {
             // A chain of tables is freed a link at a time, so no link may wait for the pace.
-            self.is_credit_urgent |= share.account().home() != self.id;
+            self.channels.is_credit_urgent |= share.account().home() != self.id;
             self.ledger.give_back(share);
         }
         if let Some(Cleanup { kind, tables, payload }) = cleanup {
@@ -232,21 +222,6 @@ impl Bank {
         report.discard(&mut self.ledger);
     }
 
-    fn reserve_ids(&mut self, count: u32) -> References {
-        let reserved_ids: Vec<_> =
-            (0..count.min(MAX_RESERVED_IDS)).map(|_| self.ledger.open()).collect();
-        reserved_ids.iter().for_each(|share| self.catalog.reserve_id(share.account()));
-        reserved_ids.into_iter().map(|share| (share, Extent::default())).collect()
-    }
-
-    /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
-    fn keep_contents(&mut self, table: TableId, contents: Contents) {
-        match self.catalog.contains(table) {
-            true => self.contents.fill(table, contents, &mut self.ledger),
-            false => contents.discard(&mut self.ledger),
-        }
-    }
-
     /// Has a table's home do some `work` for a worker, and gives the shares that came of it. If that is
     /// another bank, there are none yet, and the worker asks again when it is prompted.
     fn call_home(
@@ -261,40 +236,14 @@ impl Bank {
         }
         let work = work(self)?;
         if purpose.home() == self.id {
-            return Ok(Some(self.do_at_home(work).1));
+            return Ok(Some(
+                work.run(&mut self.contents, &mut self.catalog, &mut self.ledger, &self.rules).1,
+            ));
         }
         self.identities.committing(worker).remote_calls.begin(purpose);
         let call = Item::RemoteCall(RemoteCall::Out(worker, work));
         self.channels.with(purpose.home()).push(Lane::Work, &call);
         Ok(None)
-    }
-
-    fn do_at_home(&mut self, work: TableWork) -> (Purpose, References) {
-        match work {
-            TableWork::Split(share) => {
-                let table = share.account();
-                let references = self.contents.split(table, &mut self.ledger);
-                self.ledger.give_back(share);
-                (Purpose::References(table), references)
-            }
-            TableWork::Issue(table) => (Purpose::Borrowed(table), self.issue(table)),
-            TableWork::ReserveIds(home, count) => {
-                (Purpose::ReservedIds(home), self.reserve_ids(count))
-            }
-            TableWork::Fill(table, contents) => {
-                let is_full = contents.is_a_clients
-                    && self.contents.of_clients() >= self.rules.clients_references
-                    || self.contents.is_too_much_for_tasks(&contents, self.rules.tasks_references);
-                let adds_nothing =
-                    contents.references.is_empty() || self.contents.get(table).is_some();
-                if is_full && !adds_nothing {
-                    // Shares that come back are what tells of a limit.
-                    return (Purpose::Fill(table), contents.references);
-                }
-                self.keep_contents(table, *contents);
-                (Purpose::Fill(table), Vec::new())
-            }
-        }
     }
 
     fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {

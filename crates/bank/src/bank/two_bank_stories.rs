@@ -17,7 +17,8 @@ use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
 
 use super::channel::Item;
-use super::scopes::{Opening, Scope};
+use super::opening::Opening;
+use super::scopes::Scope;
 use super::task::Task;
 use super::task_report::{Ending, TaskReport};
 use crate::command::Command;
@@ -455,7 +456,12 @@ fn what_is_held_back_for_a_write_off_waits_for_every_bank() {
     let [mut first, mut second] = two_banks();
     apply(&mut second, Command::Route { bank: first.id, reachable: true, open: true });
     let table = first.open_table(None);
-    first.hold_back_everywhere(table);
+    first.epochs.hold_back_everywhere(
+        table,
+        &mut first.ledger,
+        &first.directory,
+        &mut first.channels,
+    );
     hop(&mut first, &mut second);
     assert_eq!(first.catalog.len(), 1);
     hop(&mut second, &mut first);
@@ -505,19 +511,25 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     }
     assert_eq!((first.queues.len(&first.parts), first.unmatched(None).count()), (10_000, 0));
 
-    assert!(first.strays(second.id) == [(strays, (0, 0))]);
-    assert!(second.is_short_of(strays, (0, 0), STOCK));
+    assert!(first.queues.strays(&first.parts, second.id, &first.directory) == [(strays, (0, 0))]);
+    assert!(second.queues.is_short_of(&second.parts, strays, (0, 0), STOCK));
     apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: STOCK });
     second.apply(&batch(&mut first, &second));
     assert!(
-        second.queues.len(&second.parts) < 100 && !second.is_short_of(strays, (0, 0), STOCK / 2)
+        second.queues.len(&second.parts) < 100
+            && !second.queues.is_short_of(&second.parts, strays, (0, 0), STOCK / 2)
     );
 
     // One that is better than all of those does not wait for them.
     let task = Task::first(first.ledger.split(&mut share), KIND, Vec::new(), &[], born);
     first.keep(Task { priority: 1, ..task });
     let is_wanted = |first: &Bank, second: &Bank| {
-        second.is_short_of(strays, first.strays(second.id)[0].1, STOCK / 2)
+        second.queues.is_short_of(
+            &second.parts,
+            strays,
+            first.queues.strays(&first.parts, second.id, &first.directory)[0].1,
+            STOCK / 2,
+        )
     };
     assert!(is_wanted(&first, &second));
     apply(&mut first, Command::SendStrays { to: second.id, wanted: vec![strays], bytes: 1 });

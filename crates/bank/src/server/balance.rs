@@ -33,7 +33,7 @@ impl Leader {
             .identities
             .live
             .iter()
-            .map(|(&worker, it)| (worker, state.bank.usable_load(it)));
+            .map(|(&worker, it)| (worker, it.usable_load(state.bank.clock.now_ms())));
         let mut survey = Survey::new(
             workers,
             state.bank.queues.ready(&state.bank.parts, &state.bank.windows) as u64,

@@ -22,7 +22,7 @@ impl Leader {
     /// Once a tick: tells each other bank of tasks that wait here, and that its workers can run.
     pub fn offer_strays(&mut self, state: &mut ServerState, now: Time) {
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_open(now)) {
-            let mut some = state.bank.strays(id);
+            let mut some = state.bank.queues.strays(&state.bank.parts, id, &state.bank.directory);
             let of = some.len() as u32;
             if of > 0 {
                 state.random.shuffle(&mut some);
@@ -43,7 +43,9 @@ impl Leader {
     ) {
         let stock = (u64::from(state.config.settings.frontier_mb) << 20) / STOCK_PART;
         let bytes = (stock / u64::from(of.max(1))).clamp(1, u32::MAX.into()) as u32;
-        let short = some.into_iter().filter(|&(it, best)| state.bank.is_short_of(it, best, bytes));
+        let short = some.into_iter().filter(|&(it, best)| {
+            state.bank.queues.is_short_of(&state.bank.parts, it, best, bytes)
+        });
         let wanted = Vec::from_iter(short.map(|(strays, _)| strays));
         if let Some(peer) = self.peers.get_mut(&from).filter(|_| !wanted.is_empty()) {
             peer.dialer.send(&ToBank::SendStrays { wanted, bytes }, now);

@@ -23,7 +23,7 @@ impl Outgrown {
     /// Call it once a tick.
     pub fn tend(&mut self, bank: &Bank, proposals: &mut Proposals, now: Time) {
         let since = |class| (class, self.0.get(&class).copied().unwrap_or(now));
-        self.0 = bank.outgrown().map(since).collect();
+        self.0 = bank.queues.outgrown().map(since).collect();
         for (&class, &since) in &self.0 {
             let has_fitted =
                 class.size.is_some_and(|it| it.memory_mib <= bank.queues.most_memory_mib);

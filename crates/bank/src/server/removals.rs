@@ -68,9 +68,13 @@ impl Leader {
         let bank = &state.bank;
         let is_cut_off = !bank.directory.away.is_empty()
             || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
-        let is_late = self.hand_over.gives_up(bank.may_call_off() && bank.awaits_third_bank(), now);
+        let is_late = self.hand_over.gives_up(
+            bank.removals.may_call_off(&bank.directory)
+                && bank.removals.awaits_third_bank(&bank.directory, &bank.channels),
+            now,
+        );
         let is_held = bank.removal(bank.id).is_some() && bank.job_that_cannot_move().is_some();
-        if (is_cut_off || is_late || is_held) && bank.may_call_off() {
+        if (is_cut_off || is_late || is_held) && bank.removals.may_call_off(&bank.directory) {
             self.proposals.push(&Command::CallOff);
         }
         if bank.directory.membership().at(Removal::Draining).next().is_none() {
@@ -105,7 +109,9 @@ impl Leader {
     /// Those whose turn it could be, with what each last said that it has, and when.
     fn retirees(&self, state: &ServerState) -> impl Iterator<Item = (BankId, Estate, Time)> {
         self.peers.iter().filter_map(|(&id, peer)| {
-            let (estate, told_at) = peer.estate.filter(|_| state.bank.may_hand_over(id))?;
+            let (estate, told_at) = peer.estate.filter(|_| {
+                state.bank.removals.may_hand_over(id, &state.bank.parts, &state.bank.directory)
+            })?;
             Some((id, estate, told_at))
         })
     }

@@ -15,7 +15,7 @@ impl Leader {
         let doubted = bank.identities.live.iter().filter(|(_, it)| it.standing.is_doubted());
         for (worker, identity) in doubted.filter(|(_, it)| it.load().tasks > 0) {
             let Some(link) = self.workers.get(worker).and_then(|it| it.link()) else { continue };
-            for late in bank.late_runs(identity) {
+            for late in identity.late_runs(&bank.standings) {
                 if let runs @ 1.. = self.idle_slots(bank, late.kind, now) {
                     let runs = runs.try_into().unwrap_or(u32::MAX);
                     links.send(link, &FromBank::GiveUpLate { late, runs });

@@ -241,7 +241,7 @@ impl Leader {
                     if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
                         links.send_revoked(line.link, revoked);
                         let has_secret = identity.profile.inbox.is_some();
-                        if has_secret && identity.revoked_before < bank.revoked_nodes() {
+                        if has_secret && identity.revoked_before < bank.directory.revoked_nodes() {
                             links.send(line.link, &FromBank::Rejoin);
                         }
                     }

@@ -42,7 +42,7 @@ impl Bank {
 
     /// Only its job's home is ever sent a goal that it does not own.
     pub(super) fn receive_goal(&mut self, key: GoalKey, task: Task) {
-        if self.directory.successor(task.job().home()) == self.id {
+        if self.directory.answers_for(task.job()) {
             self.route_goal(key, task);
         } else {
             self.parts.change(task.job(), |it| it.goals.push(key, task));
@@ -57,7 +57,7 @@ impl Bank {
             Some(owner) if owner == self.id => {
                 self.parts.change(task.job(), |it| it.goals.push(key, task))
             }
-            None if self.directory.successor(task.job().home()) == self.id => {
+            None if self.directory.answers_for(task.job()) => {
                 let error = "a clean-up task spawned a goal, but is in no job".into();
                 let share = self.ledger.split(&mut task.job);
                 self.send_home(TaskReport::failing(share, error));

@@ -14,10 +14,11 @@ mod write_off;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use allback_catalog::Catalog;
 use allback_credit::{Credit, Loss, Recount, Share};
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::credential::Credential;
-use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Order, Removal};
+use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
 use allback_protocol::tables::DiskId;
@@ -27,14 +28,15 @@ use serde::{Deserialize, Serialize};
 use self::recounter::{PendingLosses, Recounter};
 use self::retirement::TransferredAccount;
 use self::stages::{Departure, Retirees, Stage};
-use super::channel::Item;
+use super::channel::{Channels, Item};
+use super::directory::Directory;
 use super::early_payloads::PayloadMessage;
 use super::job_part::Has;
 use super::{Bank, Halt};
 
 /// A bank's part in the removals that are under way.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Removals {
+pub(crate) struct Removals {
     departure: Departure,
     retirees: Retirees,
     #[serde(default)]
@@ -97,6 +99,44 @@ impl Removals {
     pub fn pending_losses(&self) -> impl Iterator<Item = &Loss> {
         self.pending.iter()
     }
+
+    /// Takes an operator's order, at the first bank.
+    pub(super) fn take_order(
+        &mut self,
+        order: Order,
+        directory: &Directory,
+    ) -> Result<Reply, Refusal> {
+        match &order {
+            Order::Retire(bank) | Order::WriteOffBank(bank) => {
+                if *bank == BankId::FIRST {
+                    return Err(Refusal::FirstBankStays);
+                }
+                if directory.get(*bank).is_none() && directory.removal(*bank).is_none() {
+                    return Err(Refusal::NoSuchBank);
+                }
+            }
+            Order::WriteOffBytes(more) => {
+                directory.has_room_to_write_off(more.disks.len() + more.tables.len())?
+            }
+            Order::Revoke(_) => directory.has_room_to_write_off(1)?,
+        }
+        self.orders.push(order);
+        Ok(Reply::Ok)
+    }
+
+    /// If the account stood for a lost bank's borrowed tables, lets their copies be deleted.
+    pub(super) fn close(&mut self, account: AccountId, catalog: &mut Catalog) {
+        if let Some(lost) = self.borrowed.remove(&account) {
+            catalog.inherit(lost);
+        }
+    }
+
+    fn can_advance_recount(&self, directory: &Directory, channels: &Channels) -> bool {
+        let recount = &self.recount;
+        channels.balance.is_counting()
+            || recount.can_report()
+            || recount.has_counts_of(directory.ids())
+    }
 }
 
 impl RemovalMessage {
@@ -129,40 +169,11 @@ impl Bank {
         &self.directory.membership().revoked
     }
 
-    /// How many of those are of workers and replicas, which are told secrets.
-    pub(crate) fn revoked_nodes(&self) -> usize {
-        self.revoked().iter().filter(|it| it.role.is_trusted()).count()
-    }
-
-    /// Takes an operator's order, at the first bank.
-    pub(super) fn take_order(&mut self, order: Order) -> Result<Reply, Refusal> {
-        match &order {
-            Order::Retire(bank) | Order::WriteOffBank(bank) => {
-                if *bank == BankId::FIRST {
-                    return Err(Refusal::FirstBankStays);
-                }
-                if self.directory.get(*bank).is_none() && self.removal(*bank).is_none() {
-                    return Err(Refusal::NoSuchBank);
-                }
-            }
-            Order::WriteOffBytes(more) => {
-                self.has_room_for(more.disks.len() + more.tables.len())?
-            }
-            Order::Revoke(_) => self.has_room_for(1)?,
-        }
-        self.removals.orders.push(order);
-        Ok(Reply::Ok)
-    }
-
-    fn has_room_for(&self, more: usize) -> Result<(), Refusal> {
-        let Membership { written_off, revoked, .. } = self.directory.membership();
-        let count = written_off.disks.len() + written_off.tables.len() + revoked.len() + more;
-        if count > MAX_WRITTEN_OFF { Err(Refusal::TooMuchWrittenOff) } else { Ok(()) }
-    }
-
     /// Whether a removal needs another entry, and waits for nothing else.
     pub(super) fn can_advance_removals(&self) -> bool {
-        self.can_advance_recount() || self.is_handing_over() || self.can_end_retirement()
+        self.removals.can_advance_recount(&self.directory, &self.channels)
+            || self.is_handing_over()
+            || self.removals.can_end_retirement()
     }
 
     /// Takes the steps that an entry has made possible, before its accounts are settled.
@@ -259,7 +270,7 @@ impl Bank {
     /// Another bank's removal has reached `stage`.
     fn part_from(&mut self, bank: BankId, stage: Removal) {
         if stage == Removal::Draining {
-            self.resume_trade(bank);
+            self.removals.resume_trade(bank, &mut self.channels);
         } else if stage == Removal::HandingOver {
             let last = RemovalMessage::Last(self.directory.membership().hand_overs);
             self.channels.push_in_both_lanes(bank, &last.into());
@@ -297,25 +308,13 @@ impl Bank {
     fn await_borrowers(&mut self, lost: BankId) {
         let share = self.ledger.open();
         self.removals.borrowed.insert(share.account(), lost);
-        self.hold_back_everywhere(share);
+        self.epochs.hold_back_everywhere(
+            share,
+            &mut self.ledger,
+            &self.directory,
+            &mut self.channels,
+        );
         self.catalog.presume_orphans(lost);
-    }
-
-    /// Keeps an account open until the workers of every bank have cleared an epoch. A table of a lost bank no
-    /// longer keeps what is inside it, and a worker of any bank may have counted on that.
-    pub(super) fn hold_back_everywhere(&mut self, mut share: Share) {
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-            let item = Item::HeldBack(self.ledger.split(&mut share));
-            self.channels.with(bank).push(Lane::Credit, &item);
-        }
-        self.epochs.hold_back([share]);
-    }
-
-    /// If the account stood for a lost bank's borrowed tables, lets their copies be deleted.
-    pub(super) fn close_for_removal(&mut self, account: AccountId) {
-        if let Some(lost) = self.removals.borrowed.remove(&account) {
-            self.catalog.inherit(lost);
-        }
     }
 
     /// Passes on to the successor some of what was addressed to banks whose removal is complete.
@@ -375,12 +374,6 @@ impl Bank {
         } else {
             self.channels.with(BankId::FIRST).push(Lane::Credit, &message.into());
         }
-    }
-
-    /// The lanes that come in from the other members.
-    fn incoming_lanes(&self) -> impl Iterator<Item = (BankId, Lane)> {
-        let others = self.directory.ids().filter(|&bank| bank != self.id);
-        others.flat_map(|bank| Lane::ALL.map(|lane| (bank, lane)))
     }
 }
 

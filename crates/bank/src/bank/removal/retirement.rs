@@ -18,11 +18,13 @@ use allback_protocol::{BankId, JobId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::stages::Stage;
-use super::{RemovalMessage, bequest};
+use super::{RemovalMessage, Removals, bequest};
 use crate::Bank;
-use crate::bank::channel::Item;
+use crate::bank::channel::{Channels, Item};
 use crate::bank::contents::Contents;
 use crate::bank::deferred::Budget;
+use crate::bank::directory::Directory;
+use crate::bank::job_part::JobParts;
 use crate::bank::scopes::Moving;
 
 /// Sending an account takes about as long as sending this many tasks.
@@ -58,6 +60,55 @@ impl TransferredAccount {
     }
 }
 
+impl Removals {
+    /// At the first bank: whether nothing in the state keeps `bank` from handing over. One does so at a
+    /// time, since each must have passed on all that it has parked. Seen keys do not move, so a bank
+    /// that has any stays until their jobs are over.
+    pub fn may_hand_over(&self, bank: BankId, parts: &JobParts, directory: &Directory) -> bool {
+        self.retirees.at(Stage::Vacated).any(|it| it == bank)
+            && directory.removal(bank) == Some(Removal::Draining)
+            && parts.with_keys_at(bank).is_none()
+            && !self.recount.is_on()
+            && directory.admits_banks()
+    }
+
+    /// Whether this bank is to hand over, and can still go back to draining.
+    pub fn may_call_off(&self, directory: &Directory) -> bool {
+        directory.removal(directory.own()) == Some(Removal::HandingOver)
+            && self.departure.may_call_off(directory.membership().hand_overs)
+    }
+
+    pub(in crate::bank) fn call_off(&mut self, directory: &Directory, channels: &mut Channels) {
+        if self.may_call_off(directory) {
+            self.departure.call_off(directory.membership().hand_overs);
+            channels.with(BankId::FIRST).push(Lane::Credit, &RemovalMessage::CalledOff.into());
+        }
+    }
+
+    /// Whether its hand-over lacks a word from some bank other than the first.
+    pub fn awaits_third_bank(&self, directory: &Directory, channels: &Channels) -> bool {
+        let lanes = directory.incoming_lanes().filter(|&(bank, _)| bank != BankId::FIRST);
+        !self.departure.may_transfer(directory.membership().hand_overs, lanes)
+            || !channels.is_done_with_third_banks()
+    }
+
+    /// Sends a bank what was kept from it during a hand-over that is called off. The losses go first, or
+    /// the return of a new pledge could overtake them.
+    pub(super) fn resume_trade(&mut self, bank: BankId, channels: &mut Channels) {
+        let Some(parked) = channels.unpark(bank) else { return };
+        let mut channel = channels.with(bank);
+        while let Some((loss, lost)) = self.pending.pop_of(bank) {
+            channel.push(Lane::Credit, &RemovalMessage::Loss(loss, lost).into());
+        }
+        channel.push_all(parked);
+    }
+
+    /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
+    pub(super) fn can_end_retirement(&self) -> bool {
+        !self.recount.is_on() && self.retirees.at(Stage::Finished).next().is_some()
+    }
+}
+
 impl Bank {
     /// At the first bank: ends the retirement of a bank that has handed all over. A recount needs the
     /// same members from its start to its end, so it goes first.
@@ -76,29 +127,12 @@ impl Bank {
         }
     }
 
-    /// At the first bank: whether nothing in the state keeps `bank` from handing over. One does so at a
-    /// time, since each must have passed on all that it has parked. Seen keys do not move, so a bank
-    /// that has any stays until their jobs are over.
-    pub(crate) fn may_hand_over(&self, bank: BankId) -> bool {
-        self.removals.retirees.at(Stage::Vacated).any(|it| it == bank)
-            && self.removal(bank) == Some(Removal::Draining)
-            && self.parts.with_keys_at(bank).is_none()
-            && !self.removals.recount.is_on()
-            && self.directory.admits_banks()
-    }
-
     /// This step holds up the bank's accounts, so the leader has looked that it can be completed.
     pub(in crate::bank) fn let_hand_over(&mut self, bank: BankId) {
-        if self.may_hand_over(bank) {
+        if self.removals.may_hand_over(bank, &self.parts, &self.directory) {
             self.removals.retirees.remove(Stage::Vacated, bank);
             self.decide(&[bank], Removal::HandingOver);
         }
-    }
-
-    /// Whether this bank is to hand over, and can still go back to draining.
-    pub(crate) fn may_call_off(&self) -> bool {
-        self.removal(self.id) == Some(Removal::HandingOver)
-            && self.removals.departure.may_call_off(self.directory.membership().hand_overs)
     }
 
     /// Whether its catalog is on its way to the first bank, or has arrived.
@@ -107,43 +141,12 @@ impl Bank {
         departure.is_transferring() || departure.stage() >= Stage::Transferred
     }
 
-    /// Whether its hand-over lacks a word from some bank other than the first.
-    pub(crate) fn awaits_third_bank(&self) -> bool {
-        let lanes = self.incoming_lanes().filter(|&(bank, _)| bank != BankId::FIRST);
-        !self.removals.departure.may_transfer(self.directory.membership().hand_overs, lanes)
-            || !self.is_done_with_third_banks()
-    }
-
-    pub(in crate::bank) fn call_off(&mut self) {
-        if self.may_call_off() {
-            self.removals.departure.call_off(self.directory.membership().hand_overs);
-            self.tell_first_bank(RemovalMessage::CalledOff);
-        }
-    }
-
     /// At the first bank: has a bank that has called off its hand-over wait for another turn.
     pub(super) fn take_back_turn(&mut self, bank: BankId) {
         if self.removal(bank) == Some(Removal::HandingOver) {
             self.removals.retirees.add(Stage::Vacated, bank);
             self.decide(&[bank], Removal::Draining);
         }
-    }
-
-    /// Sends a bank what was kept from it during a hand-over that is called off. The losses go first, or
-    /// the return of a new pledge could overtake them.
-    pub(super) fn resume_trade(&mut self, bank: BankId) {
-        let Some(parked) = self.channels.unpark(bank) else { return };
-        let mut channel = self.channels.with(bank);
-        while let Some((loss, lost)) = self.removals.pending.pop_of(bank) {
-            channel.push(Lane::Credit, &RemovalMessage::Loss(loss, lost).into());
-        }
-        channel.push_all(parked);
-    }
-
-    /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
-    pub(super) fn can_end_retirement(&self) -> bool {
-        !self.removals.recount.is_on()
-            && self.removals.retirees.at(Stage::Finished).next().is_some()
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
@@ -178,9 +181,13 @@ impl Bank {
         self.removal(self.id) == Some(Removal::HandingOver)
             && !self.removals.recount.is_on()
             && self.channels.untaken_bytes(BankId::FIRST) <= MAX_UNTAKEN_BYTES
-            && departure.may_transfer(self.directory.membership().hand_overs, self.incoming_lanes())
+            && departure.may_transfer(
+                self.directory.membership().hand_overs,
+                self.directory.incoming_lanes(),
+            )
             && (departure.is_transferring()
-                || self.is_done_with_third_banks() && self.job_that_cannot_move().is_none())
+                || self.channels.is_done_with_third_banks()
+                    && self.job_that_cannot_move().is_none())
     }
 
     /// A running job that has its graph here, its load, or seen keys. This bank stays until that has its verdict.
@@ -192,18 +199,16 @@ impl Bank {
         graphs.map(|(job, _)| job).chain(others).next()
     }
 
-    /// Once accounts leave, no credit moves, so those banks can miss nothing after this.
-    fn is_done_with_third_banks(&self) -> bool {
-        self.channels.are_empty_for(|bank| bank != BankId::FIRST)
-    }
-
     /// Sends as much as one entry may, and says whether nothing is left.
     fn hand_over(&mut self) -> bool {
         let mut budget = self.budget();
         if !self.removals.departure.is_transferring() {
             self.send_tasks_away(&mut budget);
             self.seal(Lane::Credit);
-            if budget.is_spent() || self.has_deferred_work() || !self.is_done_with_third_banks() {
+            if budget.is_spent()
+                || self.has_deferred_work()
+                || !self.channels.is_done_with_third_banks()
+            {
                 return false;
             }
             let written_off = self.directory.membership().written_off_in.iter();

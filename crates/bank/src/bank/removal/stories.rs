@@ -112,7 +112,7 @@ impl Story {
 
     /// Does what the servers would, until the removal is over and no bank has anything left to do.
     fn carry_out(&mut self, order: Order, end: Removal) {
-        self.banks[0].take_order(order).unwrap();
+        self.order(order);
         let stayers: Vec<_> = [0, 2].into_iter().filter(|&at| self.lost != Some(at)).collect();
         let is_over = |bank: &Bank| {
             bank.removal(BankId(REMOVED as u16)) == Some(end)
@@ -151,6 +151,11 @@ impl Story {
         let batches = Lane::ALL.map(|lane| self.banks[to].received(self.banks[from].id, lane));
         self.apply(from, &codec::encode(&Command::Trim { to: self.banks[to].id, batches }));
     }
+
+    fn order(&mut self, order: Order) {
+        let first = &mut self.banks[0];
+        first.removals.take_order(order, &first.directory).unwrap();
+    }
 }
 
 /// Of this thread, to within a tick of the kernel's.
@@ -173,7 +178,7 @@ fn a_bank_with_large_state_is_retired_a_part_at_a_time() {
 fn so_is_a_bank_whose_accounts_lose_credit_as_it_hands_over() {
     let mut story = Story::with_many_accounts();
     story.lost = Some(2);
-    story.banks[0].take_order(Order::Retire(BankId(REMOVED as u16))).unwrap();
+    story.order(Order::Retire(BankId(REMOVED as u16)));
     while story.banks[0].removal(BankId(REMOVED as u16)) != Some(Removal::HandingOver) {
         story.exchange_all();
     }
@@ -222,7 +227,7 @@ fn a_retiring_bank_hands_over_which_disks_it_has_seen_come_back() {
     let [back, gone, lost_again] = [0, 1, 2].map(DiskId);
     let write_off = |story: &mut Story, disks: &[DiskId]| {
         let lost = WrittenOff { disks: disks.iter().copied().collect(), ..WrittenOff::default() };
-        story.banks[0].take_order(Order::WriteOffBytes(lost)).unwrap();
+        story.order(Order::WriteOffBytes(lost));
         story.banks[0].apply(&[]);
     };
     write_off(&mut story, &[back, gone, lost_again]);
@@ -230,7 +235,7 @@ fn a_retiring_bank_hands_over_which_disks_it_has_seen_come_back() {
     for disk in [back, lost_again] {
         story.apply(REMOVED, &codec::encode(&Command::Catalog(Change::Found(disk, Vec::new()))));
     }
-    story.banks[0].take_order(Order::Retire(BankId(REMOVED as u16))).unwrap();
+    story.order(Order::Retire(BankId(REMOVED as u16)));
     while !story.banks[REMOVED].catalog.is_empty() {
         story.exchange_all();
     }
@@ -248,7 +253,7 @@ fn a_table_that_has_come_back_stays_so_through_later_decisions_and_a_hand_over()
     let [back, gone] = [(); 2].map(|()| tables.next().unwrap());
     drop(tables);
     let lost = WrittenOff { tables: [back, gone].into(), ..WrittenOff::default() };
-    story.banks[0].take_order(Order::WriteOffBytes(lost)).unwrap();
+    story.order(Order::WriteOffBytes(lost));
     story.banks[0].apply(&[]);
     story.exchange_all();
     story.apply(REMOVED, &codec::encode(&Command::Catalog(Change::Found(DiskId(0), vec![back]))));

@@ -27,18 +27,11 @@ impl Bank {
         let membership = self.directory.membership();
         let (number, counted) =
             (membership.losses(), RemovalMessage::Counted(membership.clone()).into());
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+        for bank in self.directory.others() {
             self.channels.push_in_both_lanes(bank, &counted);
         }
-        self.removals.recount = Recounter::begin(number, self.incoming_lanes().collect());
+        self.removals.recount = Recounter::begin(number, self.directory.incoming_lanes().collect());
         self.identities.abandon_remote_calls();
-    }
-
-    pub(super) fn can_advance_recount(&self) -> bool {
-        let recount = &self.removals.recount;
-        self.channels.balance.is_counting()
-            || recount.can_report()
-            || recount.has_counts_of(self.directory.ids())
     }
 
     /// Reads some of this bank's own count and, once that is complete, reports a part of it.
@@ -117,7 +110,14 @@ impl Bank {
             });
             failure.into_iter().for_each(|report| self.send_home(report));
         } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
-            self.ledger.issue(account).into_iter().for_each(|it| self.hold_back_everywhere(it));
+            self.ledger.issue(account).into_iter().for_each(|it| {
+                self.epochs.hold_back_everywhere(
+                    it,
+                    &mut self.ledger,
+                    &self.directory,
+                    &mut self.channels,
+                )
+            });
         } else {
             self.events.push(EventKind::CleanupFailed { error: reason });
         }

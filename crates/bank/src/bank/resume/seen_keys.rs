@@ -35,7 +35,7 @@ impl SeenKeys {
                 keep(bank, share, &keys);
                 let taken = Item::SeenKeys(SeenKeys::Taken(job));
                 bank.channels.with(job.home()).push(Lane::Credit, &taken);
-                bank.is_credit_urgent = true;
+                bank.channels.is_credit_urgent = true;
             }
             SeenKeys::Taken(job) => {
                 bank.loads.by_job.entry(job).and_modify(|load| load.keys_under_way -= 1);

@@ -74,7 +74,7 @@ impl Bank {
                 }
             }
         }
-        if self.directory.successor(id.home()) != self.id {
+        if !self.directory.answers_for(id) {
             self.send_graph_message(id.home(), Lane::Work, GraphMessage::Errand(id, errand));
         }
     }

@@ -28,6 +28,7 @@ pub(super) fn gather(bank: &mut Tree) -> io::Result<()> {
         }
     }
     parts.tidy();
+    bank.take("is_credit_urgent")?;
     let own = Tree::of(&bank.at("id")?.parse::<allback_protocol::BankId>()?)?;
     bank.at("directory")?.set("own", own)?;
     bank.set("parts", Tree::of(&parts)?)
