@@ -22,14 +22,16 @@ fn a_task_goes_on_from_its_checkpoint_after_a_blackout() {
 
 #[test]
 fn a_draining_worker_hands_its_task_on_at_the_next_checkpoint() {
-    let mut world = World::new(Shape { workers: vec![Some(0)], keepers: 3, ..Shape::default() });
+    let mut world =
+        World::new(Shape { workers: vec![Some(0)], keepers: 1, copies: 1, ..Shape::default() });
     let (root, worker) = (long_task(&mut world), world.worker(0));
     world.submit(Mission::new(root));
     world.run_until(|world| world.report().checkpoints == 3);
     world.run(ms(100));
     world.inject(Fault::Drain(worker));
-    world.run_until(|world| world.report().resumed_runs > 0);
+    world.run_until(|world| !world.is_running(worker));
     assert_eq!(world.report().checkpoints, 4);
+    world.inject(Fault::Start(worker));
     let report = world.settle();
     assert_eq!((report.done, report.checkpoints, report.resumed_runs), (1, 10, 1));
 }
