@@ -205,6 +205,8 @@ pub(crate) enum Command<'a> {
     NewClock,
     /// No worker has had the memory for these tasks for a while.
     FailOutgrown(Class),
+    /// A replica is short of room, and the cuts of jobs that are being suspended take some.
+    DropCuts,
 }
 
 /// What a bank has no more of.

@@ -6,7 +6,7 @@ use std::mem;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AccountMap, BankId, Credit, Issuer, Share};
+use crate::{AccountId, AccountMap, BankId, Credit, Issuer, Recount, Share};
 
 /// One bank's books: the credit that is out in its name, and the credit that it owes to others.
 #[derive(Debug, Serialize, Deserialize)]
@@ -263,6 +263,19 @@ impl Ledger {
     /// The credit that the ledger itself holds, as pledges and unsent returns, in no order.
     pub fn credit_held(&self) -> impl Iterator<Item = Credit> {
         self.pledges().map(Share::credit).chain(self.unsent())
+    }
+
+    /// How much more of one account's credit this ledger has out than it holds itself, but for unsent returns.
+    pub fn recount(&self, account: AccountId) -> Recount {
+        let mut recount = Recount::default();
+        let banks = self.inherited.iter().chain([&self.bank]);
+        for issuer in banks.map(|&bank| Issuer::Bank(bank)).chain([Issuer::Account]) {
+            if let Some(Book { units_out, pledge }) = self.books.get(&(account, issuer)) {
+                recount.count_out((account, issuer, *units_out));
+                pledge.iter().for_each(|pledge| recount.count_held(pledge.credit()));
+            }
+        }
+        recount
     }
 
     /// The shares that back this bank's notes, in no order.

@@ -13,7 +13,7 @@ use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
-use crate::suspension::{self, CutId, Progress};
+use crate::suspension::{self, Progress};
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
@@ -287,15 +287,6 @@ pub enum Request {
     },
     /// Takes a step in [suspending](suspension) a job.
     Suspend(JobId, suspension::Order),
-    /// Keeps handles to the next of the tables that a bank keeps for a cut, in the order of their ids.
-    KeepCut {
-        /// The cut.
-        cut: CutId,
-        /// The bank.
-        bank: BankId,
-        /// The last table of the reply before this one.
-        after: Option<TableId>,
-    },
     /// Takes a step in [resuming](resumption) a job.
     Resume(resumption::Order),
 }

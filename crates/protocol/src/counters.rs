@@ -133,7 +133,8 @@ impl Counters {
         self.names() * (MAX_NAME_BYTES + 16)
     }
 
-    fn counters(&self) -> impl Iterator<Item = (&str, Counter)> {
+    /// Every counter with its name.
+    pub fn counters(&self) -> impl Iterator<Item = (&str, Counter)> {
         let few = self.few.iter().filter_map(|(name, counter)| Some((name, counter.as_ref()?)));
         few.chain(&self.more).map(|(name, counter)| (&**name, *counter))
     }

@@ -81,7 +81,6 @@ impl Request {
             }
             Request::Suspend(job, _) => Some(Matter::Jobs(job.home())),
             Request::Resume(order) => Some(order.matter()),
-            Request::KeepCut { bank, .. } => Some(Matter::Jobs(*bank)),
             _ => None,
         }
     }

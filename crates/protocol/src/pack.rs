@@ -156,6 +156,18 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         }
     }
 
+    /// What `look` sees in each value but the oldest `skipped`. It decodes one pack at a time.
+    pub fn read_from<R>(&self, skipped: usize, look: fn(&T) -> R) -> impl Iterator<Item = R> {
+        let mut left = skipped;
+        let packs = self.packs.iter().filter_map(move |pack| {
+            let skipped = left;
+            left = left.saturating_sub(pack.len());
+            (skipped < pack.len()).then(|| pack.copies().skip(skipped))
+        });
+        let loose = self.loose.iter().skip(skipped.saturating_sub(self.packed));
+        packs.flatten().map(move |value| look(&value)).chain(loose.map(look))
+    }
+
     /// Shows `visit` each value, oldest first.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.packs.iter().for_each(|pack| pack.visit(&mut visit));

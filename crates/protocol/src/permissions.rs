@@ -78,7 +78,6 @@ impl Role {
             | Request::Delete(_)
             | Request::Suspend(..)
             | Request::Resume(_)
-            | Request::KeepCut { .. }
             | Request::Pin { .. }
             | Request::Unpin { .. }
             | Request::KeepPinned { .. }

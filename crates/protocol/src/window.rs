@@ -8,7 +8,7 @@ use crate::JobId;
 /// that is no fault needs a quarter of a second for it.
 const FIRST_BYTES: usize = 512 << 10;
 
-/// The jobs whose windows are not as usual. Both lists are in order.
+/// The jobs whose windows are not as usual. All lists are in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WindowNews {
     /// Too much of what these have made is still on its way, so no bytes return to their windows, and none of
@@ -16,6 +16,18 @@ pub struct WindowNews {
     pub shut: Vec<JobId>,
     /// The homes of these have no room for more results of runs that have not ended. Such runs keep theirs.
     pub full: Vec<JobId>,
+    /// None of the tasks of these start, whatever they have made.
+    #[serde(default)]
+    pub paused: Vec<(JobId, Pause)>,
+}
+
+/// What a pause means for the runs that have begun. None of them is stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pause {
+    /// They are asked to save their progress and end.
+    Draining,
+    /// Their workers keep what they make until the pause is over.
+    Frozen,
 }
 
 impl WindowNews {
@@ -23,6 +35,24 @@ impl WindowNews {
     #[inline]
     pub fn is_shut(&self, job: JobId) -> bool {
         self.shut.binary_search(&job).is_ok()
+    }
+
+    /// How `job` is paused, if it is.
+    #[inline]
+    pub fn pause(&self, job: JobId) -> Option<Pause> {
+        self.paused.iter().find(|(paused, _)| *paused == job).map(|&(_, pause)| pause)
+    }
+
+    /// Whether the tasks of `job` are to wait at their bank.
+    #[inline]
+    pub fn holds_back(&self, job: JobId) -> bool {
+        self.is_shut(job) || self.pause(job).is_some()
+    }
+
+    /// Each job for which that is so, once.
+    pub fn held_back(&self) -> impl Iterator<Item = JobId> {
+        let paused = self.paused.iter().map(|&(job, _)| job).filter(|&job| !self.is_shut(job));
+        self.shut.iter().copied().chain(paused)
     }
 
     /// Whether the home of `job` is full.

@@ -115,7 +115,11 @@ fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_window_is_shut()
     let ticket = story.worker.sending().send_ahead(&run, Vec::new(), vec![result], story.now);
     let _seat = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
     assert!(!story.is_unseated_within(10, &run));
-    story.tell(&FromBank::Windows(WindowNews { shut: vec![job()], full: Vec::new() }));
+    story.tell(&FromBank::Windows(WindowNews {
+        shut: vec![job()],
+        full: Vec::new(),
+        paused: Vec::new(),
+    }));
     assert!(story.is_unseated_within(4, &run));
     let mut events = std::iter::from_fn(|| story.worker.poll_event());
     assert!(events.any(|it| matches!(it, Event::Answered(of, Outcome::Cancelled) if of == ticket)));
@@ -207,7 +211,11 @@ fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
             events.any(|it| matches!(it, Event::Answered(of, Outcome::Ok) if of == ticket))
         };
         assert!(!story.is_unseated_within(1, &run));
-        story.tell(&FromBank::Windows(WindowNews { shut: vec![job()], full: Vec::new() }));
+        story.tell(&FromBank::Windows(WindowNews {
+            shut: vec![job()],
+            full: Vec::new(),
+            paused: Vec::new(),
+        }));
         let (position, pace_us, idle_percent, room, replies) = Default::default();
         story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle_percent, room, replies });
         assert!(!goes_on(&mut story));
@@ -261,7 +269,11 @@ fn results_that_have_not_set_out_go_back_to_their_run_when_their_home_becomes_fu
     let run = story.start(false, 0);
     let ticket =
         story.worker.sending().send_ahead(&run, Vec::new(), vec![result(600_000)], story.now);
-    story.tell(&FromBank::Windows(WindowNews { shut: Vec::new(), full: vec![job()] }));
+    story.tell(&FromBank::Windows(WindowNews {
+        shut: Vec::new(),
+        full: vec![job()],
+        paused: Vec::new(),
+    }));
     assert!(!story.is_unseated_within(1, &run));
     let answer = std::iter::from_fn(|| story.worker.poll_event()).last();
     assert!(

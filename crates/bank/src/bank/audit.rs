@@ -40,6 +40,8 @@ pub(super) enum Spot<'a> {
     Pledge,
     Load,
     HeldBack,
+    /// It is kept for a cut of this job.
+    Cut(JobId),
 }
 
 impl Bank {
@@ -124,6 +126,7 @@ impl Bank {
             ("jobs with parked tasks", self.queues.set_aside.parked().count()),
             ("early payloads", self.early_payloads.remembered()),
             ("windows", self.windows.remembered()),
+            ("suspensions", self.suspensions.remembered()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
     }
@@ -236,6 +239,7 @@ impl Bank {
             .shares()
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));
         all(&mut self.loads.shares(), Spot::Load, unknown);
+        self.suspensions.shares().for_each(|(job, it)| all(&mut once(it), Spot::Cut(job), unknown));
         all(&mut self.removals.shares(), Spot::InTransit(BankId::FIRST), unknown);
         self.pins
             .iter()

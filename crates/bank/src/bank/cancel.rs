@@ -35,6 +35,7 @@ impl Bank {
     /// Has the tasks of a scope whose home is here dropped, wherever they are.
     pub(super) fn cancel(&mut self, scope: ScopeId) {
         if !self.cancelled.contains(&scope) {
+            self.scopes.job_of(scope).inspect(|&job| self.parts.stir(job));
             self.audiences.tell(scope, &Item::Cancel(scope), &self.directory, &mut self.channels);
             self.handle_cancel(scope);
         }

@@ -17,6 +17,7 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::{MAX_BATCH_BYTES, MAX_BOUNDS};
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::standing::Sort;
+use allback_protocol::suspension::CutId;
 use allback_protocol::task::Place;
 use allback_protocol::window::WindowNews;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
@@ -83,17 +84,20 @@ pub(super) enum Item {
     Payload(JobId, RunId, PayloadMessage),
     /// About those of a job that is being resumed.
     SeenKeys(super::resume::SeenKeys),
+    /// About a [cut](super::suspend).
+    Suspension(CutId, Box<super::suspend::Message>),
 }
 
 impl Item {
     /// The job in whose turn it travels, if it is work.
-    fn job(&self) -> Option<JobId> {
+    pub fn job(&self) -> Option<JobId> {
         match self {
             Item::Task(_, task) | Item::Goal(_, task) => Some(task.job()),
             Item::TaskReport(report) => report.job,
             Item::Shared(message) => message.job(),
             Item::Payload(job, ..) => Some(*job),
             Item::SeenKeys(message) => message.share().map(Share::account),
+            Item::Suspension(cut, _) => Some(cut.job),
             _ => None,
         }
     }
@@ -141,7 +145,7 @@ impl Item {
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
-            Item::Spread(..) => Vec::new(),
+            Item::Spread(..) | Item::Suspension(..) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }

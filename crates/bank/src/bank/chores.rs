@@ -29,6 +29,7 @@ enum Chore {
     ClearScrap,
     CloseAccounts,
     AdvanceGraphs,
+    CopyCuts,
 }
 
 impl Chore {
@@ -45,6 +46,7 @@ impl Chore {
         Chore::ClearScrap,
         Chore::CloseAccounts,
         Chore::AdvanceGraphs,
+        Chore::CopyCuts,
     ];
 
     fn is_due(self, bank: &Bank) -> bool {
@@ -62,6 +64,7 @@ impl Chore {
             Chore::ClearScrap => !bank.parts.scrap.is_empty() || bank.parts.any(Has::DeadScopes),
             Chore::CloseAccounts => bank.ledger.is_unsettled() || bank.deferred.has_closings(),
             Chore::AdvanceGraphs => bank.shared.has_busy_graphs(),
+            Chore::CopyCuts => bank.suspensions.is_copying(),
         }
     }
 
@@ -78,6 +81,7 @@ impl Chore {
                 let is_moving = |queue| bank.queues.is_displaced(queue);
                 bank.parts.tidy_disk(is_moving, bank.position, budget, &mut bank.deferred);
             }
+            Chore::CopyCuts => super::suspend::copy(bank, budget),
             Chore::ClearScrap => cancel::clear_scrap(bank, budget),
             Chore::CloseAccounts => close_accounts(bank, budget, effects),
             Chore::AdvanceGraphs => bank.advance_graphs(budget),

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 
 use allback_credit::{Bundle, Share};
-use allback_protocol::AccountId;
 use allback_protocol::blob::Blob;
+use allback_protocol::{AccountId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
@@ -99,6 +99,18 @@ impl DeferredWork {
 
     pub fn has_items(&self) -> bool {
         !self.items.is_empty()
+    }
+
+    /// Whether any results or children of `job` are here.
+    pub fn has_any_of(&self, job: JobId) -> bool {
+        self.items.iter().flatten().any(|item| match item {
+            Deferred::Send(report) | Deferred::Undo(report) => report.job == Some(job),
+            Deferred::Discard(children) => children.memory_size().is_some_and(|it| it.0 == job),
+            Deferred::GiveBack(_)
+            | Deferred::Spend(_)
+            | Deferred::Abandon(_)
+            | Deferred::Unmap(_) => false,
+        })
     }
 
     pub fn has_closings(&self) -> bool {

@@ -70,7 +70,9 @@ impl Bank {
     }
 
     pub(super) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
+        super::suspend::note_arrival(self, &item);
         match item {
+            Item::Suspension(cut, message) => super::suspend::handle(self, from, cut, *message),
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Goal(key, task) => self.receive_goal(key, task),

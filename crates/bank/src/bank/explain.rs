@@ -37,6 +37,7 @@ impl Spot<'_> {
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
             Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),
             Spot::Handle(id) => (HolderKind::Handle, identity(id)),
+            Spot::Cut(job) => (HolderKind::Pin, format!("the suspension of job {job}")),
             Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
             Spot::Result(name) => (HolderKind::Result, format!("job {name}")),
             Spot::Table(id) => (HolderKind::Table, format!("table {id}")),

@@ -206,14 +206,20 @@ impl Bank {
             self.goals.blobs(),
             self.lemmas.blobs(),
             self.jobs.files.blobs(),
+            self.suspensions.blobs(),
         ])
     }
 
     fn visit_blob_stores(&mut self, mut visit: impl FnMut(&mut Blobs)) {
         self.parts.visit_spills(|spill| visit(&mut spill.blobs));
-        [self.goals.blobs_mut(), self.lemmas.blobs_mut(), self.jobs.files.blobs_mut()]
-            .into_iter()
-            .for_each(visit);
+        [
+            self.goals.blobs_mut(),
+            self.lemmas.blobs_mut(),
+            self.jobs.files.blobs_mut(),
+            self.suspensions.blobs_mut(),
+        ]
+        .into_iter()
+        .for_each(visit);
     }
 
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.

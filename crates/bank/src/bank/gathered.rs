@@ -5,6 +5,8 @@
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::SHARED_RESULT_BYTES;
+use allback_protocol::suspension::records;
+use allback_protocol::task::Output;
 use serde::{Deserialize, Serialize};
 
 use super::results::Results;
@@ -28,6 +30,14 @@ pub(super) struct Links {
     pub places: Vec<u64>,
     /// What all of their results will add to a continuation.
     pub bytes: usize,
+}
+
+impl Links {
+    /// What a suspended job keeps of some `links`, and the results beside them.
+    pub fn record(links: Option<Box<Links>>, own: Vec<Output>) -> records::Gathered {
+        let Links { places, bytes } = *links.unwrap_or_default();
+        records::Gathered { own, lots: places, lots_bytes: bytes as u64 }
+    }
 }
 
 impl Gathered {
@@ -77,6 +87,11 @@ impl Gathered {
     /// The same results again, with shares of their own.
     pub fn copy(&mut self, ledger: &mut Ledger) -> Gathered {
         Gathered { own: self.own.copy(ledger), links: self.links.clone() }
+    }
+
+    pub fn record(&self) -> records::Gathered {
+        let Gathered { own, links } = self;
+        Links::record(links.clone(), own.record())
     }
 
     pub fn into_parts(self) -> (Results, Option<Box<Links>>) {

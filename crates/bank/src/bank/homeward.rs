@@ -11,6 +11,7 @@ use super::task_report::TaskReport;
 
 impl Bank {
     pub(super) fn send_home(&mut self, mut report: TaskReport) {
+        report.job.inspect(|&job| self.parts.stir(job));
         if report.early.is_some() {
             return self.send_ahead(report);
         }

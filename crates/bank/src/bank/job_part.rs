@@ -36,6 +36,8 @@ pub(crate) struct JobParts {
     /// The jobs whose parts this entry may have emptied. Empty between entries.
     changed: Vec<JobId>,
     pub(super) scrap: Scrap,
+    /// The jobs that are being [cut](super::suspend), and have not been stirred since they were last watched.
+    still: BTreeSet<JobId>,
 
     // These only sum up the parts' queues. `change_queue` and `cancel_job` keep them right.
     pub(super) rosters: Rosters,
@@ -69,7 +71,7 @@ pub(crate) enum Has {
 #[serde(default)]
 pub(crate) struct JobPart {
     /// Its tasks that wait for a worker. When all workers are alike and no task fails, it has one queue.
-    queues: BTreeMap<ReadyQueue, Box<TaskQueue>>,
+    pub(super) queues: BTreeMap<ReadyQueue, Box<TaskQueue>>,
     pub(super) unplaced: Unplaced,
     pub(super) scopes: JobScopes,
     pub(super) goals: JobGoals,
@@ -215,6 +217,7 @@ impl JobParts {
             + self.lists.len()
             + self.members.len()
             + self.spilled.len()
+            + self.still.len()
             + self.scrap.bytes()
     }
 
@@ -336,7 +339,21 @@ impl JobParts {
         }
     }
 
+    pub(super) fn watch(&mut self, job: JobId) {
+        self.still.insert(job);
+    }
+
+    pub(super) fn is_still(&self, job: JobId) -> bool {
+        self.still.contains(&job)
+    }
+
+    /// Notes that a cut of the job which has begun would not be consistent. Every change to its part does so.
+    pub(super) fn stir(&mut self, job: JobId) {
+        self.still.remove(&job);
+    }
+
     fn note_change(&mut self, job: JobId) {
+        self.stir(job);
         if self.changed.last() != Some(&job) {
             self.changed.push(job);
         }

@@ -12,6 +12,7 @@ use allback_protocol::limits::{
 };
 use allback_protocol::mark::Mark;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
+use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::{Counters, Kind, Output, Tally};
 use allback_protocol::{JobId, TableId};
@@ -135,6 +136,57 @@ impl Job {
         match &self.phase {
             Phase::Over(verdict) => Some(verdict),
             Phase::Running | Phase::Ending(_) => None,
+        }
+    }
+
+    /// The verdict that it has, or is going to have since it is ending early.
+    pub(super) fn fate(&self) -> Option<&Verdict> {
+        match &self.phase {
+            Phase::Over(verdict) | Phase::Ending(verdict) => Some(verdict),
+            Phase::Running => None,
+        }
+    }
+
+    /// What is kept of it while it is suspended.
+    pub(super) fn record(&self, now_ms: u64) -> records::Job {
+        let &Job {
+            ref name,
+            ref first_task,
+            unix_ms,
+            marks,
+            tally,
+            ref counters,
+            shared,
+            // These have pages of their own, or follow from the rest.
+            outputs: _,
+            offers: _,
+            results_bytes: _,
+            tables: _,
+            phase: _,
+            began_ms: _,
+        } = self;
+        let &FirstTask {
+            ref type_name,
+            kind,
+            ref payload,
+            tables: _,
+            likeness,
+            keeps_lemmas,
+            parks,
+            call,
+        } = first_task;
+        let (type_name, payload) = (type_name.clone(), payload.clone());
+        records::Job {
+            name: name.clone(),
+            first_task: records::FirstTask { type_name, kind, payload, likeness, call },
+            keeps_lemmas,
+            parks,
+            submitted_unix_ms: unix_ms.0,
+            age_ms: self.age_ms(now_ms),
+            marks,
+            tally,
+            counters: counters.counters().map(|(name, counter)| (name.into(), counter)).collect(),
+            shared,
         }
     }
 

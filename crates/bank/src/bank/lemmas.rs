@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use allback_credit::{Ledger, Share};
 use allback_protocol::goal::{GoalKey, Lemma};
 use allback_protocol::limits::{LEMMA_TABLE_BYTES, MAX_LEMMA_BYTES};
+use allback_protocol::suspension::records::{self, LemmaOf};
 use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,30 @@ impl Lemmas {
         let records = records.map(|it| it.expect("it was encoded here"));
         let lemmas = records.filter(|it: &Record| it.lemma.is_some()).skip((from - first) as usize);
         read(&mut lemmas.filter_map(|record| self.spell_out(job, record)))
+    }
+
+    /// The job's log from `place` on, as a suspended job keeps it. Each comes with the place after it.
+    pub(super) fn records(
+        &self,
+        job: JobId,
+        mut place: u64,
+    ) -> impl Iterator<Item = (u64, records::Lemma)> {
+        std::iter::from_fn(move || {
+            let (log, number, start) = (self.logs.get(&job)?, place >> 32, place as u32 as usize);
+            let page = log.pages.get(number as usize).map(|&(id, _)| self.parts.consult(id));
+            let (Record { lemma, outputs, links }, len) = match &page {
+                Some(page) => page.decode_at(start),
+                None if start == log.open_page.len() => return None,
+                None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
+            };
+            let of = lemma.map_or(LemmaOf::Lot(place), |(key, is_provisional)| LemmaOf::Goal {
+                key,
+                is_provisional,
+            });
+            let is_last = page.is_some_and(|page| start + len == page.size());
+            place = if is_last { (number + 1) << 32 } else { place + len as u64 };
+            Some((place, records::Lemma { of, results: Links::record(links, outputs) }))
+        })
     }
 
     /// Adds a goal that has just finished, and has no lemma. Its results are small afterwards.

@@ -134,6 +134,19 @@ impl Levels {
         self.stacks.values().rev()
     }
 
+    /// What `look` sees in each task after so many of some level. Each comes with its level, and its count in that.
+    pub fn read_from<R>(
+        &self,
+        from: Option<(Level, usize)>,
+        look: fn(&Waiting) -> R,
+    ) -> impl Iterator<Item = (Level, usize, R)> {
+        let (first, read) = from.unwrap_or((((i32::MIN, 0), None), 0));
+        self.stacks.range(first..).flat_map(move |(&level, stack)| {
+            let read = if level == first { read } else { 0 };
+            stack.tasks.read_from(read, look).zip(read + 1..).map(move |(it, n)| (level, n, it))
+        })
+    }
+
     pub fn task_bytes(&self) -> usize {
         self.task_bytes
     }

@@ -331,6 +331,7 @@ impl Queues {
             });
         } else if let Some((job, queue)) = parts.spilled_in_turn(turn)
             && !self.is_displaced(queue)
+            && !parts.is_still(job)
         {
             parts.change_queue(job, queue, |tasks, members| tasks.recall_worn(members));
         }

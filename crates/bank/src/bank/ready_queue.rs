@@ -76,7 +76,7 @@ impl ReadyQueue {
 
     /// How many tasks may be handed out.
     pub fn ready(self, parts: &JobParts, windows: &Windows) -> usize {
-        let held = windows.news().shut.iter().copied().filter_map(|job| self.of(parts, job));
+        let held = windows.news().held_back().filter_map(|job| self.of(parts, job));
         self.len(parts).saturating_sub(held.map(TaskQueue::len).sum())
     }
 

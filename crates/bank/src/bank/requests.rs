@@ -145,6 +145,7 @@ impl Bank {
             Request::Retry(job) => self.retry_parked(job)?,
             Request::Delete(job) => self.delete(job)?,
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
+            Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
             Request::Remove(order) => self.removals.take_order(order, &self.directory)?,
             Request::Pin { name, .. } if self.pins.is_made_after(&name, made_by) => Reply::Ok,
             Request::Pin { name, extent, .. } => {

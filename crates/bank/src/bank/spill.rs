@@ -184,6 +184,32 @@ impl Spill {
         self.tables.values().map(|tables| &tables.shares).chain(self.holdings.sums())
     }
 
+    pub fn holdings(&self) -> &TaskHoldings {
+        &self.holdings
+    }
+
+    /// What `look` sees in each task after so many bytes of some run, unless it is dead. Each comes with its run, and
+    /// with how much of that has then been read.
+    pub fn read_from<R>(
+        &self,
+        from: Option<((Rank, u64), usize)>,
+        look: fn(&Waiting) -> R,
+    ) -> impl Iterator<Item = ((Rank, u64), usize, Option<R>)> {
+        let (first, read) = from.unwrap_or((((i32::MIN, 0), 0), 0));
+        self.runs.range(first..).flat_map(move |(&key, run)| {
+            let (blob, len) = (self.blobs.consult(run.blob), run.unread_bytes as usize);
+            let mut read = if key == first { read } else { 0 };
+            blob.read_ahead(run.offset + read..run.offset + len);
+            std::iter::from_fn(move || {
+                let (task, bytes): (Waiting, _) =
+                    (read < len).then(|| blob.decode_at(run.offset + read))?;
+                read += bytes;
+                let is_alive = task.job.scope.is_none_or(|scope| self.has_members(scope));
+                Some((key, read, is_alive.then(|| look(&task))))
+            })
+        })
+    }
+
     /// Adds a blob. There must be some tasks, in order, the worst first.
     pub fn write(&mut self, tasks: Vec<Task>) {
         let (mut bytes, mut runs) = (Vec::new(), Vec::new());

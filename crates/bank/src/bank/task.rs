@@ -10,6 +10,7 @@ use allback_protocol::mark::Mark;
 use allback_protocol::size::{Class, Needs};
 use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
+use allback_protocol::suspension::records;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, ScopeId, TaskId, WorkerId};
@@ -152,6 +153,30 @@ impl<J> Task<J> {
         (task, old)
     }
 
+    /// What a suspended job keeps of it, as a member of `scope`.
+    pub(super) fn record(&self, scope: Option<ScopeId>) -> records::Task {
+        let &Task {
+            ref tables,
+            is_scoped,
+            kind,
+            depth,
+            priority,
+            family,
+            mark,
+            ref payload,
+            ref history,
+            // These say where it is or has been.
+            job: _,
+            born: _,
+            keyed: _,
+            is_reader: _,
+            since: _,
+        } = self;
+        let tables = tables[is_scoped.into()..].iter().map(Share::account).collect();
+        let (payload, history) = (payload.to_vec(), history.as_ref().map(|it| it.record().into()));
+        records::Task { kind, payload, tables, scope, depth, priority, family, mark, history }
+    }
+
     pub fn scope(&self) -> Option<ScopeId> {
         self.is_scoped.then(|| self.tables[0].account())
     }
@@ -218,6 +243,40 @@ impl<J> Task<J> {
         let erred = self.history.as_ref().filter(|it| !it.error.is_empty());
         let history = erred.map_or(0, |it| HISTORY_BYTES + it.error.len());
         FRONTIER_TASK_BYTES + FRONTIER_SHARE_BYTES * shares + self.payload.len() + history
+    }
+}
+
+impl History {
+    fn record(&self) -> records::History {
+        let &History {
+            ref flushed,
+            json_kind,
+            needs,
+            crashes,
+            crashes_beside,
+            next,
+            replacement,
+            ref error,
+            // These are of its tries on this cluster's machines.
+            errors: _,
+            fences: _,
+            hindered: _,
+            tries: _,
+            shuns_doubted: _,
+            outgrowth: _,
+            last_fence: _,
+            // A clean-up is in no job that could be suspended.
+            is_cleanup: _,
+            is_set_apart: _,
+        } = self;
+        let is_suspect = crashes > 0 || crashes_beside >= SUSPECT_CRASHES_BESIDE;
+        records::History {
+            flushed: flushed.clone(),
+            json_kind,
+            needs: Needs { is_suspect, ..needs },
+            is_given_up: replacement == Some(Replacement::Due),
+            parked: (next == Some(Next::Pardon)).then(|| error.clone()),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The tasks that one job has in one [ready queue](super::ready_queue): the best in memory, and the worst on disk.
 
-use allback_credit::Ledger;
+use allback_credit::{Bundle, Ledger};
+use allback_protocol::suspension::records;
 use allback_protocol::{JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,15 @@ pub(crate) struct TaskQueue {
     refill: usize,
 }
 
+/// A place among a queue's tasks. It means nothing once the queue has changed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Spot {
+    /// After so many tasks of this level.
+    Memory(Level, usize),
+    /// After so many bytes of this run.
+    Disk((Rank, u64), usize),
+}
+
 impl TaskQueue {
     pub fn len(&self) -> usize {
         self.holdings.len() + self.spill().map_or(0, Spill::len)
@@ -45,6 +55,29 @@ impl TaskQueue {
     /// What `look` sees in one of the best tasks.
     pub fn example<R>(&self, look: impl FnOnce(&Waiting) -> R) -> Option<R> {
         self.levels.stacks().next()?.tasks().example(look)
+    }
+
+    /// The tasks `from` there on, as a suspended job keeps them, each with the spot after it. Dead ones are `None`.
+    pub(super) fn records(
+        &self,
+        from: Option<Spot>,
+    ) -> impl Iterator<Item = (Spot, Option<records::Task>)> {
+        let (levels, level, run) = match from {
+            None => (Some(&self.levels), None, None),
+            Some(Spot::Memory(level, read)) => (Some(&self.levels), Some((level, read)), None),
+            Some(Spot::Disk(run, read)) => (None, None, Some((run, read))),
+        };
+        let record = |task: &Waiting| task.record(task.job.scope);
+        let in_memory = levels.into_iter().flat_map(move |levels| levels.read_from(level, record));
+        let in_memory =
+            in_memory.map(|(level, read, task)| (Spot::Memory(level, read), Some(task)));
+        let on_disk = self.spill().into_iter().flat_map(move |spill| spill.read_from(run, record));
+        in_memory.chain(on_disk.map(|(run, read, task)| (Spot::Disk(run, read), task)))
+    }
+
+    /// The credit that its tasks have of their job, in memory and on disk.
+    pub(super) fn sums_of_job(&self) -> impl Iterator<Item = &Bundle> {
+        self.spill().map(Spill::holdings).into_iter().chain([&self.holdings]).map(|it| it.sums()[0])
     }
 
     pub(super) fn levels(&self) -> &Levels {

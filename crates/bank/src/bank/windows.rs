@@ -38,8 +38,9 @@ impl Windows {
         &self.news
     }
 
+    /// Whether that is so, or the job is paused. Either way its tasks are not handed out.
     pub fn is_shut(&self, job: JobId) -> bool {
-        self.news.is_shut(job)
+        self.news.holds_back(job)
     }
 
     pub(super) fn said_by(&self, bank: BankId) -> Option<&WindowNews> {
@@ -92,7 +93,11 @@ impl Windows {
             shut.extend(news.shut.iter().filter(|_| is_in_reach(bank)));
             full.extend(news.full.iter().filter(|job| directory.successor(job.home()) == bank));
         }
-        self.news = WindowNews { shut: Vec::from_iter(shut), full: full.into_iter().collect() };
+        self.news = WindowNews {
+            shut: Vec::from_iter(shut),
+            full: full.into_iter().collect(),
+            paused: Vec::new(),
+        };
     }
 }
 
@@ -103,9 +108,11 @@ pub(super) fn review(bank: &mut Bank) {
     let news = WindowNews {
         shut: bank.windows.too_much(arrived, limit).collect(),
         full: bank.parts.full_jobs(&bank.rules),
+        paused: Vec::new(),
     };
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));
     }
     bank.windows.conclude(bank.id, bank.pauses.jobs().collect(), &bank.channels, &bank.directory);
+    bank.windows.news.paused = bank.suspensions.paused(bank.clock.now_ms());
 }

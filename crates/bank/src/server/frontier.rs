@@ -29,6 +29,11 @@ impl FrontierWatch {
         if bank.queues.spill_above() != spill_above {
             proposals.push(&Command::SpillAbove(spill_above));
         }
+        let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
+        let of_cuts = bank.suspensions.blobs().bytes();
+        if short.is_some() && of_cuts > LARGE_BYTES as u64 {
+            return proposals.push(&Command::DropCuts);
+        }
         let mut fail = |job, shortage| proposals.push(&Command::Overflow { job, shortage });
         if let Some(job) = bank.frontier().job_over_memory_limit((frontier_mb as usize) << 20) {
             fail(job, Shortage::Memory { limit_mb: frontier_mb });
@@ -36,10 +41,12 @@ impl FrontierWatch {
         if let Some(job) = bank.frontier().job_over_disk_limit((frontier_disk_mb as usize) << 20) {
             fail(job, Shortage::Disk { limit_mb: frontier_disk_mb });
         }
-        let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
+
         // Tasks that move to another queue leave the disk and come back, which is no growth.
         let is_steady = !bank.queues.has_displaced();
-        if self.on_disk.has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes()), 0)
+        if self
+            .on_disk
+            .has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes() - of_cuts), 0)
             && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
         {
             fail(job, Shortage::Room { replica: &replica.address });

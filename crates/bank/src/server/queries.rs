@@ -203,6 +203,9 @@ impl Leader {
                 Answer::Reliance(reliance)
             }
             Query::Request(_) => return None,
+            &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
+                bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
+            }
             Query::CutPage { .. } => Answer::Refused(Refusal::CutGone),
             Query::NamesAt { bank: at, after } => Answer::Names(
                 bank.names.at(*at, after.as_ref()).take(PAGE_ITEMS).cloned().collect(),

@@ -1,8 +1,8 @@
 //! How a client takes a job out of its banks.
 //!
 //! 1. It repeats [`Order::Cut`]. The job's home pauses the job, and each bank copies its part of one consistent **cut**.
-//! 2. It reads every part's [pages](records::Page) with [`Query::CutPage`](crate::message::Query::CutPage), and gets
-//!    handles to the tables with [`Request::KeepCut`](crate::commit::Request::KeepCut). Meanwhile it [renews](Order::Renew).
+//! 2. It reads every part's [pages](records::Page) with [`Query::CutPage`](crate::message::Query::CutPage), and copies
+//!    the tables that those name, which the cut keeps alive. Meanwhile it [renews](Order::Renew).
 //! 3. Once its copy is whole, it [ends](Order::End) the job, or [lets go](Order::LetGo) of the cut.
 //!
 //! A cut never changes, so every step can be repeated. It can be lost at any time, which every step says with
@@ -21,8 +21,6 @@ use crate::{BankId, JobId};
 
 /// A job goes on by itself, and its cut is dropped, once its home has had no order for this long.
 pub const LEASE: Duration = Duration::from_secs(10);
-/// One [`Request::KeepCut`](crate::commit::Request::KeepCut) gives at most so many handles.
-pub const TABLES_AT_ONCE: usize = 1000;
 
 /// Names one cut of a job. No other ever has that name in the same cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -260,6 +260,15 @@ impl Page {
         }
     }
 
+    /// Shows `visit` the scope of each task and continuation that is in one.
+    pub fn visit_scopes(&self, visit: impl FnMut(ScopeId)) {
+        match self {
+            Page::Scopes(all) => all.iter().filter_map(|it| it.continuation.scope).for_each(visit),
+            Page::Tasks(all) => all.iter().filter_map(|it| it.scope).for_each(visit),
+            _ => {}
+        }
+    }
+
     /// Shows `visit` every reference to a table, so that it can be renumbered. Payloads have none.
     pub fn visit_tables(&mut self, visit: impl FnMut(&mut TableId)) {
         fn of(outputs: &mut [Output]) -> impl Iterator<Item = &mut TableId> {

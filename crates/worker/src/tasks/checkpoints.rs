@@ -42,7 +42,10 @@ impl Staging {
 pub(super) fn save_ripe(tasks: &mut Tasks) -> Vec<Saved> {
     let (mut saved, mut room) = (Vec::new(), COMMIT_BYTES);
     while room > 0
-        && let Some(next) = tasks.staging.iter().position(Staging::is_ripe_checkpoint)
+        && let Some(next) = tasks
+            .staging
+            .iter()
+            .position(|it| it.is_ripe_checkpoint() && !tasks.is_frozen(it.parent))
         && let Some(Staging { parent: at, then: Then::Checkpoint(checkpoint), .. }) =
             tasks.staging.remove(next)
     {

@@ -46,6 +46,11 @@ impl Finishing<'_> {
 
     /// Finishes a task in the next commit, or in a later one if its effects are large.
     pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects, to: Outlets, now: Time) {
+        if self.tasks.is_frozen(at) {
+            std::hint::cold_path();
+            self.tasks.speculating().claim(at, now);
+            return self.stage(at, effects, now);
+        }
         self.tasks.speculating().make_room_for(at, effects, None, now);
         let fits = match self.tasks.speculation_of(at) {
             Some(speculation) => speculation.changes.bytes + effects.bytes() <= CLAIM_BYTES,
@@ -86,7 +91,7 @@ impl Finishing<'_> {
         let (speculation, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
-        let is_shut = self.tasks.windows.news().is_shut(label.job);
+        let is_shut = self.tasks.windows.news().holds_back(label.job);
         for child in effects.children.drain(..) {
             let is_free = members == 0 && !is_shut && self.tasks.types.contains(child.label.kind);
             // Only a bank knows which worker has room for a large task.

@@ -78,9 +78,11 @@ impl Shedding<'_> {
     /// Gives up the waiting tasks of the jobs whose windows are shut, or the bank would send no others in their place.
     /// Tied ones stay for as long as their job makes nothing here, since the bank would scatter them.
     pub fn shed_shut(&mut self) {
-        for job in self.tasks.windows.news().shut.clone() {
+        for job in Vec::from_iter(self.tasks.windows.news().held_back()) {
+            let windows = &self.tasks.windows;
+            let keeps_tied = !windows.is_prolific(job) && windows.news().pause(job).is_none();
             while let Some(at) = self.tasks.queue.pop_worst_of(job) {
-                if self.tasks.is_tied(at) && !self.tasks.windows.is_prolific(job) {
+                if keeps_tied && self.tasks.is_tied(at) {
                     self.tasks.queue.push(&self.tasks.held[at].call.label, at);
                     break;
                 }

@@ -1,6 +1,7 @@
 //! Runs that save their progress, and that are asked to go on elsewhere.
 
 use allback_protocol::link::Time;
+use allback_protocol::window::Pause;
 
 use super::{Stage, Worker};
 use crate::tasks::{Checkpoint, Staging, Step, Then};
@@ -61,7 +62,9 @@ impl Checkpoints<'_> {
 
     /// Whether `run` should save its progress, and go on elsewhere or later.
     pub fn must_leave(&self, run: &Run) -> bool {
+        let pause = self.worker.tasks.windows.news().pause(self.worker.tasks[run.0].call.label.job);
         self.worker.lifecycle.stage() >= Stage::Draining
+            || pause == Some(Pause::Draining)
             || self.worker.tasks[run.0].failure.was_told_to_leave
     }
 

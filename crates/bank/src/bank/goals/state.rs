@@ -85,6 +85,11 @@ impl Goals {
         self.forgotten += u64::from(self.runs.blobs.bytes() < before);
     }
 
+    /// See [`Index::keys_from`].
+    pub fn keys_from(&self, job: JobId, from: u64, about: usize) -> (Vec<GoalKey>, Option<u64>) {
+        self.seen_keys.keys_from(job, from, about, &self.runs)
+    }
+
     pub fn seen_keys(&self) -> u64 {
         self.seen_keys.len()
     }

@@ -105,6 +105,33 @@ impl<V: Value> Index<V> {
         trie.recent.get(&key).copied().or_else(in_runs)
     }
 
+    /// `about` so many of the job's keys in order, from those whose high half is `from`. Says where the next begin.
+    ///
+    /// It goes by the keys and not by the runs, which may be split between two calls.
+    pub fn keys_from(
+        &self,
+        job: JobId,
+        from: u64,
+        about: usize,
+        parts: &Parts,
+    ) -> (Vec<GoalKey>, Option<u64>) {
+        let Some(trie) = self.by_job.get(&job) else { return (Vec::new(), None) };
+        let last = from.saturating_add((u64::MAX / trie.len.max(1)).saturating_mul(about as u64));
+        let mut keys = Vec::from_iter(
+            trie.recent.keys().copied().filter(|it| (from..=last).contains(&it.high)),
+        );
+        for (node, runs) in &trie.runs {
+            let prefix = |high| TrieNode::of(GoalKey { high, low: 0 }, node.level).prefix;
+            if (prefix(from)..=prefix(last)).contains(&node.prefix) {
+                runs.iter().for_each(|&run| {
+                    keys.extend(node.run::<V>(parts.consult(run)).between(from, last))
+                });
+            }
+        }
+        keys.sort_unstable();
+        (keys, last.checked_add(1))
+    }
+
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
     pub fn tidy(&mut self, run_keys: usize, parts: &mut Parts) {
         let mut moved = 0;

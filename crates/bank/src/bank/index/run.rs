@@ -84,6 +84,22 @@ impl<'a, V: Value> KeyRun<'a, V> {
         })
     }
 
+    /// The keys whose high halves are from `first` to `last`.
+    pub fn between(&self, first: u64, last: u64) -> Vec<GoalKey> {
+        let count = |is_counted: &dyn Fn(u64) -> bool| {
+            let (mut start, mut end) = (0_usize, self.keys);
+            while start < end {
+                let at = start.midpoint(end);
+                let key = GoalKey::from_bytes(&self.part.read_array(at * KEY_BYTES));
+                (start, end) = if is_counted(key.high) { (at + 1, end) } else { (start, at) };
+            }
+            start
+        };
+        let (start, end) = (count(&|high| high < first), count(&|high| high <= last));
+        let bytes = self.part.read(start * KEY_BYTES..end * KEY_BYTES);
+        bytes.as_chunks().0.iter().map(GoalKey::from_bytes).collect()
+    }
+
     pub fn get(&self, key: GoalKey) -> Option<V> {
         let at = self.may_have(key).then(|| self.search(key, self.expected(key)))??;
         let start = self.value_start(at);

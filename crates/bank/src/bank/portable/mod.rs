@@ -143,6 +143,7 @@ pub fn read_state(
     bank.jobs.make_room_for_all(&bank.rules);
     bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
     bank.channels.measure();
+    bank.suspensions.lose_pages();
     Ok((codec::encode(&bank), bank.all_blobs()))
 }
 

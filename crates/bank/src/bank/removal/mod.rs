@@ -329,6 +329,8 @@ impl Bank {
                 Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => {}
                 Item::Owners(..) | Item::ForgetGoals(_) => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
+                // The removal has ended its cut.
+                Item::Suspension(..) => {}
                 Item::Payload(.., PayloadMessage::Forget) => {}
                 Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),

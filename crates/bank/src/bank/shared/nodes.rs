@@ -51,7 +51,7 @@ pub(super) struct WaitNode {
     pub need: Interest,
     pub visit: Visit,
     /// The newest edge of each of its lists.
-    first: [Option<EdgeId>; 2],
+    pub(super) first: [Option<EdgeId>; 2],
 }
 
 /// Who gets what comes of a node.
@@ -104,8 +104,8 @@ pub(super) struct Edge {
     pub times: u32,
     /// The priority of the task that came with the wait.
     pub priority: i32,
-    previous: [Option<EdgeId>; 2],
-    next: [Option<EdgeId>; 2],
+    pub(super) previous: [Option<EdgeId>; 2],
+    pub(super) next: [Option<EdgeId>; 2],
 }
 
 /// One of a node's lists of edges.

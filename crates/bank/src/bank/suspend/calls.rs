@@ -1,0 +1,194 @@
+//! A suspension at its job's home, which calls for cuts until one is whole.
+
+use std::collections::BTreeSet;
+
+use allback_credit::Recount;
+use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::limits::shorten;
+use allback_protocol::message::Lane;
+use allback_protocol::status::Verdict;
+use allback_protocol::suspension::{Cut, CutId, CutPart, LEASE, Mode, Order, Progress};
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::{Message, Spoiled, Terms, credit, send};
+use crate::Bank;
+use crate::bank::homes;
+use crate::bank::jobs::Job;
+
+/// After so many [flawed](Spoiled::Flawed) cuts, a call fails.
+const MOST_FLAWS: u32 = 5;
+/// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
+const TICK_MS: u64 = 1000;
+
+/// One client's wish to suspend a job. A job has one at a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Call {
+    call: u64,
+    /// When its client is taken to be gone.
+    ends_ms: u64,
+    cut: CutId,
+    terms: Terms,
+    stage: Stage,
+    /// The banks that have yet to get through that stage.
+    awaited: BTreeSet<BankId>,
+    parts: Vec<CutPart>,
+    credit: Recount,
+    flaws: u32,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Stage {
+    Resting,
+    Copying,
+    Whole,
+    /// The job has gone on. This is kept only for the client to hear.
+    Failed(String),
+}
+
+/// Serves a client's order.
+pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result<Reply, Refusal> {
+    let ends_ms = bank.clock.now_ms() + LEASE.as_millis() as u64;
+    let fate = bank.jobs.get(job).map(Job::fate);
+    let known = bank.suspensions.calls.get_mut(&job);
+    let is_whole = |call: &Call, cut| call.cut == cut && call.stage == Stage::Whole;
+    let progress = match (order, fate) {
+        (Order::Renew(cut), _) => {
+            known.filter(|call| is_whole(call, cut)).ok_or(Refusal::CutGone)?.ends_ms = ends_ms;
+            return Ok(Reply::Ok);
+        }
+        (Order::LetGo { call }, _) => {
+            if known.is_some_and(|known| known.call == call) {
+                let_go(bank, job);
+            }
+            return Ok(Reply::Ok);
+        }
+        (_, None) => return Err(homes::why_missing(bank, job)),
+        (_, Some(Some(verdict))) => Progress::Ended(verdict.clone()),
+        (Order::End { cut, mut place }, _) => {
+            // One that has gone on since its cut may have results that its copy lacks.
+            let has_stood = |call: &&mut Call| call.terms.mode != Mode::KeepRunning;
+            known.filter(has_stood).filter(|call| is_whole(call, cut)).ok_or(Refusal::CutGone)?;
+            shorten(&mut place);
+            let verdict = Verdict::Suspended { place };
+            // Each bank hears of this before it ends the pause, so no task starts in between.
+            bank.end_early(job, verdict.clone());
+            let_go(bank, job);
+            Progress::Ended(verdict)
+        }
+        (Order::Cut { call, mode }, _) => match (known, Terms::now(mode, &bank.directory)) {
+            (Some(known), _) if known.call == call => {
+                known.ends_ms = ends_ms;
+                known.progress()
+            }
+            (None, Some(terms)) => {
+                let new = Call::begin(bank, job, call, ends_ms, terms);
+                bank.suspensions.calls.entry(job).or_insert(new).progress()
+            }
+            _ => Progress::Waiting,
+        },
+    };
+    Ok(Reply::Suspension(progress))
+}
+
+/// Takes what a bank says of its part.
+pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
+    let Some(mut call) = bank.suspensions.calls.remove(&cut.job) else { return };
+    if call.cut == cut && !matches!(call.stage, Stage::Failed(_)) {
+        call.hear(bank, from, message);
+    }
+    bank.suspensions.calls.insert(cut.job, call);
+}
+
+/// Ends the calls that are of no more use, and begins those anew that a new bank must take part in.
+pub(super) fn tend(bank: &mut Bank) {
+    for job in Vec::from_iter(bank.suspensions.calls.keys().copied()) {
+        let Call { ends_ms, cut, ref terms, ref stage, .. } = bank.suspensions.calls[&job];
+        let is_backup = terms.mode == Mode::KeepRunning && *stage == Stage::Whole;
+        let has_ended = bank.jobs.get(job).is_none_or(|job| job.fate().is_some());
+        let is_cutting = matches!(stage, Stage::Resting | Stage::Copying);
+        if terms.are_overtaken(&bank.directory) {
+            bank.suspensions.calls.remove(&job);
+        } else if bank.clock.now_ms() >= ends_ms || has_ended && !is_backup {
+            let_go(bank, job);
+        } else if is_cutting && bank.directory.ids().ne(terms.banks.iter().copied()) {
+            handle(bank, bank.id, cut, Message::Spoiled(Spoiled::Stirred));
+        }
+    }
+}
+
+fn let_go(bank: &mut Bank, job: JobId) {
+    bank.suspensions.calls.remove(&job).inspect(|call| call.tell_all(bank, || Message::Drop));
+}
+
+impl Call {
+    /// Calls for a new cut.
+    fn begin(bank: &mut Bank, job: JobId, call: u64, ends_ms: u64, terms: Terms) -> Call {
+        let cut = CutId { job, home: bank.id, serial: bank.suspensions.called };
+        bank.suspensions.called += 1;
+        let (awaited, (parts, credit, flaws)) =
+            (terms.banks.iter().copied().collect(), Default::default());
+        let stage = Stage::Resting;
+        let call = Call { call, ends_ms, cut, terms, stage, awaited, parts, credit, flaws };
+        call.tell_all(bank, || Message::Begin(call.terms.clone()));
+        call
+    }
+
+    pub fn due_at(&self, now_ms: u64) -> u64 {
+        self.ends_ms.min(now_ms + TICK_MS)
+    }
+
+    fn progress(&self) -> Progress {
+        match &self.stage {
+            Stage::Resting | Stage::Copying => {
+                Progress::Cutting(self.awaited.iter().copied().collect())
+            }
+            Stage::Whole => Progress::Whole(Cut { id: self.cut, parts: self.parts.clone() }),
+            Stage::Failed(reason) => Progress::Failed(reason.clone()),
+        }
+    }
+
+    fn hear(&mut self, bank: &mut Bank, from: BankId, message: Message) {
+        match message {
+            Message::Spoiled(why) => return self.try_again(bank, why),
+            Message::Copied(part, credit) => {
+                self.parts.insert(self.parts.partition_point(|it| it.bank < from), part);
+                self.credit.merge(credit);
+            }
+            _ => {}
+        }
+        self.awaited.remove(&from);
+        if !self.awaited.is_empty() {
+            return;
+        }
+        if self.stage == Stage::Resting {
+            self.stage = Stage::Copying;
+            self.awaited.extend(&self.terms.banks);
+            self.tell_all(bank, || Message::Copy);
+        } else if !self.credit.is_empty() {
+            self.try_again(bank, credit::missing());
+        } else {
+            self.stage = Stage::Whole;
+            if self.terms.mode == Mode::KeepRunning {
+                self.tell_all(bank, || Message::GoOn);
+            }
+        }
+    }
+
+    fn tell_all(&self, bank: &mut Bank, message: impl Fn() -> Message) {
+        self.terms.banks.iter().for_each(|&to| send(bank, to, Lane::Credit, self.cut, message()));
+    }
+
+    fn try_again(&mut self, bank: &mut Bank, why: Spoiled) {
+        let flaws = match why {
+            Spoiled::Stirred => self.flaws,
+            Spoiled::Flawed(_) if self.flaws + 1 < MOST_FLAWS => self.flaws + 1,
+            Spoiled::Flawed(reason) | Spoiled::Hopeless(reason) => {
+                self.stage = Stage::Failed(reason);
+                return self.tell_all(bank, || Message::Drop);
+            }
+        };
+        let terms = Terms { banks: bank.directory.ids().collect(), ..self.terms };
+        *self = Call { flaws, ..Call::begin(bank, self.cut.job, self.call, self.ends_ms, terms) };
+    }
+}
