@@ -47,7 +47,9 @@ pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
-pub use storm::{besiege, dwindle, gamble, garble, outage, simulate, turnover, unaudited};
+pub use storm::{
+    besiege, dwindle, gamble, garble, interrupt, outage, simulate, turnover, unaudited,
+};
 pub use weather::{Health, weather};
 pub use world::World;
 

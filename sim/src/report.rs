@@ -45,6 +45,20 @@ report! {
         restores,
         /// Barriers that replicas reached.
         barriers,
+        /// Cuts that clients were told are whole.
+        whole_cuts,
+        /// Those that they have read.
+        cuts,
+        /// The tasks in those.
+        cut_tasks,
+        /// Those of the cuts that had waits for shared goals.
+        cut_graphs,
+        /// Orders that were refused because their cut was gone.
+        lost_cuts,
+        /// Jobs that ended as suspended.
+        suspended,
+        /// Jobs that were made from a copy.
+        resumed,
         /// Queries of the checker that leaders answered.
         queries,
         /// Log entries committed.

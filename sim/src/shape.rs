@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_bank::Rules;
 use allback_protocol::limits::{DEFAULT_FRONTIER_MB, MAX_JOB_RESULTS_BYTES};
+use allback_protocol::suspension::Mode;
 use allback_worker::UNSAVED_BYTES;
 use fastrand::Rng;
 
@@ -96,6 +97,8 @@ pub struct Shape {
     pub has_skewed_clocks: bool,
     /// Whether jobs and pins have any bank as their home, and not only the first.
     pub spreads_names: bool,
+    /// How a client suspends the job of each mission, each time a moment after waiting for so long. That needs `spreads_names`.
+    pub suspensions: Vec<(Duration, Mode)>,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -145,6 +148,7 @@ impl Default for Shape {
             forces_checkpoints: false,
             restores_always: false,
             spreads_names: false,
+            suspensions: Vec::new(),
             trace: false,
         }
     }
@@ -204,6 +208,7 @@ impl Shape {
             restores_always: (seed >> 24) % 24 == 0,
             has_skewed_clocks: false,
             spreads_names: true,
+            suspensions: Vec::new(),
             trace: false,
         }
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use allback_protocol::suspension::Mode;
 use fastrand::Rng;
 
 use crate::checker::Trust;
@@ -149,6 +150,24 @@ pub fn turnover(seed: u64, trace: bool) -> Report {
     // A notice is a fault until its worker has gone: if all have one, nobody is there to run tasks.
     storm.world.heal();
     storm.world.run_until(|world| !world.is_anyone_leaving());
+    storm.world.settle()
+}
+
+/// Like [`simulate`], but clients suspend their jobs and resume them, while banks come and go.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn interrupt(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        let rng = &mut Rng::with_seed(shape.seed);
+        for _ in 0..3 {
+            let stop = Mode::Stop { grace_ms: pick(rng, &[0, 30, 2000]) };
+            shape.suspensions.push((ms(0), pick(rng, &[stop, stop, Mode::KeepRunning])));
+        }
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    storm.plan_removals(seed, 3);
+    storm.rage();
     storm.world.settle()
 }
 

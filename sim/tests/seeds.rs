@@ -1,6 +1,6 @@
 //! A fixed sample of seeds, sized by the cores present.
 
-use allback_sim::{Report, gamble, garbage, garble, run_seeds, simulate, weather};
+use allback_sim::{Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -24,6 +24,13 @@ fn no_machine_that_is_unwell_costs_a_search_and_none_that_is_well_stays_out() {
     let report = run(50, weather);
     assert_eq!(report.done, 3 * report.seeds);
     assert!(report.late_runs > 0, "{report:#?}");
+}
+
+#[test]
+fn every_promise_holds_for_jobs_that_are_suspended_and_resumed() {
+    let report = run(40, interrupt);
+    assert!(report.resumed > 5 * report.seeds && report.cut_tasks > report.cuts, "{report:#?}");
+    assert!(report.cut_graphs > 0 && report.lost_cuts > 0, "{report:#?}");
 }
 
 #[test]

@@ -108,6 +108,14 @@ impl Checker {
         }
     }
 
+    pub(super) fn inherit_bounds(&mut self, old: JobId, new: JobId) {
+        for is_max in [false, true] {
+            if let Some(offered) = self.bounds.get(&(old, is_max)).map(|it| it.offered.clone()) {
+                self.bounds.insert((new, is_max), Record { offered, committed: None });
+            }
+        }
+    }
+
     pub(super) fn note_committed_bounds(&mut self, replica: &Bank) {
         for (&(job, is_max), record) in &mut self.bounds {
             let best = replica.bounds(job).find(|it| (it.sense == Sense::Max) == is_max);

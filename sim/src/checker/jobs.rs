@@ -28,6 +28,7 @@ pub(super) struct Job {
     crashes: FxHashMap<TaskNo, u32>,
     busy_until: Time,
     was_cancelled: bool,
+    was_suspended: bool,
     was_deleted: bool,
     verdict: Option<Verdict>,
     announced_at: Time,
@@ -192,6 +193,22 @@ impl Checker {
         self.job(job).was_cancelled = true;
     }
 
+    pub fn suspending(&mut self, job: JobId) {
+        self.job(job).was_suspended = true;
+    }
+
+    pub fn was_deleted(&mut self, job: JobId) -> bool {
+        self.job(job).was_deleted
+    }
+
+    /// What the tasks of `old` have done counts for `new` too. Only the counts show that it counts once.
+    pub(super) fn inherit(&mut self, old: JobId, new: JobId) {
+        let Job { completed, stumbles, may_be_refuted, .. } = self.job(old);
+        let past = (completed.clone(), stumbles.clone(), *may_be_refuted);
+        let job = self.job(new);
+        (job.completed, job.stumbles, job.may_be_refuted) = past;
+    }
+
     pub fn deleting(&mut self, job: JobId) {
         self.job(job).was_deleted = true;
         self.referenced_until(self.clock.now());
@@ -275,7 +292,10 @@ impl Checker {
                 assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
                 self.report.cancelled += 1;
             }
-            Verdict::Suspended { .. } => panic!("P6: job {id} was suspended by nobody"),
+            Verdict::Suspended { .. } => {
+                assert!(job.was_suspended, "P6: job {id} was suspended by nobody");
+                self.report.suspended += 1;
+            }
             Verdict::Failed { reason }
                 if exceeded.iter().any(|limit| reason.contains(&limit.to_string())) =>
             {

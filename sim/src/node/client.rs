@@ -23,11 +23,12 @@ pub(crate) struct Diary {
     mission: Mission,
     /// A pin that was confirmed.
     pin: Option<(String, TableId, Hold)>,
+    suspensions: Rc<RefCell<super::suspension::Notes>>,
 }
 
 impl Diary {
     pub fn new(mission: Mission) -> Rc<RefCell<Diary>> {
-        Rc::new(RefCell::new(Diary { mission, pin: None }))
+        Rc::new(RefCell::new(Diary { mission, pin: None, suspensions: Rc::default() }))
     }
 }
 
@@ -93,11 +94,14 @@ impl Identity {
                 self.pin(table.as_ref()?, diary).await;
             }
         }
+        let notes = diary.borrow().suspensions.clone();
+        self.resume(mission.root, &notes).await?;
         let job = self.submit(mission, table.as_slice()).await?;
         if mission.repeats {
             self.submit(mission, table.as_slice()).await?;
         }
         drop(table);
+        let job = self.suspend_now_and_then(mission.root, job, &notes).await?;
         if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
             self.shared.checker().cancelling(job);
@@ -177,7 +181,7 @@ impl Identity {
         }
     }
 
-    async fn wait(&self, job: JobId) -> Option<JobStatus> {
+    pub(super) async fn wait(&self, job: JobId) -> Option<JobStatus> {
         let Answer::Jobs(mut jobs) = self.ask(Query::Job { job, wait: true }).await else {
             return self.unless_deleted(job, None);
         };
@@ -206,7 +210,7 @@ impl Identity {
         }
     }
 
-    async fn delete(&self, job: JobId) {
+    pub(super) async fn delete(&self, job: JobId) {
         self.shared.checker().deleting(job);
         let (_, outcome) = self.request_of_home(Request::Delete(job), &[]).await;
         let why = format_args!("P6: deleting finished job {job} gave {outcome:?}");

@@ -103,6 +103,7 @@ impl Identity {
                     self.request(Request::Forward { home, made_by, call, request }, tables).await
                 }
                 Answer::Reply(Reply::Ok) => Outcome::Ok,
+                Answer::Reply(Reply::Resumption(progress)) => Outcome::Resumption(progress),
                 Answer::Reply(Reply::Job(job)) => Outcome::Job(job),
                 Answer::Refused(refusal) => Outcome::Refused(refusal),
                 _forged => Outcome::Cancelled,

@@ -34,7 +34,7 @@ enum Chore {
 
 impl Chore {
     /// In this order, the fewest rounds are needed.
-    const ALL: [Chore; 11] = [
+    const ALL: [Chore; 12] = [
         Chore::PlaceDisplaced,
         Chore::PlaceChildren,
         Chore::LookUpGoals,

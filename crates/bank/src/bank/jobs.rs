@@ -164,6 +164,7 @@ impl Job {
             tables: _,
             phase: _,
             began_ms: _,
+            resumed: _,
         } = self;
         let &FirstTask {
             ref type_name,

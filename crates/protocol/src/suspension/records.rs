@@ -240,8 +240,6 @@ pub struct Part {
     pub scope: ScopeId,
     /// The node.
     pub node: u64,
-    /// Whether the node must still cancel the scope if it is stopped.
-    pub is_live: bool,
 }
 
 impl Page {

@@ -349,7 +349,7 @@ fn copy(table: TableId) -> Vec<Page> {
             wait(6, 7),
             wait(7, 6),
         ]),
-        Page::Parts(vec![Part { scope: name(4), node: 4, is_live: true }]),
+        Page::Parts(vec![Part { scope: name(4), node: 4 }]),
         Page::Tasks(vec![task("a", Some(1)), task("spawner", None), task("c", Some(2))]),
         Page::Tasks(vec![task("b", Some(1)), task("started", Some(4))]),
         Page::Tasks(vec![Task { history: Some(parked.into()), ..task("parked", None) }]),

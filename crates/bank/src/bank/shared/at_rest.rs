@@ -46,7 +46,7 @@ impl<'a> AtRest<'a> {
     pub fn parts(self, last: Option<(u64, ScopeId)>) -> impl Iterator<Item = records::Part> {
         let after = last.map_or(Unbounded, |(node, scope)| Excluded((key(node), scope)));
         let rest = self.parts.range((after, Unbounded));
-        rest.map(|&(node, scope)| records::Part { scope, node: number(node), is_live: true })
+        rest.map(|&(node, scope)| records::Part { scope, node: number(node) })
     }
 }
 

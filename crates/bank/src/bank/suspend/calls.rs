@@ -81,7 +81,8 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
                 known.ends_ms = ends_ms;
                 known.progress()
             }
-            (None, Some(terms)) => {
+            // One that is being resumed does not have all of its tasks yet.
+            (None, Some(terms)) if !bank.loads.contains(job) => {
                 let new = Call::begin(bank, job, call, ends_ms, terms);
                 bank.suspensions.calls.entry(job).or_insert(new).progress()
             }

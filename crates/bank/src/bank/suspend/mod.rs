@@ -157,7 +157,9 @@ impl Suspensions {
 
     /// The portable state has no pages, and moves the tasks on disk. So no cut outlasts a stop.
     pub(super) fn lose_pages(&mut self) {
-        self.files = Suspensions::default().files;
+        if self.files.blobs.count() > 0 {
+            self.files = Suspensions::default().files;
+        }
         self.parts.values_mut().for_each(Part::lose_pages);
     }
 
