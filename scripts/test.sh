@@ -26,6 +26,8 @@ if ((${#missing[@]})); then
     step $as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing[@]}"
 fi
 
+step scripts/s3-server.sh
+
 step cargo fmt --all --check
 step cargo clippy --locked --workspace --all-targets -- -D warnings
 # The fuzz targets are a workspace of their own, which would otherwise rot unseen.

@@ -24,7 +24,7 @@ from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed, JobStalled, Refused
+from .errors import AllbackError, Fenced, JobCancelled, JobFailed, JobStalled, JobSuspended, Refused
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
@@ -102,7 +102,7 @@ class Client(Tables):
             while fences != (fences := self._native.fences()):
                 results = list(job.results())
                 best = {name: offer for name in status.bounds if (offer := job.best(name))}
-        except (JobFailed, JobCancelled):
+        except (JobFailed, JobCancelled, JobSuspended):
             with suppress(Refused):
                 # Closing the client may have done so.
                 job.delete()
@@ -164,6 +164,26 @@ class Client(Tables):
     def jobs(self) -> list[JobStatus]:
         """Every job that has not been deleted, oldest first."""
         return [JobStatus._of(status) for status in json.loads(self._native.jobs())]
+
+    def suspend(self, name: str, to: StrPath, *, grace: float | None = None) -> int:
+        """Copies a job to a folder or to `s3://bucket/prefix`, and then ends it as suspended.
+
+        Running tasks have `grace` seconds, or else 3, to finish or to save their progress. If this
+        fails, the job goes on. Repeating it is harmless. It returns the size of the copy in bytes.
+        """
+        patience = None if grace is None else timedelta(seconds=grace)
+        return self._native.suspend(name, os.fspath(to), patience)
+
+    def back_up(self, name: str, to: StrPath) -> int:
+        """Makes the same copy as `suspend`, but the job keeps running."""
+        return self._native.back_up(name, os.fspath(to))
+
+    def resume(self, place: StrPath, *, name: str | None = None) -> Job:
+        """Goes on with a job that any cluster has suspended or backed up, perhaps under a new `name`.
+
+        A damaged or partial copy is refused. Repeating it is harmless, and gives the same job.
+        """
+        return Job(self, *self._native.resume(os.fspath(place), name))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
         """Reads a table and all that it contains: each table once, and the outermost first."""
@@ -332,6 +352,8 @@ class Job:
             raise JobFailed(_output.indented(status.reason or ""))
         if check and status.verdict == "cancelled":
             raise JobCancelled(f"job {self.name} was cancelled")
+        if check and status.verdict == "suspended":
+            raise JobSuspended(_output.indented(f"job {self.name} was suspended to {status.place}"))
         return status
 
     def results(self, *, check: bool = True) -> Iterator[Any]:
@@ -440,7 +462,7 @@ class JobStatus:
     """A job as its bank sees it. A counter that nothing has added to reads as 0."""
 
     name: str
-    verdict: Literal["done", "cancelled", "failed"] | None
+    verdict: Literal["done", "cancelled", "failed", "suspended"] | None
     reason: str | None
     """Why it failed: the task's name, arguments and traceback, and its worker."""
     counters: Counter[str]
@@ -459,12 +481,15 @@ class JobStatus:
     """The tasks that were given up, and wait for `Job.retry`."""
     parked: list[str] = field(default_factory=list)
     """Up to 100 of them, each with its arguments and its last error."""
+    place: str | None = None
+    """Where it was suspended to."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
-        verdict, reason, tally = status["verdict"], None, status["tally"]
+        verdict, details, tally = status["verdict"], dict[str, str](), status["tally"]
         if isinstance(verdict, dict):
-            reason, verdict = verdict["failed"]["reason"], "failed"
+            [(verdict, details)] = verdict.items()
+        reason, place = details.get("reason"), details.get("place")
         counts = tally["finished"], tally["requeued"], status["results"]
         # JSON has no infinities, so those come as text.
         bounds = {k: float(v) if isinstance(v, str) else v for k, v in status["bounds"].items()}
@@ -475,7 +500,7 @@ class JobStatus:
             status["parked"]["tasks"],
             status["parked"]["reasons"],
         )
-        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *rest)
+        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *rest, place)
 
 
 class Lemma(NamedTuple):

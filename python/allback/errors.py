@@ -19,6 +19,10 @@ class JobCancelled(AllbackError):
     """The job was cancelled, so its results and counters are not whole."""
 
 
+class JobSuspended(AllbackError):
+    """The job has left this cluster unfinished. It goes on wherever it is resumed."""
+
+
 class Fenced(AllbackError):
     """This process was silent for too long, and its table references from before then are void.
 

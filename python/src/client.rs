@@ -1,13 +1,14 @@
 //! The client. Its calls block in Rust for as long as the cluster is away, so each runs on a thread
 //! of its own while the caller's looks out for Ctrl-C.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{ClientOptions, Error, JobId, Unread};
+use allback::{ClientOptions, Error, JobId, ResumeOptions, Unread};
 use allback_prover::python::wire::Output;
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
@@ -158,6 +159,28 @@ impl Client {
 
     fn job(&self, py: Python, name: String) -> PyResult<Job> {
         self.call(py, move |client| Ok(Job(client.job(&name)?.id())))
+    }
+
+    fn suspend(
+        &self,
+        py: Python,
+        name: String,
+        to: OsString,
+        grace: Option<Duration>,
+    ) -> PyResult<u64> {
+        let grace = grace.unwrap_or(allback::Client::SUSPEND_GRACE);
+        self.call(py, move |client| Ok(client.suspend_with_grace(&name, to, grace)?.bytes))
+    }
+
+    fn back_up(&self, py: Python, name: String, to: OsString) -> PyResult<u64> {
+        self.call(py, move |client| Ok(client.back_up(&name, to)?.bytes))
+    }
+
+    fn resume(&self, py: Python, place: OsString, name: Option<String>) -> PyResult<(Job, String)> {
+        self.call(py, move |client| {
+            let job = client.resume_with(place, ResumeOptions { name })?;
+            Ok((Job(job.id()), job.name().into()))
+        })
     }
 
     fn fresh_name(&self, py: Python, prefix: String) -> PyResult<String> {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use allback_net::NetError;
+use allback_place::PlaceError;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::wait::Wait;
-use allback_store::StoreError;
+use allback_store::{MoveError, StoreError};
 
 /// Why a call failed. A task can pass any of these on with `?`.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +41,12 @@ pub enum Error {
     /// The reference was made by another client or worker in this process. Pin the table instead.
     #[error("the table reference belongs to another client or worker")]
     ForeignTable,
+    /// A job's copy could not be written or read.
+    #[error(transparent)]
+    Place(#[from] PlaceError),
+    /// No copy was made of a job. Unless it has ended, it goes on.
+    #[error("the job was not suspended: {0}")]
+    NotSuspended(String),
     /// The cluster has not taken all of a suspended job, and keeps nothing of it.
     #[error("the job was not resumed: {0}")]
     NotResumed(String),
@@ -135,6 +142,18 @@ pub enum Error {
     /// The operating system refused a thread or a signal handler.
     #[error("cannot start: {0}")]
     Start(#[from] std::io::Error),
+}
+
+impl From<MoveError> for Error {
+    fn from(error: MoveError) -> Error {
+        match error {
+            MoveError::Place(error) => error.into(),
+            MoveError::Table(error) => error.into(),
+            MoveError::HasCleanup(_) | MoveError::TooManyTables(_) => {
+                Error::NotSuspended(error.to_string())
+            }
+        }
+    }
 }
 
 pub(crate) fn check_name(name: &str) -> Result<(), Error> {

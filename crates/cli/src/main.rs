@@ -15,7 +15,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    bench, cluster, credentials, demo, explain, job, node, removal, restore, up, worker,
+    bench, cluster, credentials, demo, explain, job, node, removal, restore, suspend, up, worker,
 };
 use crate::exit::Exit;
 use crate::output::Output;
@@ -69,6 +69,10 @@ enum Command {
     Cancel(job::Name),
     /// Run a job's parked tasks again
     Retry(job::Name),
+    /// Move a job to a folder or to S3, or back it up there. Repeating this is harmless
+    Suspend(suspend::SuspendArgs),
+    /// Go on with a job that any cluster has suspended. Repeating this is harmless
+    Resume(suspend::ResumeArgs),
     /// Forget a finished job and its results
     Delete(job::Name),
     /// Show the banks, workers and jobs, or one job
@@ -131,6 +135,8 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Logs(args) => job::logs(args, out),
         Command::Retry(name) => job::retry(name, out),
         Command::Cancel(name) => job::cancel(name, out),
+        Command::Suspend(args) => suspend::suspend(args, out),
+        Command::Resume(args) => suspend::resume(args, out),
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),

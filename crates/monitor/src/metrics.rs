@@ -103,7 +103,8 @@ impl Collector for Metrics {
         }
 
         let count = |name| jobs.iter().filter(|job| state(job) == name).count() as u64;
-        let states = ["running", "done", "cancelled", "failed"].map(|s| (s.into(), count(s)));
+        let states =
+            ["running", "done", "cancelled", "failed", "suspended"].map(|s| (s.into(), count(s)));
         family(encoder, (Gauge, "jobs", "Jobs that are not deleted"), "state", states)?;
         for &(kind, name, help, of) in OF_JOB {
             let running = self.0.running().take(JOBS_SHOWN);

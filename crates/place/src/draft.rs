@@ -19,6 +19,14 @@ pub struct Draft {
     storage: Storage,
     manifest: Manifest,
     sections: BTreeMap<u8, Section>,
+    stage: Stage,
+}
+
+enum Stage {
+    Unsealed,
+    /// A manifest whose write has failed or was given up may be there all the same.
+    Sealing,
+    Sealed,
 }
 
 /// Pages of records that are to be read one after another.
@@ -45,7 +53,12 @@ impl Draft {
         let (records, index, tables) = Default::default();
         let manifest =
             Manifest { format: FORMAT, edition, job: name.into(), records, index, tables };
-        Ok(Draft { storage: storage.clone(), manifest, sections: BTreeMap::new() })
+        Ok(Draft {
+            storage: storage.clone(),
+            manifest,
+            sections: BTreeMap::new(),
+            stage: Stage::Unsealed,
+        })
     }
 
     /// The edition under which its objects are to be written.
@@ -85,12 +98,23 @@ impl Draft {
         self.manifest.tables.clone_from(&index.objects);
         // Others have written most of them, and this is where a reader will look.
         self.manifest.find_objects(&self.storage).await?;
+        self.stage = Stage::Sealing;
         self.manifest.write(&self.storage).await?;
-        Ok(self.manifest.objects().map(|it| it.len).sum())
+        self.stage = Stage::Sealed;
+        Ok(self.manifest.bytes())
     }
 
-    /// Once it is sealed, removes the copies before it and what is left of tries that were cut short.
-    pub async fn remove_stale(self) -> Result<(), PlaceError> {
+    /// If it is sealed, removes the copies before it, and what is left of tries that were cut short. If not, removes
+    /// what it has written, so that failing tries do not fill the place.
+    pub async fn tidy(self) -> Result<(), PlaceError> {
+        match self.stage {
+            Stage::Unsealed => self.discard().await,
+            Stage::Sealing => Ok(()),
+            Stage::Sealed => self.remove_stale().await,
+        }
+    }
+
+    async fn remove_stale(self) -> Result<(), PlaceError> {
         let (own, editions) = (self.edition(), self.storage.editions().await?);
         if editions.iter().any(|&it| it > own) {
             return self.storage.remove(own.claim()).await;
@@ -107,12 +131,7 @@ impl Draft {
         self.remove(editions.iter().map(|it| it.claim()).collect()).await
     }
 
-    /// After an error, removes what it has written, so that failing tries do not fill the place.
-    pub async fn discard(self) -> Result<(), PlaceError> {
-        // A manifest whose write gave an error may be there all the same, and hides the copy before.
-        if !self.manifest.index.is_empty() {
-            return Ok(());
-        }
+    async fn discard(self) -> Result<(), PlaceError> {
         let (own, all) = (self.edition(), self.storage.objects().await?);
         self.remove(all.iter().filter(|it| it.edition == own).map(Object::path).collect()).await?;
         self.storage.remove(own.claim()).await

@@ -48,7 +48,9 @@ impl Location {
         // The text is not repeated, since a mistaken address may have a password in it.
         let bad = || PlaceError::BadAddress("a place is a folder, or s3://BUCKET/PREFIX".into());
         let Some((scheme, rest)) = self.text.to_str().and_then(|it| it.split_once("://")) else {
-            return Ok(Address::Folder(std::path::absolute(&self.text).map_err(|_| bad())?.into()));
+            let path = std::path::absolute(&self.text).map_err(|_| bad())?;
+            // Without a slash at its end, so that a repeated suspend knows its place either way.
+            return Ok(Address::Folder(path.components().as_path().into()));
         };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);

@@ -2,7 +2,7 @@
 //!
 //! Every later release must read it. A new field needs a default, and any other change a new format.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,11 @@ impl Manifest {
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.records.iter().chain(&self.index).chain(&self.tables)
+    }
+
+    /// Two pieces of tables may have the same bytes, and so be one object.
+    pub fn bytes(&self) -> u64 {
+        HashSet::<_>::from_iter(self.objects()).iter().map(|it| it.len).sum()
     }
 
     /// Gives an error unless each of its objects is there, in its full size.

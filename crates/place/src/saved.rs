@@ -37,9 +37,9 @@ impl Saved {
         Ok(Saved { storage: storage.clone(), manifest, objects_read: 0, unread: BytesMut::new() })
     }
 
-    /// The name that the job had.
-    pub fn job(&self) -> &str {
-        &self.manifest.job
+    /// Where it is.
+    pub fn storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Tells this copy from any other. It was drawn at random.
@@ -54,7 +54,7 @@ impl Saved {
 
     /// The size of all its objects.
     pub fn bytes(&self) -> u64 {
-        self.manifest.objects().map(|it| it.len).sum()
+        self.manifest.bytes()
     }
 
     /// Whether a later copy has been completed, whose writer may be removing this one.

@@ -24,7 +24,7 @@ async fn draft(storage: &Storage, text: &'static str) -> (Draft, Index) {
 
 async fn complete((mut draft, index): (Draft, Index)) {
     draft.seal(&index).await.unwrap();
-    draft.remove_stale().await.unwrap();
+    draft.tidy().await.unwrap();
 }
 
 /// All pages, and then all objects of tables.
@@ -97,7 +97,7 @@ async fn a_copy_stays_until_the_next_is_whole_and_then_only_our_stale_files_go()
     let second = draft(&storage, "second").await;
     assert_eq!(read(&storage).await.unwrap(), ["first"; 2]);
     complete(second).await;
-    draft(&storage, "failed").await.0.discard().await.unwrap();
+    draft(&storage, "failed").await.0.tidy().await.unwrap();
     assert_eq!(read(&storage).await.unwrap(), ["second"; 2]);
     assert_eq!(files(folder.path()).len(), 4 + foreign.len());
     assert!(foreign.iter().all(|name| folder.path().join(name).exists()));
@@ -168,7 +168,7 @@ async fn two_writers_leave_a_whole_copy_after_every_step_in_any_order() {
                 (2, Some((mut draft, index))) => {
                     draft.seal(&index).await.ok().map(|_| (draft, index))
                 }
-                (3, Some((draft, _))) => draft.remove_stale().await.map(|()| None).unwrap(),
+                (3, Some((draft, _))) => draft.tidy().await.map(|()| None).unwrap(),
                 (_, writer) => writer,
             };
             steps[who] += 1;

@@ -5,11 +5,12 @@ mod drain;
 mod homes;
 mod job;
 mod lists;
-#[expect(dead_code, reason = "nothing reads a copy yet")]
 mod loading;
 mod logs;
 mod removal;
+mod resume;
 mod succession;
+mod suspend;
 mod watch;
 
 use std::ops::Range;
@@ -38,7 +39,9 @@ use tokio::time::timeout;
 use self::background::Background;
 use self::homes::{Homes, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
+pub use self::resume::ResumeOptions;
 use self::succession::Succession;
+pub use self::suspend::JobCopy;
 use crate::error::check_name;
 use crate::node::{Banks, Identity, NewTable};
 use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};

@@ -209,7 +209,7 @@ pub fn find(client: &Client, name: &str) -> Result<Job> {
 }
 
 /// Prints a job's status.
-fn show(job: &JobStatus, out: Output) -> Result<()> {
+pub fn show(job: &JobStatus, out: Output) -> Result<()> {
     out.print(to_json(job), to_text(job))
 }
 
@@ -260,6 +260,9 @@ pub fn add_verdict(json: &mut Value, verdict: &Verdict) {
     if let Some(reason) = verdict.reason() {
         json["reason"] = reason.into();
     }
+    if let Verdict::Suspended { place } = verdict {
+        json["place"] = place.as_str().into();
+    }
 }
 
 enum News {
@@ -273,7 +276,7 @@ enum News {
 }
 
 /// The job is read on other threads, so that the timeout holds even while the cluster is down.
-fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
+pub fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let mut latest = job.status()?;
     let (sender, news) = mpsc::sync_channel(64);

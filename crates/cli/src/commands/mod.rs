@@ -13,6 +13,7 @@ pub mod removal;
 pub mod restore;
 pub mod slurm;
 pub mod stop;
+pub mod suspend;
 pub mod up;
 pub mod worker;
 

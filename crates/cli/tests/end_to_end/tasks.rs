@@ -36,6 +36,7 @@ fn worker_program() {
             .task::<Do>()
             .task::<crate::estate::Estate>()
             .task::<crate::homes::At>()
+            .task::<crate::suspending::Quest>()
             .task::<Goal>()
             .task::<Share>()
             .task::<Small>()

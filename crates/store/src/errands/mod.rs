@@ -44,12 +44,10 @@ pub enum MoveError {
     #[error(transparent)]
     Table(#[from] StoreError),
     /// This cluster would run the clean-up, and the copy would refer to an object that is gone.
-    #[error(
-        "a job cannot be suspended while it refers to an object with a clean-up, as table {0} is"
-    )]
+    #[error("it refers to an object (table {0}) whose clean-up this cluster would run")]
     HasCleanup(TableId),
     /// The client that resumes the job has to hold them all.
-    #[error("a job cannot be suspended with {0} live tables: the limit is {MAX_KEPT_TABLES}")]
+    #[error("it has {0} live tables, and the limit is {MAX_KEPT_TABLES}")]
     TooManyTables(usize),
 }
 

@@ -1,5 +1,6 @@
 //! One identity's state, shared by the thread that drives it and the threads that use it.
 
+mod importing;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot, watch};
 
+pub(crate) use self::importing::import_tables;
 pub(crate) use self::tables::{NewTable, Putting};
 use super::alarm::{Alarm, DriverTurns, NEAR, Summons};
 use super::mailbox::{Listeners, Mailbox};

@@ -1,0 +1,220 @@
+//! Copies a job out of its cluster, to a place.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use allback_place::{Draft, Index, Location, PlaceError, Saved, Storage};
+use allback_protocol::JobId;
+use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::status::{JobStatus, Verdict};
+use allback_protocol::suspension::{Audit, Cut, LEASE, Mode, Order, Progress};
+use allback_store::{Store, StoreError};
+use futures_util::stream::{self, StreamExt};
+use tokio::time::{sleep, timeout};
+
+use super::homes::WARN_EVERY;
+use super::{Client, new_call};
+use crate::{Error, payload};
+
+const POLL: Duration = Duration::from_millis(20);
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+const PAGES_AHEAD: usize = 8;
+
+/// A whole copy of a job, which [`Client::resume`] can go on with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobCopy {
+    /// Where it is: an absolute path, or an S3 address.
+    pub place: String,
+    /// How much room it takes there.
+    pub bytes: u64,
+}
+
+impl Client {
+    /// How long [`Client::suspend`] gives running tasks to finish, or to save their progress.
+    pub const SUSPEND_GRACE: Duration = Duration::from_secs(3);
+
+    /// Copies the job of this name to a folder or an S3 address, with its tables and its program, and then ends it
+    /// as [suspended](Verdict::Suspended). Any cluster can [resume](Client::resume) it.
+    ///
+    /// An earlier copy of the job there is replaced once the new one is whole, and a place of another job is
+    /// refused. If this fails or its process dies, the job goes on. Repeating it is harmless.
+    pub fn suspend(&self, name: &str, to: impl Into<Location>) -> Result<JobCopy, Error> {
+        self.suspend_with_grace(name, to, Client::SUSPEND_GRACE)
+    }
+
+    /// The same, for tasks that need another time than [`Client::SUSPEND_GRACE`] to save their progress.
+    pub fn suspend_with_grace(
+        &self,
+        name: &str,
+        to: impl Into<Location>,
+        grace: Duration,
+    ) -> Result<JobCopy, Error> {
+        let grace_ms = grace.as_millis().try_into().unwrap_or(u32::MAX);
+        copy_job(self, name, to.into(), Mode::Stop { grace_ms })
+    }
+
+    /// Makes the same copy as [`Client::suspend`], but the job keeps running.
+    pub fn back_up(&self, name: &str, to: impl Into<Location>) -> Result<JobCopy, Error> {
+        copy_job(self, name, to.into(), Mode::KeepRunning)
+    }
+}
+
+fn copy_job(client: &Client, name: &str, to: Location, mode: Mode) -> Result<JobCopy, Error> {
+    let (status, store) = (client.job(name)?.status()?, client.identity()?.store.clone());
+    client.0.background.wait(async {
+        if let Some(verdict) = &status.verdict {
+            return find_copy(Storage::open(to).await, &status, verdict).await;
+        }
+        let storage = Storage::create(to).await?;
+        loop {
+            let (call, store, storage) = (new_call()?, &store, &storage);
+            match (Attempt { client, job: status.id, call, mode, store, storage })
+                .run(&status)
+                .await
+            {
+                // Only the cut keeps the tables of a job that runs, so one that is freed tells of the same loss.
+                Err(Error::Refused(Refusal::CutGone) | Error::Table(StoreError::Freed(_))) => {
+                    tracing::warn!("the banks have let go of the job meanwhile; starting over")
+                }
+                outcome => return outcome,
+            }
+        }
+    })
+}
+
+/// What tells a job from any other in the world. It stays the same when the job is resumed.
+fn origin(job: &JobStatus) -> Vec<u8> {
+    [&job.submitted_unix_ms.to_le_bytes(), job.name.as_bytes()].concat()
+}
+
+/// What comes of a job that has ended. If it was suspended to this very place, the call is a repeat.
+async fn find_copy(
+    storage: Result<Storage, PlaceError>,
+    job: &JobStatus,
+    verdict: &Verdict,
+) -> Result<JobCopy, Error> {
+    match (verdict, storage) {
+        (Verdict::Suspended { place }, Ok(storage)) if *place == storage.to_string() => {
+            let saved = Saved::open(&storage).await?;
+            if !saved.is_of(&origin(job)) {
+                return Err(PlaceError::OtherJob(place.clone()).into());
+            }
+            Ok(JobCopy { place: place.clone(), bytes: saved.bytes() })
+        }
+        _ => Err(Error::NotSuspended(format!("it has ended as {verdict}"))),
+    }
+}
+
+/// One cut of a job, on its way to a place.
+struct Attempt<'a> {
+    client: &'a Client,
+    job: JobId,
+    call: u64,
+    mode: Mode,
+    store: &'a Store,
+    storage: &'a Storage,
+}
+
+impl Attempt<'_> {
+    async fn run(self, job: &JobStatus) -> Result<JobCopy, Error> {
+        // First, so that a place which cannot be used disturbs no task.
+        let mut draft = Draft::begin(self.storage, &job.name, &origin(job)).await?;
+        let outcome = self.copy(job, &mut draft).await;
+        // A home that does not hear this lets go by itself in that time.
+        _ = timeout(LEASE, self.order(Order::LetGo { call: self.call })).await;
+        if let Err(error) = draft.tidy().await {
+            tracing::warn!("stale files stay until the next copy: {error}");
+        }
+        outcome
+    }
+
+    async fn copy(&self, job: &JobStatus, draft: &mut Draft) -> Result<JobCopy, Error> {
+        let earlier = draft.earlier_tables().await?;
+        let ended = async |verdict| find_copy(Ok(self.storage.clone()), job, &verdict).await;
+        let cut = match self.cut().await? {
+            Ok(cut) => cut,
+            Err(verdict) => return ended(verdict).await,
+        };
+        let bytes = tokio::select! {
+            bytes = self.write(&cut, draft, earlier) => bytes?,
+            Err(error) = self.renew(&cut) => return Err(error),
+        };
+        let place = self.storage.to_string();
+        if self.mode == Mode::KeepRunning {
+            return Ok(JobCopy { place, bytes });
+        }
+        self.order(Order::End { cut: cut.id, place: place.clone() }).await?;
+        let status = self.client.0.homes.ask(Query::Job { job: self.job, wait: true }).await;
+        match status.and_then(super::one_job).map(|it| it.verdict) {
+            // Whoever waited for the job may have deleted it already.
+            Ok(Some(Verdict::Suspended { .. })) | Err(Error::Refused(Refusal::NoSuchJob)) => {
+                Ok(JobCopy { place, bytes })
+            }
+            verdict => ended(verdict?.ok_or(Error::Protocol)?).await,
+        }
+    }
+
+    /// Has the banks take a cut, unless the job ends first.
+    async fn cut(&self) -> Result<Result<Cut, Verdict>, Error> {
+        let mut warn_at = Instant::now() + WARN_EVERY;
+        loop {
+            let reply = self.order(Order::Cut { call: self.call, mode: self.mode }).await?;
+            let Reply::Suspension(progress) = reply else { return Err(Error::Protocol) };
+            let obstacle = match progress {
+                Progress::Whole(cut) => return Ok(Ok(cut)),
+                Progress::Ended(verdict) => return Ok(Err(verdict)),
+                Progress::Failed(reason) => return Err(Error::NotSuspended(reason)),
+                Progress::Waiting => "another suspend, a resume or a bank's removal".into(),
+                Progress::Cutting(banks) => {
+                    let banks = Vec::from_iter(banks.iter().map(|bank| bank.to_string()));
+                    format!("the job to come to rest at bank {}", banks.join(", "))
+                }
+            };
+            if Instant::now() > warn_at {
+                tracing::warn!("waiting for {obstacle}");
+                warn_at = Instant::now() + WARN_EVERY;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Writes all of a cut, and says how large the copy is.
+    async fn write(&self, cut: &Cut, draft: &mut Draft, earlier: Index) -> Result<u64, Error> {
+        let queries = cut.parts.iter().flat_map(|part| {
+            (0..part.pages).map(|page| Query::CutPage { cut: cut.id, bank: part.bank, page })
+        });
+        let answers = stream::iter(queries).map(|query| self.client.0.homes.ask(query));
+        let mut answers = answers.buffered(PAGES_AHEAD);
+        let (mut audit, mut tables) = (Audit::default(), BTreeSet::new());
+        while let Some(answer) = answers.next().await {
+            let Answer::Page(mut page) = answer? else { return Err(Error::Protocol) };
+            audit.add(&page);
+            page.visit_tables(|table| _ = tables.insert(*table));
+            // CBOR has the names of fields, so that a later release can read it.
+            let mut bytes = Vec::new();
+            ciborium::into_writer(&page, &mut bytes).map_err(payload::encoding)?;
+            draft.add_page(page.section(), &bytes).await?;
+        }
+        audit.conclude().map_err(|flaw| Error::NotSuspended(flaw.to_string()))?;
+        let (tables, place) = (Vec::from_iter(tables), (self.storage, draft.edition()));
+        Ok(draft.seal(&self.store.export(&tables, place, earlier).await?).await?)
+    }
+
+    async fn renew(&self, cut: &Cut) -> Result<Infallible, Error> {
+        loop {
+            sleep(RENEW_EVERY).await;
+            self.order(Order::Renew(cut.id)).await?;
+        }
+    }
+
+    async fn order(&self, order: Order) -> Result<Reply, Error> {
+        self.client.check_may_change()?;
+        let request = Request::Suspend(self.job, order);
+        match self.client.0.homes.ask(Query::Request(request.into())).await? {
+            Answer::Reply(reply) => Ok(reply),
+            _ => Err(Error::Protocol),
+        }
+    }
+}

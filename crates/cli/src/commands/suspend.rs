@@ -1,0 +1,77 @@
+//! `allback suspend` and `resume`.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use allback::{Client, ClientOptions, JobCopy, ResumeOptions};
+use allback_protocol::text::one_line;
+use anyhow::Result;
+use bytesize::ByteSize;
+use serde_json::json;
+
+use super::job::{find, follow, show};
+use super::parse_time;
+use crate::exit::Exit;
+use crate::interrupt::with_client;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct SuspendArgs {
+    /// The job's name
+    name: String,
+    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_ variables. See docs/suspending.md
+    #[arg(long, value_name = "PLACE")]
+    to: OsString,
+    /// Only make a backup, and let the job go on
+    #[arg(long)]
+    keep_running: bool,
+    /// How long running tasks have to finish or to save their progress [default: 3s]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "keep_running")]
+    grace: Option<Duration>,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ResumeArgs {
+    /// The folder or S3 address that the job was suspended to
+    place: OsString,
+    /// Give the job another name than it had
+    #[arg(long)]
+    name: Option<String>,
+    /// Then do as `allback wait` does
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
+    let SuspendArgs { name, to, keep_running, grace, client } = args;
+    with_client(client, move |client| {
+        find(client, &name)?;
+        let grace = grace.unwrap_or(Client::SUSPEND_GRACE);
+        let (JobCopy { place, bytes }, done) = match keep_running {
+            true => (client.back_up(&name, to)?, "backed up"),
+            false => (client.suspend_with_grace(&name, to, grace)?, "suspended"),
+        };
+        let text = one_line(format_args!("job {name}: {done} to {place} ({})", ByteSize(bytes)));
+        let json =
+            json!({ "name": name, "place": place, "bytes": bytes, "suspended": !keep_running });
+        out.print(json, text)?;
+        Ok(Exit::Success)
+    })
+}
+
+pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
+    with_client(args.client, move |client| {
+        let job = client.resume_with(&args.place, ResumeOptions { name: args.name })?;
+        // Watching needs no identity, so a wait of days has no lease to keep.
+        client.leave();
+        if args.wait {
+            return follow(client, &job, None, out);
+        }
+        show(&job.status()?, out)?;
+        Ok(Exit::Success)
+    })
+}

@@ -1,0 +1,55 @@
+"""A job moves to another cluster, with its code."""
+
+import os
+import time
+
+import pytest
+from support import expect_no_tables, within
+
+import allback
+
+
+@allback.task
+def fan_out(cx, gate):
+    with cx.scope(add_up):
+        for n in range(20):
+            cx.spawn(measure, cx.put(bytes(n)), gate)
+
+
+@allback.task
+def measure(cx, table, gate):
+    if os.path.exists(gate):
+        cx.emit(len(cx.map(table)))
+    else:
+        time.sleep(0.02)
+        cx.spawn(measure, table, gate)
+
+
+@allback.task
+def add_up(cx):
+    return sum(cx.results())
+
+
+def test_a_suspended_job_is_not_taken_for_done_and_goes_on_in_another_cluster(tmp_path_factory):
+    gate, place = (tmp_path_factory.mktemp("away") / name for name in ("gate", "copy"))
+    with allback.LocalCluster(2) as cluster:
+        job = cluster.submit("job", fan_out, str(gate))
+        within(60, lambda: job.status().tasks > 5)
+        assert cluster.back_up("job", place) > 0
+        assert job.status().verdict is None
+        cluster.suspend("job", place, grace=1)
+        with pytest.raises(allback.JobSuspended, match=str(place)):
+            job.wait()
+        with pytest.raises(allback.JobSuspended):
+            list(job.results())
+        assert [(it.verdict, it.place) for it in cluster.jobs()] == [("suspended", str(place))]
+        expect_no_tables(cluster)
+
+    gate.touch()
+    with allback.LocalCluster(3) as cluster:
+        with pytest.raises(allback.AllbackError, match="no whole copy"):
+            cluster.resume(gate.parent)
+        job = cluster.resume(place)
+        assert (job.name, list(job.results())) == ("job", [190])
+        assert list(cluster.resume(str(place), name="again").results()) == [190]
+        expect_no_tables(cluster)

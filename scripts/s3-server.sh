@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Prints the path of MinIO, the S3 server of the tests. If need be it installs that from conda-forge, without root.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+command -v minio && exit
+prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/s3-server")
+if [ ! -x "$prefix/bin/minio" ]; then
+    conda=$(command -v micromamba || command -v mamba || command -v conda) ||
+        { echo "The tests need minio, or else micromamba or conda to install it." >&2 && exit 1; }
+    rm -rf "$prefix"
+    "$conda" create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge minio-server >&2
+fi
+echo "$prefix/bin/minio"
