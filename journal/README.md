@@ -364,6 +364,7 @@ Each says what happened, what found it, and what fixed it.
 - [One SIGTERM to all of `worker --count` cut the drain short](bugs/echoed-signal.md).
 - [A firewall between two banks held jobs, and `status` showed a healthy cluster](bugs/silent-cut.md).
 - [A network that dropped IP fragments was far worse than one without UDP](bugs/fragments-dropped.md).
+- [A worker that had been slow stayed out](bugs/recovered-worker-stayed-out.md).
 - [The simulator excused any late run on a loan](bugs/orphans-excused.md).
 - [A cancelled scope's frontier was dropped one task at a time](bugs/cancelled-frontier.md).
 - [The members of many small scopes were read from disk only to be dropped](bugs/small-scopes-on-disk.md).

@@ -90,7 +90,7 @@ The simulator's `--weather` and its stories found the first four.
   Now the eighth error, and one on trial, are judged in the entry that brings them. The others still wait, since a review looks at every worker.
 - **A fourth crash if the third was on a worker with many failures.** Bad tasks alone give any worker those, so a test of "three crashes" failed in two runs of about ten. That rule [has gone](#crashes).
 - **Every run as one sample of speed.** A tree's inner nodes are tiny on any machine, and one descent cleared a slow worker. A run of under 2 ms now weighs an eighth.
-  That was still too much for a worker on which every leaf hangs, and a test's hangs were cut to 3 s to hide it. Now such runs clear nobody, unless the job has hardly any others.
+  That was still too much for a worker on which every leaf hangs, and a test's hangs were cut to 3 s to hide it. Leaving such runs out of the sum then [kept a healthy worker out](bugs/recovered-worker-stayed-out.md).
 - **A run is late by its own job's usual time.** At a bank where none of the job's tasks had finished there was none, so a task of 20 s stayed for 600 s on a worker that was known to be slow. Now the job before it is the guide.
 - **Evidence of slowness for each type alone.** After a job of two types and 13 to 16 s, a slow worker was still unnamed in 8 simulated runs of 30, and then kept a long task of the next job.
   Now one more sum takes all of a worker's runs, and counts for any type with a slow or late run there. To add up the types' sums instead would convict a sound worker that has a little against it in each of many.

@@ -171,6 +171,16 @@ pub const SLOW_DOUBLINGS: i64 = 4;
 pub const SLOW_EVIDENCE: i64 = 12;
 /// No run counts for more than this toward it, however long it took.
 pub const RUN_EVIDENCE: i64 = 3;
+/// Each further spell takes this much new evidence, which is more than one run can give.
+pub const FRESH_EVIDENCE: i64 = RUN_EVIDENCE + 1;
+/// A trial can so hold a line up for eight usual runs. The first spell lasts this many, or trials would cost more than
+/// spells save.
+pub const SLOW_SPELL: u64 = 16;
+/// Without new evidence, a worker counts as slow for so many milliseconds, plus so many times the usual run. One that still is
+/// slow needs the time for its longest spell and two runs.
+pub const FINDING_LASTS: (u64, u64) = (30_000, 64);
+/// It is cleared sooner once at least so many runs have taken the usual time, and no evidence is left.
+pub const RUNS_TO_REFUTE: i64 = 6;
 /// How long a job's tasks usually take is known after so many runs, and rests on about twice as many.
 pub const USUAL_RUNS: i64 = 32;
 /// That is kept for so many jobs of each sort.

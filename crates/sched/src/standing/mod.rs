@@ -2,7 +2,8 @@
 //! they fail, and how long they take.
 //!
 //! A worker that is **doubted** is out for a spell, and then on trial: it gets a task for each slot. If it
-//! offends again, the next spell is twice as long. The doubt ends as soon as the evidence no longer holds.
+//! offends again, the next spell is twice as long. The doubt ends as soon as the evidence no longer holds, or when no
+//! new evidence has come for a while.
 //!
 //! This is part of a bank's replicated state, so it uses whole numbers, and only the time that it is given.
 
@@ -14,7 +15,7 @@ use allback_protocol::JobId;
 use allback_protocol::standing::{Flaw, Late, Sort, Successes};
 use serde::{Deserialize, Serialize};
 
-use self::speed::{Slowness, Usual};
+use self::speed::{Finding, Slowness, Usual};
 use crate::retry::Site;
 use crate::tuning::*;
 
@@ -78,6 +79,8 @@ struct Record {
     /// Rises when a task that failed here succeeds on a worker that fails far less, and falls when on any other.
     refuted: u8,
     slowness: Slowness,
+    #[serde(default)]
+    found_slow: Option<Finding>,
     heard_ms: u64,
     offended_ms: u64,
     /// Whether that was since the last review.
@@ -113,16 +116,16 @@ impl Standings {
             (records.entry(site).or_default(), usual.entry(successes.job).or_default());
         record.count(successes.tasks.into(), 0);
         record.heard_ms = now_ms;
-        let were_slow = record.slowness.weigh(successes, usual, slots, record.is_slow());
-        if overall.weigh(successes, usual, slots, record.is_slow()) && overall.is_proven() {
-            record.slowness.corroborate(overall.evidence());
+        let were_slow = record.slowness.weigh(successes, usual, slots);
+        overall.weigh(successes, usual, slots);
+        if !were_slow && let Some(finding) = &mut record.found_slow {
+            finding.note_usual(successes, usual);
         }
         // At the end of a job only the slow worker has runs left, and they would soon look usual.
         if !record.is_slow() {
             usual.add(successes, now_ms);
         }
-        if were_slow && (record.is_slow() || record.slowness.is_proven()) {
-            record.has_offended = true;
+        if were_slow && record.find_slow(&mut overall, usual.mean_ms(), now_ms) {
             self.unsettle(sort);
         } else if record.doubt.is_some() {
             self.call_for_review();
@@ -162,12 +165,14 @@ impl Standings {
 
     /// A run at `site` was stopped for being late.
     pub fn note_late(&mut self, site: Site, sort: Sort, now_ms: u64) {
-        let overall = self.by_site.get(&site).map_or(0, Slowness::evidence);
+        let mut overall = self.by_site.remove(&site).unwrap_or_default();
         let record = self.record(site, sort, now_ms);
-        record.slowness.corroborate(overall);
         record.slowness.note_late();
-        record.has_offended = true;
-        self.unsettle(sort);
+        overall.note_late();
+        if record.find_slow(&mut overall, record.found_slow.map_or(0, |it| it.usual_ms), now_ms) {
+            self.unsettle(sort);
+        }
+        self.by_site.insert(site, overall);
     }
 
     /// What a worker's word is worth when a task succeeds there: how many of each 256 of its runs fail.
@@ -238,8 +243,9 @@ impl Standings {
     /// this goes for every sort with which it has not been seen to keep up.
     pub fn late_runs(&self, site: Site, job: JobId) -> impl Iterator<Item = Late> {
         let is_slow = self.doubts(site).any(|(_, record)| record.is_slow());
-        let keeps_up =
-            move |it: &Field| it.records.get(&site).is_some_and(|it| it.slowness.keeps_up);
+        let keeps_up = move |field: &Field| {
+            field.records.get(&site).is_some_and(|it| it.slowness.keeps_up && !it.is_slow())
+        };
         let fields = self.by_sort.iter().filter(move |(_, field)| is_slow && !keeps_up(field));
         let fields = fields.filter(move |(sort, _)| **sort == Sort::of(job, sort.kind));
         fields.filter_map(move |(&Sort { kind, .. }, field)| {
@@ -307,7 +313,8 @@ impl Field {
         let longest = if takers.iter().any(is_trusted) { SPELLS_MS.1 } else { PAUSES_MS.1 };
         let doubted = self.records.values_mut().filter(|record| record.doubt.is_some());
         let next = doubted.map(|record| {
-            let spell = (SPELLS_MS.0 << record.spells.saturating_sub(1).min(16)).min(longest);
+            let first = record.found_slow.map_or(0, |it| SLOW_SPELL * it.usual_ms).max(SPELLS_MS.0);
+            let spell = (first << record.spells.saturating_sub(1).min(16)).min(longest);
             record.out_since.take_if(|since| now_ms >= *since + spell);
             record.out_since.map_or(u64::MAX, |since| since + spell)
         });
@@ -354,6 +361,21 @@ impl Record {
         self.doubt == Some(Doubt::Proven(Flaw::Slow))
     }
 
+    /// After a slow run of a task that usually takes `usual_ms`: says whether that has completed a proof, from the runs
+    /// of this sort or from those `overall`.
+    fn find_slow(&mut self, overall: &mut Slowness, usual_ms: u64, now_ms: u64) -> bool {
+        let is_proven = self.slowness.is_proven() || overall.is_proven();
+        if is_proven {
+            (self.found_slow, self.has_offended) = (Some(Finding::new(usual_ms, now_ms)), true);
+        }
+        // A run that ends during a spell began before it, and must not count toward the next.
+        if is_proven || self.out_since.is_some() {
+            self.slowness.spend();
+            overall.spend();
+        }
+        is_proven
+    }
+
     fn judge(&mut self, usual_share: u64, usual_evidence: u64, now_ms: u64) {
         let (has_offended, was_doubted) =
             (std::mem::take(&mut self.has_offended), self.doubt.is_some());
@@ -362,13 +384,13 @@ impl Record {
         // After an outage, the last workers to finish a task stand out, though they fail no more.
         let is_current = has_offended || was_doubted;
         let stands_out = self.has_failed_enough() && self.share() >= STANDS_OUT * usual_share;
-        // If most workers seem slow, it is the tasks that have changed.
-        let is_slow = (self.is_slow() || self.slowness.is_proven())
-            && self.slowness.evidence() > STANDS_OUT * usual_evidence;
+        self.found_slow.take_if(|finding| {
+            !finding.holds(&self.slowness, now_ms) || !Slowness::can_stand_out(usual_evidence)
+        });
         self.doubt = if is_failing && self.refuted >= PROOFS && (is_current || self.has_just_failed)
         {
             Some(Doubt::Proven(Flaw::Sick))
-        } else if is_slow {
+        } else if self.found_slow.is_some() {
             Some(Doubt::Proven(Flaw::Slow))
         } else {
             (is_failing && stands_out && is_current).then_some(Doubt::Unproven)

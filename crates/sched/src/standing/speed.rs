@@ -2,6 +2,11 @@
 //!
 //! The times of tasks are heavy-tailed, so no single run says much, and neither does a mean. Their logarithms are
 //! nearly normal, though, and a slow machine shifts them all alike. This is Page's cumulative sum for such a shift.
+//!
+//! The sum treats a doubted worker's runs like any other's, so it falls for every worker that is well. What it proves is
+//! a [`Finding`], which lapses unless new runs prove it again.
+
+use std::time::Duration;
 
 use allback_protocol::standing::{DOUBLING, Successes, WHOLE_RUN, time_of_log};
 use serde::{Deserialize, Serialize};
@@ -10,6 +15,7 @@ use crate::tuning::*;
 
 /// Evidence is the logarithm of a likelihood ratio, in such parts.
 const NAT: i64 = 16;
+const PROOF: i64 = NAT * SLOW_EVIDENCE;
 /// The weight of the runs after which the usual time is known.
 const KNOWN: i64 = USUAL_RUNS * WHOLE_RUN;
 
@@ -35,6 +41,16 @@ pub(super) struct Slowness {
     pub keeps_up: bool,
 }
 
+/// That a worker has lately been proven slow.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Finding {
+    proven_ms: u64,
+    /// How long the runs that proved it would usually have taken.
+    pub usual_ms: u64,
+    /// The weight of the runs of the usual length that would end it early.
+    to_refute: i64,
+}
+
 impl Usual {
     pub fn add(&mut self, successes: Successes, now_ms: u64) {
         // One worker with thousands of tiny tasks must not stand for all.
@@ -58,20 +74,18 @@ impl Usual {
         time.as_millis().try_into().ok()
     }
 
+    pub fn mean_ms(&self) -> u64 {
+        self.mean().map_or(Duration::ZERO, time_of_log).as_millis() as u64
+    }
+
     fn mean(&self) -> Option<i64> {
         (self.runs >= KNOWN).then(|| self.logs / self.runs)
     }
 }
 
 impl Slowness {
-    /// Weighs the runs of a worker with so many `slots`, which so far `is_slow` or not, and says whether they were slow.
-    pub fn weigh(
-        &mut self,
-        successes: Successes,
-        usual: &Usual,
-        slots: u32,
-        is_slow: bool,
-    ) -> bool {
+    /// Weighs the runs of a worker with so many `slots`, and says whether they were slow.
+    pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32) -> bool {
         let Some(mean) = usual.mean() else { return false };
         // Tasks that have all taken the same time so far may not go on doing so.
         let variance = (usual.squares / usual.runs - mean * mean).max((3 * DOUBLING / 2).pow(2));
@@ -79,14 +93,11 @@ impl Slowness {
         let each = NAT * shift * (excess - shift / 2) / variance;
         let each = each.clamp(-NAT * RUN_EVIDENCE, NAT * RUN_EVIDENCE);
         // Every slot has one slow run when its process is paused, its prover starts or its cache is cold.
-        let most = NAT * SLOW_EVIDENCE * if self.runs < slots { 1 } else { 3 } / 2;
-        // The inner nodes of a tree are tiny on any machine. They would clear one that never finishes a leaf.
-        let needs_timed = each < 0 && is_slow && mean >= DOUBLING / 2;
-        let weight = if needs_timed { successes.timed_weight() } else { successes.weight() };
-        self.evidence = (self.evidence + each * weight / WHOLE_RUN).clamp(0, most);
+        let most = if self.runs < slots { self.evidence.max(PROOF / 2) } else { PROOF };
+        self.evidence = (self.evidence + each * successes.weight() / WHOLE_RUN).clamp(0, most);
         self.keeps_up = self.evidence == 0;
         if self.keeps_up {
-            (self.runs, self.excess) = (0, 0);
+            self.runs = 0;
         } else if each > 0 {
             self.runs = self.runs.saturating_add(successes.tasks);
             self.excess +=
@@ -95,14 +106,20 @@ impl Slowness {
         each > 0
     }
 
-    /// Takes the `overall` evidence for its own, if that is stronger.
-    pub fn corroborate(&mut self, overall: u64) {
-        self.evidence = self.evidence.max(overall as i64);
-    }
-
     /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
     pub fn note_late(&mut self) {
-        self.evidence = (self.evidence + 2 * NAT).min(NAT * SLOW_EVIDENCE * 3 / 2);
+        self.evidence = (self.evidence + 2 * NAT).min(PROOF);
+    }
+
+    /// A spell uses evidence up. Otherwise old runs would begin the next one, with the help of any long task.
+    pub fn spend(&mut self) {
+        self.evidence = self.evidence.min(PROOF - NAT * FRESH_EVIDENCE);
+    }
+
+    /// Whether a proof means anything while the median worker has this evidence against it. If most workers seem
+    /// slow, it is the tasks that have changed.
+    pub fn can_stand_out(usual_evidence: u64) -> bool {
+        STANDS_OUT * usual_evidence <= PROOF as u64
     }
 
     pub fn evidence(&self) -> u64 {
@@ -110,12 +127,34 @@ impl Slowness {
     }
 
     pub fn is_proven(&self) -> bool {
-        self.evidence >= NAT * SLOW_EVIDENCE
+        self.evidence >= PROOF
     }
 
     pub fn in_words(&self) -> String {
         let times =
             (self.excess.max(SLOW_DOUBLINGS * DOUBLING / 2) as f64 / DOUBLING as f64).exp2();
         format!("its runs take about {times:.0} times as long as those of other workers")
+    }
+}
+
+impl Finding {
+    pub fn new(usual_ms: u64, now_ms: u64) -> Finding {
+        Finding { proven_ms: now_ms, usual_ms, to_refute: RUNS_TO_REFUTE * WHOLE_RUN }
+    }
+
+    /// Counts runs that were not slow.
+    pub fn note_usual(&mut self, successes: Successes, usual: &Usual) {
+        // The inner nodes of a tree are tiny on any machine. They would clear one that never finishes a leaf.
+        self.to_refute -= match usual.mean() {
+            Some(mean) if mean >= DOUBLING / 2 => successes.timed_weight(),
+            Some(_) => successes.weight(),
+            None => 0,
+        };
+    }
+
+    /// Whether it has neither lapsed nor been refuted.
+    pub fn holds(&self, slowness: &Slowness, now_ms: u64) -> bool {
+        let lapses_ms = self.proven_ms + FINDING_LASTS.0 + FINDING_LASTS.1 * self.usual_ms;
+        now_ms < lapses_ms && (self.to_refute > 0 || !slowness.keeps_up)
     }
 }

@@ -104,3 +104,45 @@ fn nobody_is_slow_for_a_pause_for_half_the_speed_or_because_all_tasks_get_longer
     assert_eq!(first_slow(100, |n, _, _| if n == 0 { 100.0 } else { 50.0 }), None);
     assert_eq!(first_slow(100, |_, round, _| if round < 50 { 1.0 } else { 5000.0 }), None);
 }
+
+/// The first worker is 30 times slower for a minute. Gives for how long after that it is last out, and last named.
+/// A run takes `ms`, given the time and a draw of under 100. There is none if that gives none.
+fn recovery_ms(seed: u64, ms: impl Fn(u64, u64) -> Option<u64>) -> (u64, u64) {
+    const WELL_AT: u64 = 60_000;
+    let sites: [Site; WORKERS] = std::array::from_fn(|n| site(0, n as u32, 0));
+    let (mut standings, mut draws) = (Standings::default(), (seed << 32..).map(mix));
+    let (mut out_at, mut named_at) = (0, 0);
+    for now in (0..WELL_AT + 120_000).step_by(50) {
+        let is_out = standings.rations(sites[0]).iter().any(|(_, it)| *it == Ration::Out);
+        for (n, &site) in sites.iter().enumerate().skip(is_out.into()) {
+            let Some(ms) = ms(now, draws.next().unwrap() % 100) else { continue };
+            let time = Duration::from_millis(if n == 0 && now < WELL_AT { 30 * ms } else { ms });
+            standings.note_successes(site, Successes::new(JOB, KIND, 1, time), 4, now);
+        }
+        standings.review(|_| sites.into(), now);
+        out_at = if is_out { now } else { out_at };
+        named_at = standings.flaws(sites[0]).next().map_or(named_at, |_| now);
+    }
+    assert!(named_at >= WELL_AT, "it was not known to be slow");
+    (out_at.saturating_sub(WELL_AT), named_at - WELL_AT)
+}
+
+#[test]
+fn a_worker_that_was_slow_is_cleared_though_its_tasks_are_either_tiny_or_long() {
+    for seed in 0..20 {
+        let (out, named) = recovery_ms(seed, |_, draw| Some(if draw < 3 { 200 } else { 2 }));
+        assert!(out <= 2 * SPELLS_MS.1 && named < 50_000, "seed {seed}: {out} and {named} ms");
+    }
+}
+
+#[test]
+fn a_worker_that_was_slow_is_cleared_though_it_gets_no_more_tasks() {
+    let (out, named) = recovery_ms(0, |now, _| (now < 60_000).then_some(50));
+    assert!(out <= SPELLS_MS.1 && named < 35_000, "{out} and {named} ms");
+}
+
+#[test]
+fn a_few_runs_of_the_usual_time_clear_a_worker_as_soon_as_its_spell_is_over() {
+    let (out, named) = recovery_ms(0, |_, _| Some(50));
+    assert!(out <= SPELLS_MS.1 && named < out + 1000, "{out} and {named} ms");
+}
