@@ -9,19 +9,21 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::estate;
 use crate::harness::*;
 use crate::stops::expect_voters;
+use crate::{annex, estate};
 
 /// The replica whose folder is as the old release left it, without a stop.
 const UNSTOPPED: &str = "bank-1-2";
+/// Its release had none of what the annex uses.
+const FORMAT_1: &str = "fac8da89.tar.xz";
 
 #[test]
 fn the_jobs_of_every_earlier_release_finish_exactly() {
     for archive in archives() {
         let turn = Turn::take();
         unpack(&archive, &turn);
-        finish(&turn);
+        finish(&archive, &turn);
     }
 }
 
@@ -33,7 +35,7 @@ fn the_backups_of_every_earlier_release_can_be_restored() {
         fs::rename(&cluster, &backup).unwrap();
         let restored = run(allback("restore --json --name one --dir").args([&cluster, &backup]));
         assert_eq!(restored.json(), json!({ "replicas": 5, "workers": 2 }));
-        finish(&turn);
+        finish(&archive, &turn);
     }
 }
 
@@ -58,10 +60,13 @@ fn a_folder_that_was_not_stopped_is_left_as_it_is_with_an_error_that_gives_the_s
     succeed(Command::new("diff").arg("-r").args([&cluster, &before]));
 }
 
-fn finish(turn: &Turn) {
+fn finish(archive: &Path, turn: &Turn) {
     let up = Up::with_test_tasks(turn, "--slots 4");
     let client = up.client();
     expect_voters(&client, 6);
+    if !archive.ends_with(FORMAT_1) {
+        annex::check(&client);
+    }
     estate::check(&client);
     up.expect_no_tables(&client);
     assert!(up.dir.join(UNSTOPPED).join("damaged-000000000001/end-of-log").exists());
@@ -93,7 +98,12 @@ fn unpack(archive: &Path, turn: &Turn) -> PathBuf {
     move_ports(&mut layout, "");
     fs::write(file, layout).unwrap();
     for node in fs::read_dir(&cluster).unwrap() {
-        let file = node.unwrap().path().join("portable-state");
+        let node = node.unwrap().path();
+        if let Ok(mut banks) = fs::read(node.join("banks.json")) {
+            move_ports(&mut banks, "127.0.0.1:");
+            fs::write(node.join("banks.json"), banks).unwrap();
+        }
+        let file = node.join("portable-state");
         let Ok(bytes) = fs::read(&file) else { continue };
         let (line, frame) = bytes.split_at(bytes.iter().position(|&it| it == b'\n').unwrap() + 1);
         let mut state = zstd::decode_all(frame).unwrap();

@@ -35,6 +35,7 @@ fn worker_program() {
         Worker::new()
             .task::<Do>()
             .task::<crate::estate::Estate>()
+            .task::<crate::annex::Annex>()
             .task::<crate::homes::At>()
             .task::<crate::suspending::Quest>()
             .task::<Goal>()

@@ -21,7 +21,7 @@ up() {
 up "$writer"
 "$program" "$ALLBACK_JOIN"
 kill $! && wait
-cp -a cluster/bank-1-2 unstopped
+cp -a cluster/bank-1-2 unstopped && rm -f unstopped/portable-state
 
 up "$stopper"
 # Nothing runs until the old workers are fenced. Then bank 1 is made to stop first, so that the state of

@@ -1,6 +1,9 @@
 //! The worker and the client with which `make.sh` fills a cluster. It is built against the release that is to write it.
 
 #[allow(dead_code, reason = "a later release checks the outcomes")]
+#[path = "../end_to_end/annex.rs"]
+mod annex;
+#[allow(dead_code, reason = "a later release checks the outcomes")]
 #[path = "../end_to_end/estate.rs"]
 mod estate;
 
@@ -10,9 +13,10 @@ use allback::{Client, ClientOptions, Worker};
 
 fn main() -> ExitCode {
     let Some(join) = std::env::args().nth(1) else {
-        return Worker::new().task::<estate::Estate>().main();
+        return Worker::new().task::<estate::Estate>().task::<annex::Annex>().main();
     };
     let client = Client::connect(ClientOptions::new(join.split(','))).unwrap();
+    annex::fill(&client);
     estate::fill(&client);
     client.leave();
     ExitCode::SUCCESS
