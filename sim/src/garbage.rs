@@ -55,8 +55,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
         voter: true,
         leads: true,
         healthy: true,
-        is_short_of_room: false,
-        is_out_of_room: false,
+        ..ReplicaStatus::default()
     }]);
     desk.server.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);
     (0..3).for_each(|_| desk.wait(ms(50)));

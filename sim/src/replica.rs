@@ -190,7 +190,11 @@ impl Replica {
                     self.leads = Some(term);
                 }
                 Output::Follow(_) | Output::Barrier(_) => self.leads = None,
-                Output::Replicas(_) | Output::Checked | Output::Need(_) => {}
+                Output::Replicas(_)
+                | Output::Checked
+                | Output::Need(_)
+                | Output::Seats(_)
+                | Output::Leaving(_) => {}
             }
             shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));
         }

@@ -444,6 +444,7 @@ impl World {
             bank,
             address: address(machine),
             domain: address(machine),
+            host: address(machine),
             peers: self.replicas(bank.0).map(address).collect(),
             seed: rng.u64(..),
             token,

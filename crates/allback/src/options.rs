@@ -11,7 +11,8 @@ use crate::{LogOptions, TableOptions};
 /// How to reach a cluster.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClientOptions {
-    /// Replicas of any of the cluster's banks. Name those of two, so that one may be down
+    /// Replicas of any of the cluster's banks. Name those of two, so that one may be down. A name may stand
+    /// for several, and @FILE for those that a file lists. Both are read again when needed
     #[arg(long, env = "ALLBACK_JOIN", value_name = "HOST:PORT,...")]
     #[arg(value_delimiter = ',', required = true)]
     pub join: Vec<String>,

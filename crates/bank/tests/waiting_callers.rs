@@ -133,8 +133,7 @@ impl Leader {
             voter: true,
             leads: n == 0,
             healthy: true,
-            is_short_of_room: false,
-            is_out_of_room: false,
+            ..ReplicaStatus::default()
         };
         server.handle_replicas((0..3).map(replica).collect());
         server.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);

@@ -23,7 +23,7 @@ pub const HELP: &str = "\
 Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
   1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
-  7 a replica's bank was retired or written off          8 its cluster was stopped
+  7 a replica was drained, or its bank removed           8 its cluster was stopped
   9 the job was suspended";
 
 impl From<Option<&Verdict>> for Exit {

@@ -81,7 +81,7 @@ enum Command {
     Events(cluster::EventsArgs),
     /// Show who keeps a job from being done, or a table from being freed
     Explain(explain::Args),
-    /// Have a machine's workers hand over their tasks and tables, and exit
+    /// Have a machine's workers and replicas hand over their tasks, tables and seats, and exit
     Drain(commands::drain::Args),
     /// Take a live bank out of the cluster while jobs run. Nothing is lost
     Retire(removal::RetireArgs),

@@ -12,7 +12,8 @@
 //! a new id that holds no seat. It gets one in either of two ways:
 //!
 //! - While the bank has a leader, that leader adds the new id as a learner, lets it catch up, and
-//!   swaps it in by joint consensus (`node/seats.rs`). Spares replace dead replicas in the same way.
+//!   swaps it in by joint consensus (`node/seats.rs`). Spares replace dead replicas in the same way,
+//!   and those that have been given notice (`node/notice.rs`).
 //! - When too many have restarted for any leader to be elected, the replica with the best log holds
 //!   a **roll call**: an election that needs every seat's vote (`node/roll_call.rs`).
 //!
@@ -33,7 +34,7 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::blob::Blob;
 use allback_protocol::link::Address;
-use allback_protocol::status::ReplicaStatus;
+use allback_protocol::status::{Leaving, ReplicaStatus};
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
@@ -55,6 +56,8 @@ pub struct Config {
     pub address: Address,
     /// Its failure domain.
     pub domain: String,
+    /// What the status calls its machine.
+    pub host: String,
     /// Replicas to introduce itself to. Only a spare needs any: those with seats are sought out.
     pub peers: Vec<Address>,
     /// Decides its id and its timeouts. **It must differ at every start of every replica.**
@@ -110,6 +113,10 @@ pub enum Output {
     Checked,
     /// The bank has had no leader for some seconds, for want of this. `None` takes that back.
     Need(Option<Need>),
+    /// The addresses of the seats, as a leader now gives them even to a spare. None while no leader answers.
+    Seats(Vec<Address>),
+    /// How far this replica has come since it was [given notice](Consensus::give_notice).
+    Leaving(Leaving),
     /// The log has ended, and no output follows. Save the state, and start anew with [`Barrier::resume`].
     Barrier(Barrier),
 }

@@ -116,6 +116,12 @@ impl Peers {
         self.peers.keys().filter_map(|address| self.at(address))
     }
 
+    /// The one of the highest term among those who say that they lead, which may be ourselves.
+    pub fn leader(&self) -> Option<&Presence> {
+        let leaders = self.present().chain([&self.me]).filter(|it| !it.seats.is_empty());
+        leaders.max_by_key(|leader| leader.term)
+    }
+
     /// Whether something answers at `address` that is not of our bank.
     pub fn is_foreign(&self, address: &str) -> bool {
         let presence = self.peers.get(address).and_then(|peer| peer.presence.as_ref());
@@ -155,7 +161,8 @@ impl Peers {
         if me.leader != self.me.leader {
             self.settles_at = now + NEW_LEADER;
         }
-        let is_news = (&me.leader, me.fitness) != (&self.me.leader, self.me.fitness);
+        let is_news = (&me.leader, me.fitness, me.has_notice, &me.leavers)
+            != (&self.me.leader, self.me.fitness, self.me.has_notice, &self.me.leavers);
         let urgent = is_news || me != self.me && me.leader.is_none();
         self.me = me;
         if urgent {
@@ -170,8 +177,7 @@ impl Peers {
         let callers = self.callers.values().filter(|caller| caller.name.is_kin(&self.me.name));
         wanted.extend(callers.map(|caller| caller.name.address.clone()));
         wanted.extend(self.present().filter_map(|presence| presence.leader.clone()));
-        let leaders = self.present().chain([&self.me]).filter(|it| !it.seats.is_empty());
-        if let Some(leader) = leaders.max_by_key(|leader| leader.term) {
+        if let Some(leader) = self.leader() {
             self.seats = leader.seats.clone();
         }
         wanted.extend(self.seats.iter().cloned());
@@ -425,6 +431,9 @@ mod tests {
             awaits_roll_call: false,
             is_electable: false,
             fitness: Fitness::Fit,
+            host: String::new(),
+            has_notice: false,
+            leavers: BTreeMap::new(),
         })
     }
 

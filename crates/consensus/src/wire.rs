@@ -1,10 +1,11 @@
 //! What replicas send each other. Raft's messages are translated, so that protobuf never parses
 //! anything from the network, and only the kinds that we use can arrive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::blob::BlobId;
 use allback_protocol::link::Address;
+use allback_protocol::status::Leaving;
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
@@ -80,6 +81,7 @@ pub struct Name {
 pub struct Presence {
     pub name: Name,
     pub domain: String,
+    pub host: String,
     pub term: Term,
     pub leader: Option<Address>,
     /// If it leads: the addresses of the bank's seats.
@@ -103,6 +105,9 @@ pub struct Presence {
     /// Whether it has no leader, and could win an ordinary election among those whom it hears.
     pub is_electable: bool,
     pub fitness: Fitness,
+    pub has_notice: bool,
+    /// If it leads: how far each replica that has notice has come.
+    pub leavers: BTreeMap<Id, Leaving>,
 }
 
 /// How well a replica keeps up, apart from its links.

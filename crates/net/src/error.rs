@@ -40,6 +40,9 @@ pub enum NetError {
         /// What the operating system said.
         cause: io::Error,
     },
+    /// A file that is to list addresses cannot be read, or lists none. It may be written later.
+    #[error("cannot read any address from the file {0:?}")]
+    NoList(String),
     /// The peer is down or cut off.
     #[error("cannot reach {address}: {cause}")]
     Unreachable {
@@ -120,6 +123,7 @@ impl NetError {
             self,
             Listen { .. }
                 | UnknownHost { .. }
+                | NoList(_)
                 | Unreachable { .. }
                 | FrameTooLarge(_)
                 | Closed

@@ -17,6 +17,7 @@ mod private;
 mod probe;
 mod revocation;
 mod security;
+mod seeds;
 mod signpost;
 mod sparing;
 
@@ -32,4 +33,5 @@ pub use hub::{Hub, catch_up};
 pub use listener::Listener;
 pub use private::make_private;
 pub use security::Security;
+pub use seeds::{Seeds, look_up, read_lists};
 pub use signpost::{find_credentials, point_to_credentials};

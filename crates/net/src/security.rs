@@ -20,6 +20,9 @@ use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, u
 use crate::revocation::Revoked;
 use crate::{NetError, read_credential};
 
+/// Begins the name of a file where an address is expected.
+pub(crate) const LIST: char = '@';
+
 /// How a node proves that it belongs to its cluster. The default is plain text, on loopback only.
 #[derive(Clone, Default)]
 pub struct Security {
@@ -83,6 +86,10 @@ impl Security {
 
     /// Looks up `address`, and keeps the socket addresses that this node may use.
     pub(crate) async fn resolve(&self, address: &str) -> Result<Vec<SocketAddr>, NetError> {
+        // A file that lists any addresses has been replaced by them before anything is dialed.
+        if let Some(file) = address.strip_prefix(LIST) {
+            return Err(NetError::NoList(file.into()));
+        }
         let found = tokio::net::lookup_host(address).await.map_err(|cause| match cause.kind() {
             io::ErrorKind::InvalidInput => NetError::BadAddress(address.into()),
             _ => NetError::UnknownHost { address: address.into(), cause },

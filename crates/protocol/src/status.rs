@@ -229,10 +229,12 @@ pub struct Fence {
 }
 
 /// One replica of a bank.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// Where it listens.
     pub address: Address,
+    /// The machine that it runs on, if it answers.
+    pub host: String,
     /// Its failure domain.
     pub domain: String,
     /// Whether it votes. If not, it is catching up or spare.
@@ -245,6 +247,22 @@ pub struct ReplicaStatus {
     pub is_short_of_room: bool,
     /// Whether so little is left that the state must not grow any more.
     pub is_out_of_room: bool,
+    /// How far it has come with leaving, if it has been given notice.
+    pub leaving: Option<Leaving>,
+}
+
+/// How far a replica that has been given notice has come with handing over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Leaving {
+    /// No spare answers that may take its seat.
+    NoSpare,
+    /// It hears of no leader, and only a leader can give a seat away.
+    NoLeader,
+    /// Another replica is taking its lead or its seat.
+    HandingOver,
+    /// Its bank needs neither its vote nor its disk any more.
+    Released,
 }
 
 /// One live worker.

@@ -87,6 +87,8 @@ impl Bridge {
             Output::Need(need) => server.handle_need(need),
             Output::Replicas(replicas) => server.handle_replicas(replicas),
             Output::Checked => server.handle_checked(now),
+            Output::Seats(seats) if !seats.is_empty() => server.handle_seats(seats),
+            Output::Seats(_) | Output::Leaving(_) => {}
         }
         Ok(None)
     }
@@ -198,6 +200,10 @@ pub enum Request {
     NoSnapshot(Ticket),
     /// Ask for one soon.
     HastenSnapshot,
+    /// Hand over the lead and the seat.
+    Notice,
+    /// Look for the bank at these addresses too.
+    Hints(Vec<Address>),
     /// Tell the leader how this replica's disk stands.
     Room {
         /// It is nearly full.
@@ -219,6 +225,8 @@ impl Request {
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
             Request::HastenSnapshot => consensus.hasten_snapshot(),
+            Request::Notice => consensus.give_notice(),
+            Request::Hints(addresses) => consensus.set_hints(addresses),
             Request::Room { is_short, is_out } => consensus.set_room(is_short, is_out),
         }
     }

@@ -16,10 +16,12 @@
 
 mod bridge;
 mod error;
+mod finder;
 mod folder;
 mod fork;
 mod gate;
 mod gone;
+mod notice;
 mod options;
 mod pace;
 mod porter;
@@ -40,6 +42,7 @@ pub use bridge::{Bridge, Request};
 pub use error::Error;
 pub use folder::{Folder, restore_folder};
 pub use gone::{Succession, declare_gone};
+pub use notice::give_notice;
 pub use options::{CreateOptions, GoneOptions, Options};
 pub use replication::{Outputs, Replication};
 pub use stop::conductor::{Stopped, stop};
@@ -55,6 +58,8 @@ const LOGIC: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"))
 pub enum Ending {
     /// It got SIGTERM or SIGINT.
     Signalled,
+    /// An operator has [given it notice](give_notice), and it has handed over, so it must not be restarted unasked.
+    Drained,
     /// Its cluster was [stopped](stop()), so it must not be restarted unasked.
     Stopped,
 }

@@ -1,6 +1,7 @@
 //! A replica's settings. Each is also a flag and a variable.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::Address;
@@ -20,10 +21,11 @@ pub struct Options {
     /// Which bank this is. The first is 0
     #[arg(long, env = "ALLBACK_BANK", default_value_t = 0, value_name = "N")]
     pub bank: u16,
-    /// The replicas of the first bank. Every other bank needs them
+    /// The replicas of the first bank, for every other bank and for spares. A name may stand for several, and
+    /// @FILE for those that a file lists
     #[arg(long, env = "ALLBACK_JOIN", value_delimiter = ',', value_name = "ADDRS")]
     pub join: Vec<Address>,
-    /// The replicas of this bank. Only a spare needs them
+    /// The replicas of this bank. Only a spare without --join needs them
     #[arg(long, env = "ALLBACK_PEERS", value_delimiter = ',', value_name = "ADDRS")]
     pub peers: Vec<Address>,
     /// What this replica may fail together with, such as a rack or a zone [default: the host name]
@@ -55,6 +57,19 @@ pub struct Options {
     /// How long another replica may be silent before a spare takes its seat
     #[arg(long, env = "ALLBACK_REPLACE_AFTER_MS", default_value_t = 10_000, value_name = "MS")]
     pub replace_after_ms: u64,
+    /// How long it may take to hand over its seat after SIGTERM
+    #[arg(long, env = "ALLBACK_DRAIN_TIMEOUT", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration, default_value = "30s")]
+    pub drain_timeout: Duration,
+    // Gains: a seat is handed over even if its spare starts only after the notice, so a bank outlives notice to
+    // all of its machines at once. Off by default, since every SIGTERM in a bank without spares would then take
+    // all of --drain-timeout. Turn it on where SIGTERM means that the disk goes too. See journal/handing-over-seats.md.
+    /// After SIGTERM, wait for all of --drain-timeout even if no spare or no leader answers yet
+    #[arg(long, env = "ALLBACK_WAIT_FOR_SPARE")]
+    pub wait_for_spare: bool,
+    /// What the status and `allback drain` call this replica's machine [default: the host's name]
+    #[arg(long, env = "ALLBACK_HOST_LABEL", value_name = "TEXT")]
+    pub host_label: Option<String>,
 }
 
 impl Options {

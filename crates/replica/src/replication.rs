@@ -97,6 +97,7 @@ impl Replication {
             logic: crate::LOGIC,
             address,
             domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
+            host: options.host_label.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),
             seed: random(),
             token: None,
@@ -113,9 +114,10 @@ impl Replication {
             }
             Err(error) => return Err(error),
         };
-        let mut peers = BTreeSet::from_iter(saved.seats().into_iter().chain(options.peers.clone()));
+        let mut peers = BTreeSet::from_iter(saved.seats());
+        peers.extend(allback_net::read_lists(&options.peers));
         if peers.is_empty() {
-            peers.extend(options.join.clone());
+            peers.extend(allback_net::read_lists(&options.join));
         }
         peers.remove(&config.address);
         revocations::ask(peers, &security).await;

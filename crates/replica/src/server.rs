@@ -10,7 +10,9 @@ use allback_protocol::credential::Role;
 use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::finder::Finder;
 use crate::folder::{MAX_NEW_BLOB_BYTES, free_memory};
+use crate::notice::Notice;
 use crate::room::Room;
 use crate::stop::{Order, Report, Stage, at_barrier};
 use crate::stragglers::Straggler;
@@ -29,21 +31,20 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Runs a replica until it is told to stop, or must.
 pub(crate) async fn serve(options: Options) -> Result<Ending, Error> {
-    let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
+    let mut notice = Notice::listen(&options)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
     loop {
         tokio::select! {
-            ending = serve_one_log(&options) => if let Some(ending) = ending? {
+            ending = serve_one_log(&options, &mut notice) => if let Some(ending) = ending? {
                 return Ok(ending);
             },
-            _ = terminate.recv() => return Ok(Ending::Signalled),
             _ = interrupt.recv() => return Ok(Ending::Signalled),
         }
     }
 }
 
 /// Gives nothing if the log has ended at a barrier, and the replica is to go on from there.
-async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
+async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<Ending>, Error> {
     let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
     security.revoke(revocations::recall(&options.dir));
     // In this order a delay makes time stamps late. An early one could put a verdict before its last task.
@@ -55,6 +56,10 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     let mut room = Room::watch(options.dir.clone())?;
     let mut straggler = Straggler::new(options, security.clone());
+    let mut finder = Finder::start(options, security.clone());
+    if notice.is_given() {
+        replication.request(Request::Notice);
+    }
     let mut revoked = 0;
     // A barrier that is only replayed, from a stop that was given up long ago, must hold nothing up.
     let mut held_until = started;
@@ -68,14 +73,30 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
                 surveys.finish(survey, &mut server).into_iter().for_each(|it| replication.request(it));
             }
             () = alarm.at(server.poll_timeout()) => {}
+            Some(hints) = finder.next() => {
+                replication.request(Request::Hints(hints));
+                server.handle_first_bank(finder.join.clone());
+            }
+            ending = notice.next() => match ending {
+                Some(ending) => return Ok(Some(ending)),
+                None => replication.request(Request::Notice),
+            },
             Some(call) = replication.calls.recv() => {
                 let (order, leads, lacks_bytes) = (call.order, bridge.leads(), room.lacks_for_stop(&server));
-                call.answer(&report(options, &server, Stage::Running { leads, lacks_bytes })).await;
-                held_until = Instant::now() + at_barrier::HOLD;
+                call.answer(&report(options, &server, &finder, Stage::Running { leads, lacks_bytes })).await;
+                if !matches!(order, Order::Guide | Order::Leave) {
+                    held_until = Instant::now() + at_barrier::HOLD;
+                }
                 match order {
-                    Order::Report => {}
+                    Order::Report | Order::Guide => {}
                     Order::Exit => return Ok(Some(Ending::Stopped)),
-                    _ => bridge.propose_barrier().into_iter().for_each(|it| replication.request(it)),
+                    Order::Save | Order::ExitIfSaved => {
+                        bridge.propose_barrier().into_iter().for_each(|it| replication.request(it));
+                    }
+                    Order::Leave => {
+                        notice.handle_order();
+                        replication.request(Request::Notice);
+                    }
                 }
             }
         }
@@ -83,6 +104,11 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
             let output = next_output.take().or_else(|| replication.outputs.try_next());
             let Some(output) = output else { break };
+            match &output {
+                Ok(Output::Seats(seats)) => finder.handle_seats(seats),
+                Ok(Output::Leaving(leaving)) => notice.handle_progress(*leaving),
+                _ => {}
+            }
             let answer = match output? {
                 Output::Snapshot(ticket) => surveys.snapshot(&server, ticket),
                 output => bridge.tell(&mut server, output, started.elapsed())?,
@@ -108,9 +134,13 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
         if let Some(barrier) = bridge.take_barrier() {
             std::iter::from_fn(|| bridge.poll_link(&mut server))
                 .for_each(|command| hub.execute(command));
-            let (dir, report) = (options.dir.clone(), report(options, &server, Stage::Saving));
-            return at_barrier::wait(server, barrier, dir, report, held_until, &mut replication)
-                .await;
+            let (dir, report) =
+                (options.dir.clone(), report(options, &server, &finder, Stage::Saving));
+            // No seat changes hands behind a barrier, so a signal has nothing to wait for.
+            return tokio::select! {
+                ending = at_barrier::wait(server, barrier, dir, report, held_until, &mut replication) => ending,
+                () = notice.signalled() => Ok(Some(Ending::Signalled)),
+            };
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
         let now = started.elapsed();
@@ -142,7 +172,7 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
             let is_out = server.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out);
             return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
         }
-        if let Some(halt) = straggler.poll(&server, now) {
+        if let Some(halt) = straggler.poll(&server, &finder.join, now) {
             return Err(Error::Removed(halt));
         }
         server.handle_stall(stopwatch.stop(), now);
@@ -159,9 +189,10 @@ async fn serve_one_log(options: &Options) -> Result<Option<Ending>, Error> {
     }
 }
 
-fn report(options: &Options, server: &Server, stage: Stage) -> Report {
+fn report(options: &Options, server: &Server, finder: &Finder, stage: Stage) -> Report {
     let (bank, address) = (BankId(options.bank), options.address().clone());
-    Report { cluster: server.cluster(), bank, address, directory: server.directory(), stage }
+    let (directory, seats) = (server.directory(), finder.seats.clone());
+    Report { cluster: server.cluster(), bank, address, directory, seats, stage }
 }
 
 fn new_server(options: &Options) -> Result<Server, Error> {

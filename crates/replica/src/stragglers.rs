@@ -30,7 +30,6 @@ const NOTE: &str = "cluster";
 
 pub(crate) struct Straggler {
     bank: BankId,
-    first_bank: Vec<Address>,
     /// Its own address, and those of its peers.
     seats: Vec<Address>,
     security: Security,
@@ -46,7 +45,6 @@ impl Straggler {
         Straggler {
             seats: options.peers.iter().chain([options.address()]).cloned().collect(),
             bank: BankId(options.bank),
-            first_bank: options.join.clone(),
             security,
             dir: options.dir.clone(),
             cluster: read_note(&options.dir),
@@ -56,7 +54,7 @@ impl Straggler {
     }
 
     /// Asks if that is due, and says why the replica must stop, if it has heard so.
-    pub fn poll(&mut self, server: &Server, now: Time) -> Option<Halt> {
+    pub fn poll(&mut self, server: &Server, first_bank: &[Address], now: Time) -> Option<Halt> {
         if self.bank == BankId::FIRST {
             return None;
         }
@@ -70,7 +68,7 @@ impl Straggler {
             }
         } else if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;
-            let asked = ask(self.first_bank.clone(), self.cluster, self.security.clone());
+            let asked = ask(first_bank.into(), self.cluster, self.security.clone());
             let (bank, seats, has_named) = (self.bank, self.seats.clone(), self.cluster.is_some());
             self.asking.spawn(async move {
                 let membership = tokio::time::timeout(ASK_EVERY, asked).await.ok()?;

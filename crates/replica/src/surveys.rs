@@ -167,7 +167,17 @@ mod tests {
     async fn a_snapshot_is_taken_in_the_end_though_every_child_fails() {
         let (bank, seed) = (allback_protocol::BankId::FIRST, 0);
         let (address, domain, peers, token, settings) = Default::default();
-        let config = Config { bank, logic: 0, address, domain, peers, seed, token, settings };
+        let config = Config {
+            bank,
+            logic: 0,
+            address,
+            domain,
+            host: String::new(),
+            peers,
+            seed,
+            token,
+            settings,
+        };
         let mut consensus = Consensus::new(config, Saved::default(), Time::ZERO);
         consensus.hasten_snapshot();
         let Some(Output::Snapshot(ticket)) = consensus.poll_output() else { panic!("none is due") };

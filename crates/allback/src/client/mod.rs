@@ -95,6 +95,7 @@ impl Client {
             let is_hasty = options.connect_timeout == ClientOptions::CONNECT_TIMEOUT;
             async move { Banks::connect(&options, None, &[], &security, is_hasty).await }
         })?;
+        background.runtime.spawn(banks.clone().keep_track());
         let (succession, has_left) = Default::default();
         Ok(Client(
             Arc::new(ClientState {

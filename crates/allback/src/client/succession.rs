@@ -41,9 +41,9 @@ impl Succession {
             std::env::var_os("ALLBACK_TRUST_CACHE_DISK").is_some_and(|it| it == "true");
         let mut node =
             client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
-        let (join, cluster) = (client.first_bank_addresses(), client.banks.cluster);
-        let mut post =
-            Post { cluster, bank: BankId::FIRST, replicas: join.clone(), first_bank: join };
+        let (first_bank, cluster) = (client.first_bank_addresses(), client.banks.cluster);
+        let (replicas, join) = (first_bank.clone(), client.options.join.clone());
+        let mut post = Post { cluster, bank: BankId::FIRST, replicas, first_bank, join };
 
         let mut identity = node.new_identity(&post, None, 0, 0, Default::default());
         let (current, (leaving, left)) =

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use allback_net::Security;
 use allback_protocol::credential::Credential;
@@ -15,6 +16,9 @@ use tokio::task::JoinSet;
 
 use super::queries::{HEAD_START, Queries};
 use crate::{ClientOptions, Error};
+
+/// How often a client that has lost a bank asks the others where it is.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// Clones share the lines.
 #[derive(Clone)]
@@ -98,9 +102,22 @@ impl Banks {
         // Any other bank may not have heard of the newest yet.
         if teller == BankId::FIRST {
             self.others.lock().retain(|&id, _| banks.iter().any(|bank| bank.id == id));
+        } else if let Some(first) = banks.iter().find(|it| it.id == BankId::FIRST) {
+            self.first.learn_replicas(first.replicas.clone());
         }
         self.learn(banks.clone());
         Ok(banks)
+    }
+
+    /// Finds a bank again whose replicas were all replaced while it had no line to them, or was cut off.
+    pub async fn keep_track(self) {
+        let is_lost = |other: &Other| other.line.as_ref().is_some_and(|it| !it.has_leader());
+        loop {
+            tokio::time::sleep(ASK_EVERY).await;
+            if !self.first.has_leader() || self.others.lock().values().any(is_lost) {
+                _ = tokio::time::timeout(3 * ASK_EVERY, self.refresh()).await;
+            }
+        }
     }
 
     /// The first bank's answer, or another's if that does not come soon, and whose it is.

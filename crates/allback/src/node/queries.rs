@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use allback_net::{Hub, NetError, Security, Service};
+use allback_net::{Hub, NetError, Security, Seeds, Service};
 use allback_protocol::link::{Address, LinkEvent};
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::wait::{Need, Wait};
@@ -68,7 +68,7 @@ impl Queries {
             security.clone(),
             inbox,
             report,
-            replicas.len() > 1,
+            Seeds::new(replicas, security),
         ));
         Queries { orders, news }
     }
@@ -99,18 +99,18 @@ impl Queries {
             let mut warn_at = REFUSALS;
             loop {
                 tokio::time::sleep(PROBE_EVERY).await;
-                let errors = probe(&options.join, security).await;
+                let addresses = allback_net::look_up(&options.join, security).await;
+                let errors = probe(&addresses, security).await;
                 *causes.lock() = errors.iter().map(NetError::to_string).collect();
                 let waited = began.elapsed();
                 let is_hopeless = |error: &NetError| match error {
                     NetError::Unreachable { cause, .. } => {
                         cause.kind() == ErrorKind::ConnectionRefused && waited >= REFUSALS
                     }
-                    error => matches!(error, NetError::UnknownHost { .. }),
+                    error => matches!(error, NetError::UnknownHost { .. } | NetError::NoList(_)),
                 };
                 let error = unreachable(Duration::from_secs_f64(waited.as_secs_f64().ceil()));
-                if is_hasty
-                    && errors.iter().filter(|it| is_hopeless(it)).count() == options.join.len()
+                if is_hasty && errors.iter().filter(|it| is_hopeless(it)).count() == addresses.len()
                 {
                     return error;
                 }
@@ -230,9 +230,10 @@ async fn serve(
     security: Security,
     mut orders: mpsc::UnboundedReceiver<Instruction>,
     report: watch::Sender<BankNews>,
-    has_others: bool,
+    mut seeds: Seeds,
 ) {
     let mut hub = Hub::new(Service::Bank, security.clone());
+    let mut has_others = reader.replicas().len() > 1;
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     let (mut revoked, mut hearsay, mut stranger, mut has_heard) = (None, None, None, false);
     loop {
@@ -258,6 +259,10 @@ async fn serve(
         tokio::select! {
             biased;
             count = orders.recv_many(&mut taken, TURN) => if count == 0 { return },
+            found = seeds.next(cluster.is_none()) => {
+                has_others |= found.len() > 1;
+                reader.learn_replicas(&found);
+            }
             next = hub.next() => event = Some(next),
             () = tokio::time::sleep_until(wake_at.into()) => {}
         }

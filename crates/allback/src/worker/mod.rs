@@ -278,7 +278,7 @@ impl Worker {
                     Ok::<_, Error>(new)
                 };
                 tokio::select! {
-                    new = search => (post, stay) = (new?, Duration::ZERO),
+                    new = search => (post, stay) = (Post { join: post.join, ..new? }, Duration::ZERO),
                     () = tokio::time::sleep(RELOCATION), if !is_moving => {
                         stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
                         tracing::warn!("staying at bank {}: the other does not answer", post.bank)
@@ -316,7 +316,8 @@ async fn find_post(
     let post_at = async |wish| {
         let (guide, BankInfo { id, replicas, .. }) = refer(node, &banks, wish).await?;
         let first_bank = options.join_with(banks.first.replicas());
-        Ok::<_, Error>((guide, Post { cluster: banks.cluster, bank: id, replicas, first_bank }))
+        let (cluster, join) = (banks.cluster, options.join.clone());
+        Ok::<_, Error>((guide, Post { cluster, bank: id, replicas, first_bank, join }))
     };
     let (guide, post) = post_at(wish).await?;
     // A bank that no worker can reach always has the fewest, so all would be referred to it.

@@ -33,17 +33,7 @@ impl Story {
         let server = Server::new(ServerConfig { bank: BankId::FIRST, first_bank, seed, settings });
         let mut story = Story { server, now: Time::ZERO };
         story.server.handle_role(super::Role::Leader { roll_call: 0, lineage: 0 }, story.now);
-        let (address, domain, is_short_of_room, is_out_of_room) = Default::default();
-        let (voter, leads, healthy) = (true, true, true);
-        let only = ReplicaStatus {
-            address,
-            domain,
-            voter,
-            leads,
-            healthy,
-            is_short_of_room,
-            is_out_of_room,
-        };
+        let only = ReplicaStatus { voter: true, leads: true, healthy: true, ..Default::default() };
         story.server.handle_replicas(vec![only]);
         story.run(4);
         story

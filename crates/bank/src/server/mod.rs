@@ -172,6 +172,8 @@ struct ServerState {
     replicas: Vec<ReplicaStatus>,
     /// Whom it follows. Callers may not know that address: the leader may have been a spare.
     leader: Option<Address>,
+    /// The seats as a leader last gave them. A spare knows nothing else, and may be all that a caller can find.
+    seats: Vec<Address>,
     /// Without what the bank cannot choose a leader.
     need: Option<Need>,
     successors: Successors,
@@ -191,6 +193,7 @@ impl Server {
             links,
             replicas,
             leader,
+            seats: Vec::new(),
             need,
             successors,
             lineage,
@@ -357,11 +360,17 @@ impl Server {
 
     /// Takes a change in the bank's replicas.
     pub fn handle_replicas(&mut self, replicas: Vec<ReplicaStatus>) {
-        let before = self.state.addresses();
-        self.state.replicas = replicas;
-        if self.state.addresses() != before {
-            self.state.links.broadcast(&FromBank::Replicas(self.state.addresses()));
-        }
+        self.state.change_addresses(|state| state.replicas = replicas);
+    }
+
+    /// Takes the addresses of the bank's seats.
+    pub fn handle_seats(&mut self, seats: Vec<Address>) {
+        self.state.change_addresses(|state| state.seats = seats);
+    }
+
+    /// Takes what [`ServerConfig::first_bank`] stands for by now.
+    pub fn handle_first_bank(&mut self, addresses: Vec<Address>) {
+        self.state.config.first_bank = addresses;
     }
 
     /// Whether readers wait for proof that it still leads. [`Server::handle_confirmed`] must follow if it does.
@@ -574,9 +583,18 @@ impl ServerState {
         }
     }
 
+    fn change_addresses(&mut self, change: impl FnOnce(&mut Self)) {
+        let before = self.addresses();
+        change(self);
+        if self.addresses() != before {
+            self.links.broadcast(&FromBank::Replicas(self.addresses()));
+        }
+    }
+
     fn addresses(&self) -> Vec<Address> {
         let replicas = self.replicas.iter().map(|replica| &replica.address);
-        let mut addresses: Vec<_> = replicas.chain(&self.leader).cloned().collect();
+        let mut addresses: Vec<_> =
+            replicas.chain(&self.leader).chain(&self.seats).cloned().collect();
         addresses.sort();
         addresses.dedup();
         addresses

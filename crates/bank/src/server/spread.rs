@@ -106,8 +106,7 @@ fn a_follower_that_never_takes_the_lead_is_offered_it_ever_more_rarely() {
         voter: true,
         leads,
         healthy: true,
-        is_short_of_room: false,
-        is_out_of_room: false,
+        ..ReplicaStatus::default()
     });
     let mut successors = Successors::default();
     let offers = (0..3600).map(Duration::from_secs).filter(|&now| {

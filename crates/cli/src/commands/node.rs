@@ -85,6 +85,7 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
                     tracing::warn!("{why}");
                     return Ok(Exit::Removed);
                 }
+                Ok(Ending::Drained) => return Ok(Exit::Removed),
                 Ok(Ending::Stopped) => return Ok(Exit::Stopped),
                 other => _ = other?,
             }

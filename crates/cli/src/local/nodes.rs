@@ -121,6 +121,8 @@ impl Node {
         let command = match self.role {
             Role::Bank => {
                 env.push(("ALLBACK_COPIES", text(&workers.min(3))));
+                // There are no spares, so a drain of this machine that included it could never end.
+                env.push(("ALLBACK_HOST_LABEL", text(&self.name)));
                 built_in("bank")
             }
             Role::Worker if options.tables_only => {

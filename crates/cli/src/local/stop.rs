@@ -20,10 +20,16 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Stops the banks of any cluster.
 pub fn stop_cluster(options: &ClientOptions) -> Result<Stopped> {
-    let ClientOptions { join, credentials, connect_timeout } = options;
+    let security = security_for_orders(options)?;
+    Ok(allback_replica::stop(&options.join, security, options.connect_timeout)?)
+}
+
+/// Reads a credential from which replicas take orders.
+pub fn security_for_orders(
+    ClientOptions { join, credentials, .. }: &ClientOptions,
+) -> Result<Security> {
     let credentials = credentials.clone().or_else(|| allback_net::find_credentials(join));
-    let security = Security::load(credentials.as_deref(), &[Operator, Replica])?;
-    Ok(allback_replica::stop(join, security, *connect_timeout)?)
+    Ok(Security::load(credentials.as_deref(), &[Operator, Replica])?)
 }
 
 impl Owner {

@@ -107,6 +107,7 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
 /// This node's address on the network that leads to the first bank, if any replica answers. Nodes often
 /// have several networks, and names that only some of them can look up.
 fn reach(join: &[String]) -> Option<IpAddr> {
+    let join = allback_net::read_lists(join);
     let mut addresses = join.iter().flat_map(|it| it.to_socket_addrs().into_iter().flatten());
     let stream = addresses.find_map(|it| TcpStream::connect_timeout(&it, PROBE_EVERY * 2).ok())?;
     Some(stream.local_addr().ok()?.ip())

@@ -52,6 +52,7 @@ mod s3_server;
 mod saving;
 mod scheduling;
 mod scopes;
+mod seats;
 mod shapes;
 mod shared;
 mod slots;

@@ -8,10 +8,10 @@ use std::time::Duration;
 use allback::Client;
 use serde_json::json;
 
-use crate::estate;
 use crate::harness::*;
 use crate::replicas::Site;
 use crate::tasks::Do;
+use crate::{annex, estate};
 
 const FLAGS: &str = "--banks 2 --workers 2 --slots 4 ALLBACK_FRONTIER_MB=8";
 
@@ -35,6 +35,7 @@ fn jobs_go_on_exactly_after_a_stop_an_interrupt_and_a_restore() {
     let turn = Turn::take();
     let held = format!("{FLAGS} {}=1", estate::HOLD);
     let up = Up::with_test_tasks(&turn, &held);
+    annex::fill(&up.client());
     estate::fill(&up.client());
     assert_eq!(up.run("stop --json").json()["banks"], 2);
     let mut again = up.command("stop");
@@ -52,6 +53,7 @@ fn jobs_go_on_exactly_after_a_stop_an_interrupt_and_a_restore() {
         run(allback("restore --json --name one --dir").args([&up.dir, &turn.path("backup")]));
     assert_eq!(restored.json(), json!({ "replicas": 6, "workers": 2 }));
     let up = Up::with_test_tasks(&turn, FLAGS);
+    annex::check(&up.client());
     estate::check(&up.client());
     up.expect_no_tables(&up.client());
 }

@@ -36,6 +36,7 @@ fn worker_program() {
             .task::<Do>()
             .task::<crate::estate::Estate>()
             .task::<crate::annex::Annex>()
+            .task::<crate::seats::Orchard>()
             .task::<crate::homes::At>()
             .task::<crate::suspending::Quest>()
             .task::<Goal>()

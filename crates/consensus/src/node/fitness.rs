@@ -44,23 +44,6 @@ impl Consensus {
     pub(super) fn has_fitter_rival(&self) -> bool {
         self.is_behind && self.peers.present().any(|it| it.is_electable && it.is_fit())
     }
-
-    /// A leader that serves nobody hands over to a follower that would, once that has the log.
-    pub(super) fn make_way_if_behind(&mut self) {
-        if !self.is_behind || !self.is_leader() {
-            return;
-        }
-        let is_ready = |it: &&Presence| {
-            let progress = self.node.raft.prs().get(it.name.id);
-            it.is_fit()
-                && self.configuration.is_voter(it.name.id)
-                && progress.is_some_and(|progress| progress.matched >= self.committed().index)
-        };
-        let successor = self.peers.present().find(is_ready).map(|it| it.name.address.clone());
-        if let Some(successor) = successor {
-            self.hand_over(self.term(), &successor);
-        }
-    }
 }
 
 impl Presence {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::{Consensus, RaftRole};
 use crate::Term;
 use crate::configuration::Id;
-use crate::wire::Message;
+use crate::wire::{Message, Presence};
 
 /// The longest that the log stands still for the successor. One that needs more would lead badly.
 const MAX_PAUSE: Duration = Duration::from_millis(200);
@@ -32,11 +32,25 @@ impl Consensus {
         if let Some(successor) = others.find(|voter| voter.address == address)
             && self.role == RaftRole::Leader(term)
             && self.hand_over.is_none()
+            && (self.is_behind || self.peers.at(address).is_none_or(|it| !it.has_notice))
         {
             let give_up_at = self.clock.now + MAX_PAUSE;
             let (successor, held) = (successor.id, Vec::new());
             self.hand_over = Some(HandOver { successor, term, give_up_at, held });
             self.is_dirty = true;
+        }
+    }
+
+    /// Hands over to a follower that is fit and has the log, if there is one. One that stays comes first.
+    pub(super) fn hand_over_to_any(&mut self) {
+        let is_ready = |it: &&Presence| {
+            it.is_fit()
+                && self.configuration.is_voter(it.name.id)
+                && self.has_log(&(*it).into(), self.committed().index)
+        };
+        let successor = self.peers.present().filter(is_ready).min_by_key(|it| it.has_notice);
+        if let Some(successor) = successor.map(|it| it.name.address.clone()) {
+            self.hand_over(self.term(), &successor);
         }
     }
 
@@ -72,7 +86,7 @@ impl Consensus {
         }
     }
 
-    fn tell_of_resignation(&mut self, term: Term, successor: Id) {
+    pub(super) fn tell_of_resignation(&mut self, term: Term, successor: Id) {
         for voter in &self.configuration.voters {
             self.peers.send(voter.id, Message::Resigned { term, successor });
         }

@@ -8,6 +8,7 @@ mod fitness;
 mod gone;
 mod hand_over;
 mod messages;
+mod notice;
 mod reads;
 mod ready;
 mod roll_call;
@@ -15,7 +16,7 @@ mod seats;
 mod snapshots;
 mod writes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use bytes::Bytes;
@@ -50,11 +51,14 @@ pub struct Consensus {
     election: election::Election,
     complaint: election::Complaint,
     hand_over: Option<hand_over::HandOver>,
+    notice: Option<notice::Notice>,
     roll_call: roll_call::RollCall,
     reads: reads::Reads,
     seats: seats::Seats,
     /// The seats whose disks an operator has declared gone.
     gone: BTreeSet<Address>,
+    /// Where else replicas of this bank may be.
+    hints: Vec<Address>,
     snapshots: snapshots::Snapshots,
     disk: Disk,
     outputs: VecDeque<Output>,
@@ -148,6 +152,9 @@ impl Consensus {
                 awaits_roll_call: false,
                 is_electable: false,
                 fitness: Fitness::Fit,
+                host: config.host.clone(),
+                has_notice: false,
+                leavers: BTreeMap::new(),
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -157,6 +164,8 @@ impl Consensus {
             election: Default::default(),
             complaint: Default::default(),
             hand_over: None,
+            notice: None,
+            hints: Vec::new(),
             roll_call: roll_call::RollCall::new(token.map_or(0, |token| token.promised)),
             reads: Default::default(),
             seats: Default::default(),
@@ -240,6 +249,11 @@ impl Consensus {
     /// sees both in [`Output::Replicas`]. While it is short, snapshots come sooner.
     pub fn set_room(&mut self, is_short: bool, is_out: bool) {
         (self.is_short_of_room, self.is_out_of_room, self.is_dirty) = (is_short, is_out, true);
+    }
+
+    /// Names more replicas to introduce itself to, in place of those of the last call.
+    pub fn set_hints(&mut self, addresses: Vec<Address>) {
+        (self.hints, self.is_dirty, self.is_stirred) = (addresses, true, true);
     }
 
     /// Proposes an entry, which must not be empty. It is dropped unless this replica still leads
@@ -329,11 +343,16 @@ impl Consensus {
             self.peers.announce(self.presence(), self.clock.now);
             self.keep_links();
             self.check_nothing_is_lost();
-            self.make_way_if_behind();
+            // A leader that serves nobody, or is about to go, leaves the bank to a follower.
+            if self.is_leader() && (self.is_behind || notice::is_hand_over_due(self)) {
+                self.hand_over_to_any();
+            }
             self.tend_hand_over();
             self.seek_leader();
             self.fill_seats();
             self.peers.announce(self.presence(), self.clock.now);
+            self.outputs.extend(self.seats.follow(self.peers.leader()));
+            notice::report(self);
             if !self.drain_raft() {
                 break;
             }
@@ -362,7 +381,7 @@ impl Consensus {
             .all_voters()
             .chain(self.configuration.all_voters())
             .map(|replica| &replica.address);
-        let wanted = all_voters.chain(&self.config.peers).cloned().collect();
+        let wanted = all_voters.chain(&self.config.peers).chain(&self.hints).cloned().collect();
         self.peers.keep(wanted, self.clock.now);
     }
 
@@ -395,6 +414,9 @@ impl Consensus {
             awaits_roll_call: !self.has_taken_seats(),
             is_electable: self.is_electable(),
             fitness: self.fitness(),
+            host: self.config.host.clone(),
+            has_notice: self.notice.is_some(),
+            leavers: notice::leavers(self),
         }
     }
 

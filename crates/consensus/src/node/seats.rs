@@ -1,7 +1,7 @@
 //! How a leader keeps the bank's seats filled.
 //!
-//! A seat needs a *successor* when another process answers at its address, or when nothing has for
-//! a long time, or its disk is declared gone, and there is a spare.
+//! A seat needs a *successor* when another process answers at its address. A spare succeeds a holder that has
+//! been silent for a long time, whose disk is declared gone, or that has been given notice.
 //! The successor becomes a learner, catches up, and takes the seat
 //! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
 //! cannot take any.
@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use allback_protocol::link::Time;
+use allback_protocol::link::{Address, Time};
 use allback_protocol::status::ReplicaStatus;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
@@ -28,12 +28,14 @@ pub struct Seats {
     /// The entry of the last change of configuration. A learner needs that, and so all that was committed
     /// before it came. To ask for more would keep a slow one out for as long as the bank is busy, though
     /// a slow vote is better than the dead one that it replaces.
-    changed_at: u64,
+    pub changed_at: u64,
     /// A healthy voter has this entry. A seat alone proves nothing: a roll call gives one to an empty disk.
     keep_up_to: u64,
     /// What that will be next, and from when on.
     next_keep_up_to: (Time, u64),
     reported: Vec<ReplicaStatus>,
+    /// The last [`Output::Seats`].
+    addresses: Vec<Address>,
     /// For which term, and when, the replicas were asked whether they are still there.
     check: Option<(Term, Time)>,
 }
@@ -43,6 +45,15 @@ impl Seats {
         self.leading_since = now;
         (self.keep_up_to, self.next_keep_up_to) = (applied, (now, applied));
         self.reported.clear();
+    }
+
+    /// What to put out, if `leader` has other seats than the last.
+    pub fn follow(&mut self, leader: Option<&Presence>) -> Option<Output> {
+        let addresses = leader.map_or(&[][..], |it| &it.seats);
+        (addresses != self.addresses).then(|| {
+            self.addresses = addresses.into();
+            Output::Seats(addresses.into())
+        })
     }
 
     pub fn tick(&mut self, committed: u64, now: Time) {
@@ -98,6 +109,8 @@ impl Consensus {
         self.seats.changed_at = self.applied.index;
         self.is_stirred = true;
         if self.is_leader() && self.has_taken_seats() && !self.is_voter() {
+            // Its links stay open, so the others would otherwise wait until they miss its heartbeats.
+            self.tell_of_resignation(self.term(), self.configuration.voters[0].id);
             self.step_down();
         }
     }
@@ -111,7 +124,7 @@ impl Consensus {
         if self.node.raft.has_pending_conf() {
             return;
         }
-        let next = self.next_configuration();
+        let (next, _) = self.next_configuration();
         if next != self.configuration && next.is_valid() {
             let addresses = |side: &[Replica]| side.iter().map(|r| r.address.clone()).collect();
             let [voters, learners]: [Vec<_>; 2] =
@@ -190,10 +203,11 @@ impl Consensus {
         self.node.apply_conf_change(&change).expect("the configuration was checked to be valid");
     }
 
-    fn next_configuration(&self) -> Configuration {
+    /// Also gives the voters as they will be once every successor has its seat.
+    pub(super) fn next_configuration(&self) -> (Configuration, Vec<Replica>) {
         let mut next = Configuration { outgoing: Vec::new(), ..self.configuration.clone() };
         if self.configuration.is_joint() {
-            return next;
+            return (next, self.configuration.voters.clone());
         }
         next.learners.clear();
         // A restart keeps a replica's id, but may give it another domain.
@@ -202,31 +216,38 @@ impl Consensus {
             there.into_iter().for_each(|there| voter.domain.clone_from(&there.domain));
         }
         let holders = next.voters.clone();
-        // The voters as they will be once every successor has its seat.
         let mut planned = next.voters.clone();
-        for seat in 0..planned.len() {
+        let votes = |seat: &usize| {
+            self.peers.at(&holders[*seat].address).is_some_and(|it| it.name.id == holders[*seat].id)
+        };
+        // If spares are scarce, a seat without a vote needs one more than a seat that will lose its vote.
+        let (voting, silent): (Vec<_>, Vec<_>) = (0..holders.len()).partition(votes);
+        for seat in silent.into_iter().chain(voting) {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
-            if self.has_log(&successor, self.seats.changed_at) {
+            // A vote that works is not given up for one that lags, which would cost the bank its slack.
+            let keeps_up = self.has_log(&successor, self.seats.keep_up_to)
+                && self.peers.at(&successor.address).is_some_and(|it| self.is_healthy(it));
+            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || !votes(&seat)) {
                 next.outgoing.clone_from(&holders);
                 next.voters[seat] = successor;
             } else {
                 next.learners.push(successor);
             }
         }
-        next
+        (next, planned)
     }
 
     /// `voters` are as planned, and `next` as they will be meanwhile.
     fn successor(&self, voters: &[Replica], next: &[Replica], seat: usize) -> Option<Replica> {
         let holder = &voters[seat];
-        if let Some(there) = self.peers.at(&holder.address) {
-            return (there.name.id != holder.id).then(|| there.into());
-        }
+        let there = self.peers.at(&holder.address);
+        let restarted = there.filter(|there| there.name.id != holder.id);
         let silent_since = self.peers.seen_at(&holder.address).max(self.seats.leading_since);
         let is_awaited = self.clock.now < silent_since + self.config.settings.replace_after;
-        if is_awaited && !self.gone.contains(&holder.address) {
-            return None;
+        let is_gone = !is_awaited || self.gone.contains(&holder.address);
+        if !there.map_or(is_gone, |there| there.has_notice) {
+            return restarted.map(Into::into);
         }
         // A spare must neither leave the bank in fewer failure domains, nor give one of them a
         // majority of the seats: that one's loss could then take confirmed entries along.
@@ -243,14 +264,16 @@ impl Consensus {
         let spares = self.spares().filter(|spare| {
             voters.iter().all(|voter| voter.address != spare.name.address)
                 && is_as_safe(&spare.domain)
+                && !spare.has_notice
         });
         let is_learner = |id| self.configuration.learners.iter().any(|learner| learner.id == id);
         spares
             .max_by_key(|spare| (is_learner(spare.name.id), others_in(&spare.domain) == 0))
+            .or(restarted)
             .map(Into::into)
     }
 
-    fn spares(&self) -> impl Iterator<Item = &Presence> {
+    pub(super) fn spares(&self) -> impl Iterator<Item = &Presence> {
         let has_seat =
             |p: &Presence| self.configuration.voters.iter().any(|r| r.address == p.name.address);
         self.peers.present().filter(move |presence| !has_seat(presence))
@@ -262,29 +285,33 @@ impl Consensus {
     }
 
     pub(super) fn report_replicas(&mut self) {
-        let voters = self.configuration.voters.iter().map(|voter| ReplicaStatus {
-            address: voter.address.clone(),
-            domain: voter.domain.clone(),
-            voter: true,
-            leads: voter.id == self.id(),
-            healthy: self
-                .peers
-                .at(&voter.address)
-                .is_some_and(|there| there.name.id == voter.id && self.is_healthy(there))
-                && self.has_log(voter, self.seats.keep_up_to)
-                && (!self.configuration.is_joint() || self.configuration.outgoing.contains(voter)),
-            is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
-            is_out_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_out_of_room),
-        });
-        let spares = self.spares().map(|spare| ReplicaStatus {
-            address: spare.name.address.clone(),
-            domain: spare.domain.clone(),
+        let leavers = self.peers.at(&self.config.address).map(|own| &own.leavers);
+        let of = |there: &Presence| ReplicaStatus {
+            address: there.name.address.clone(),
+            host: there.host.clone(),
+            domain: there.domain.clone(),
             voter: false,
             leads: false,
-            healthy: self.is_healthy(spare),
-            is_short_of_room: spare.is_short_of_room,
-            is_out_of_room: spare.is_out_of_room,
+            healthy: self.is_healthy(there),
+            is_short_of_room: there.is_short_of_room,
+            is_out_of_room: there.is_out_of_room,
+            leaving: leavers.and_then(|it| it.get(&there.name.id)).copied(),
+        };
+        let voters = self.configuration.voters.iter().map(|voter| {
+            let there = self.peers.at(&voter.address);
+            ReplicaStatus {
+                address: voter.address.clone(),
+                domain: voter.domain.clone(),
+                voter: true,
+                leads: voter.id == self.id(),
+                healthy: there.is_some_and(|it| it.name.id == voter.id && self.is_healthy(it))
+                    && self.has_log(voter, self.seats.keep_up_to)
+                    && (!self.configuration.is_joint()
+                        || self.configuration.outgoing.contains(voter)),
+                ..there.map(of).unwrap_or_default()
+            }
         });
+        let spares = self.spares().map(of);
         let replicas: Vec<_> = voters.chain(spares).collect();
         if replicas != self.seats.reported {
             self.seats.reported.clone_from(&replicas);

@@ -398,6 +398,7 @@ fn a_kill_while_a_snapshot_replaces_entries_of_a_later_term_costs_no_vote() {
     let mut disk = Saved { term: 3, ..old.clone() };
     disk.entries.extend((2..10).map(|index| entry(3, index)));
     let config = Config {
+        host: String::new(),
         bank: BankId::FIRST,
         logic: 0,
         address: "me".into(),

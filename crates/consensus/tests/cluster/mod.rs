@@ -10,6 +10,7 @@ use allback_consensus::{
 };
 use allback_protocol::blob::Blob;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::status::Leaving;
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
 
@@ -77,6 +78,7 @@ pub struct Process {
     pub agreed: u64,
     /// How often it has been confirmed as the leader.
     pub confirmed: usize,
+    pub leaving: Option<Leaving>,
     proposals: VecDeque<u64>,
 }
 
@@ -148,6 +150,7 @@ impl Cluster {
             logic: machine.logic,
             address: address(n),
             domain: machine.domain.clone(),
+            host: address(n),
             peers: machine.peers.clone().unwrap_or(peers),
             seed: self.rng.u64(..),
             token: machine.token.filter(|_| self.keeps_tokens),
@@ -163,6 +166,7 @@ impl Cluster {
             differs_from: None,
             agreed: 0,
             confirmed: 0,
+            leaving: None,
             proposals: VecDeque::new(),
         });
         self.drain(n);
@@ -274,7 +278,7 @@ impl Cluster {
         took.unwrap_or_else(|| panic!("not healthy in {limit:?}: {}", self.describe()))
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let describe = |p: &Process| {
             let seated = p.consensus.is_voter();
             format!("{:?} {seated} {} {:?}", p.leads, p.state.len(), p.consensus.need())
@@ -396,7 +400,8 @@ impl Cluster {
                 }
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
                 Output::Agreed(entries) => process.agreed = process.agreed.max(entries),
-                Output::Need(_) => {}
+                Output::Need(_) | Output::Seats(_) => {}
+                Output::Leaving(leaving) => process.leaving = Some(leaving),
                 Output::Confirmed => process.confirmed += 1,
                 Output::Barrier(_) => unreachable!("none is proposed"),
                 Output::Checked => process.checked = Some(process.healthy_voters.clone()),

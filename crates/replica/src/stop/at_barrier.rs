@@ -41,7 +41,7 @@ pub(crate) async fn wait(
                 let order = call.order;
                 call.answer(&report).await;
                 match order {
-                    Order::Report => {}
+                    Order::Report | Order::Leave | Order::Guide => {}
                     Order::Exit => return Ok(Some(Ending::Stopped)),
                     Order::ExitIfSaved if is_saved => return Ok(Some(Ending::Stopped)),
                     Order::Save | Order::ExitIfSaved => held_until = Instant::now() + HOLD,

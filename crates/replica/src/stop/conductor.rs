@@ -4,18 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use allback_consensus::Barrier;
-use allback_net::{NetError, Security, Service};
+use allback_net::{NetError, Security};
 use allback_protocol::link::Address;
-use allback_protocol::{BankId, ClusterId, codec};
+use allback_protocol::{BankId, ClusterId};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::{Order, Report, Stage};
+use super::{Order, PATIENCE, Report, Stage};
 use crate::{Error, turns};
 
 const ASK_EVERY: Duration = Duration::from_millis(40);
-/// How long a replica gets to answer, and to follow the majority of its bank to the barrier.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A cluster that has been stopped.
 #[derive(Debug, Serialize)]
@@ -41,6 +39,7 @@ pub fn stop(join: &[Address], security: Security, timeout: Duration) -> Result<S
         calls: JoinSet::new(),
     };
     turns::runtime()?.block_on(async {
+        let join = allback_net::look_up(join, &conductor.security).await;
         join.iter().for_each(|address| conductor.meet(address));
         while !conductor.advance() {
             if let Some(obstacle) = conductor.obstacle()
@@ -95,13 +94,8 @@ impl Conductor {
         let security = self.security.clone();
         self.calls.spawn(async move {
             tokio::time::sleep(delay).await;
-            let exchange = async {
-                let mut replica = allback_net::connect(&address, Service::Stop, &security).await?;
-                replica.send(&codec::encode(&order)).await?;
-                codec::decode(&replica.recv().await?).map_err(|_| NetError::Closed)
-            };
-            let answer = tokio::time::timeout(PATIENCE, exchange).await;
-            (address, order, answer.unwrap_or_else(|late| Err(std::io::Error::from(late).into())))
+            let answer = order.give(&address, &security).await;
+            (address, order, answer)
         });
     }
 
@@ -116,7 +110,7 @@ impl Conductor {
             // Until the first bank's leader is found, any of its replicas may know the way there.
             if self.cluster.is_none() && report.bank == BankId::FIRST {
                 let first = report.directory.iter().filter(|it| it.id == BankId::FIRST);
-                first.flat_map(|it| &it.replicas).for_each(|it| self.meet(it));
+                first.flat_map(|it| &it.replicas).chain(&report.seats).for_each(|it| self.meet(it));
             }
             if is_ours && report.is_up_to_date() {
                 report.directory.iter().flat_map(|it| &it.replicas).for_each(|it| self.meet(it));
@@ -149,6 +143,7 @@ impl Conductor {
             Order::Save => return false,
             Order::ExitIfSaved => Order::Exit,
             Order::Exit => return is_late || self.reports().all(|(_, has_exited)| has_exited),
+            Order::Leave | Order::Guide => unreachable!("they are no steps of a stop"),
         };
         (self.order, self.moved_at) = (next, Instant::now());
         self.advance()

@@ -7,16 +7,18 @@
 pub(crate) mod at_barrier;
 pub(crate) mod conductor;
 
+use std::time::Duration;
+
 use allback_consensus::Barrier;
-use allback_net::Connection;
+use allback_net::{Connection, NetError, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::BankInfo;
 use allback_protocol::{BankId, ClusterId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
-/// The steps of a stop. Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a replica can be told to do. The first four are the steps of a stop, and each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// Only answer.
     Report,
@@ -26,6 +28,24 @@ pub(crate) enum Order {
     ExitIfSaved,
     /// Exit in any case: enough others have saved it.
     Exit,
+    /// Hand over the lead and the seat, and then exit.
+    Leave,
+    /// Only answer, to a replica that asks its way. No stop follows, so nothing is to wait for one.
+    Guide,
+}
+
+/// How long a replica gets to answer, and to follow the majority of its bank to the barrier.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Order {
+    pub async fn give(self, address: &str, security: &Security) -> Result<Report, NetError> {
+        let exchange = async {
+            let mut replica = allback_net::connect(address, Service::Stop, security).await?;
+            replica.send(&codec::encode(&self)).await?;
+            codec::decode(&replica.recv().await?).map_err(|_| NetError::Closed)
+        };
+        tokio::time::timeout(PATIENCE, exchange).await.map_err(std::io::Error::from)?
+    }
 }
 
 /// A replica's answer to any order.
@@ -36,6 +56,8 @@ pub(crate) struct Report {
     pub address: Address,
     /// All the banks that it knows of.
     pub directory: Vec<BankInfo>,
+    /// Those of its own bank, which even a spare knows.
+    pub seats: Vec<Address>,
     pub stage: Stage,
 }
 

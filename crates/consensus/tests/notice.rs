@@ -1,0 +1,189 @@
+//! Replicas that are given notice, and whose machines go for good the moment that they are released.
+
+mod cluster;
+
+use std::time::Duration;
+
+use allback_consensus::MemoryDisk;
+use allback_protocol::status::Leaving;
+use cluster::{Cluster, address, ms};
+
+#[test]
+fn a_bank_has_all_its_slack_the_moment_that_those_with_notice_are_released() {
+    for seed in 0..200 {
+        let seats = [3, 5][seed as usize % 2];
+        let count = 1 + seed as usize / 2 % seats;
+        let mut cluster = healthy(seed, seats, count);
+        cluster.max_delay = ms(cluster.rng.u64(1..20));
+        let leavers = cluster.rng.choose_multiple(0..seats, count);
+        dismiss(&mut cluster, &leavers, ms(3000));
+
+        let mut holders = holders(&cluster);
+        assert_eq!(holders.len(), seats, "seed {seed}");
+        holders.sort_by_key(|&n| Some(n) != cluster.leader());
+        holders[..seats / 2].iter().for_each(|&n| cluster.power_off(n));
+        cluster.expect_progress(ms(3000));
+    }
+}
+
+#[test]
+fn the_only_seat_is_handed_over_too() {
+    for seed in 0..50 {
+        let mut cluster = healthy(seed, 1, 1);
+        dismiss(&mut cluster, &[0], ms(1500));
+        cluster.expect_progress(ms(300));
+    }
+}
+
+#[test]
+fn without_a_spare_a_leader_hands_over_its_lead_and_keeps_its_vote_until_one_comes() {
+    for seed in 0..30 {
+        let mut cluster = healthy(seed, 3, 1);
+        cluster.kill(3);
+        let leader = cluster.leader().unwrap();
+        cluster.consensus(leader).give_notice();
+        cluster.run(ms(200));
+        assert!(cluster.leader().is_some_and(|new| new != leader));
+        assert_eq!(cluster.process(leader).leaving, Some(Leaving::NoSpare));
+        cluster.expect_health(3, ms(100));
+        cluster.start(3);
+        dismiss(&mut cluster, &[leader], ms(1000));
+    }
+}
+
+#[test]
+fn the_lead_does_not_go_round_among_replicas_that_all_have_notice() {
+    let mut cluster = healthy(1, 3, 1);
+    (0..4).for_each(|n| cluster.consensus(n).give_notice());
+    cluster.run(ms(500));
+    let leads = cluster.leads;
+    cluster.run(ms(5000));
+    assert_eq!(cluster.leads, leads);
+    let (stays, goes) = (Some(Leaving::NoSpare), Some(Leaving::Released));
+    assert_eq!([0, 1, 2, 3].map(|n| cluster.process(n).leaving), [stays, stays, stays, goes]);
+}
+
+#[test]
+fn the_only_spare_goes_to_a_dead_seat_before_one_with_notice() {
+    for (dead, leaver) in [(0, 1), (1, 0)] {
+        let mut cluster = healthy(1, 3, 1);
+        cluster.kill(3);
+        cluster.kill(dead);
+        cluster.consensus(leaver).give_notice();
+        cluster.run(ms(1000));
+        cluster.declare_gone(dead, &[]);
+        cluster.start(3);
+        cluster.expect_health(3, ms(1000));
+        cluster.run(ms(200));
+        assert_eq!(cluster.process(leaver).leaving, Some(Leaving::NoSpare));
+    }
+}
+
+#[test]
+fn a_seat_is_not_handed_to_a_spare_that_lags() {
+    let mut cluster = healthy(1, 3, 1);
+    cluster.consensus(3).set_behind(true);
+    cluster.consensus(0).give_notice();
+    cluster.run(ms(3000));
+    assert_eq!(holders(&cluster), [0, 1, 2]);
+    assert_eq!(cluster.process(0).leaving, Some(Leaving::HandingOver));
+    cluster.consensus(3).set_behind(false);
+    dismiss(&mut cluster, &[0], ms(1000));
+}
+
+#[test]
+fn a_spare_that_knows_nobody_finds_its_bank_by_a_hint() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.machines.push(Default::default());
+    cluster.machines[3].peers = Some(Vec::new());
+    cluster.start(3);
+    cluster.consensus(0).give_notice();
+    cluster.run(ms(1000));
+    assert_eq!(cluster.process(0).leaving, Some(Leaving::NoSpare));
+    cluster.consensus(3).set_hints(vec![address(0)]);
+    dismiss(&mut cluster, &[0], ms(1000));
+}
+
+/// Every machine that is released comes back blank, so one that is released too soon takes entries or a quorum along.
+#[test]
+fn nothing_is_lost_when_notices_meet_crashes_pauses_and_cuts() {
+    let seeds = std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap());
+    let mut released = 0;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut rng = fastrand::Rng::with_seed(!seed);
+        let seats = [1, 3, 3, 5][rng.usize(..4)];
+        let count = seats + rng.usize(1..4);
+        let mut cluster = healthy(seed, seats, count - seats);
+        cluster.keeps_tokens = true;
+        cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
+        let mean_gap_ms = [30, 100, 500][rng.usize(..3)];
+        for _ in 0..60 {
+            let gap = ms(rng.u64(1..2 * mean_gap_ms));
+            if let Some(n) = take_away_next(&mut cluster, gap) {
+                released += 1;
+                cluster.start(n);
+            }
+            let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
+            match rng.u8(..16) {
+                0 => cluster.kill(n),
+                1 => cluster.power_off(n),
+                2 => cluster.machines[n].paused = true,
+                3 => cluster.isolate(n),
+                4 => _ = cluster.cuts.insert((n, rng.usize(..count))),
+                5 => cluster.machines[n].sync_time = ms([1, 10, 300][rng.usize(..3)]),
+                6..=10 => calm(&mut cluster),
+                _ => {
+                    cluster.start(n);
+                    cluster.consensus(n).give_notice();
+                }
+            }
+        }
+        cluster.max_delay = ms(2);
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1));
+        calm(&mut cluster);
+        cluster.expect_progress(ms(5000));
+        cluster.expect_health(seats, ms(5000));
+    }
+    assert!(released > 3 * seeds, "only {released} were released");
+}
+
+fn calm(cluster: &mut Cluster) {
+    cluster.cuts.clear();
+    cluster.machines.iter_mut().for_each(|machine| machine.paused = false);
+    cluster.start_all();
+}
+
+fn healthy(seed: u64, seats: usize, spares: usize) -> Cluster {
+    let mut cluster = Cluster::new(seed, seats, spares);
+    cluster.expect_health(seats, ms(1000));
+    cluster.run(ms(500));
+    cluster
+}
+
+fn holders(cluster: &Cluster) -> Vec<usize> {
+    let votes = |&n: &usize| cluster.machines[n].process.iter().any(|it| it.consensus.is_voter());
+    (0..cluster.machines.len()).filter(votes).collect()
+}
+
+/// Gives them notice all at once, and runs until they are gone.
+#[track_caller]
+fn dismiss(cluster: &mut Cluster, leavers: &[usize], limit: Duration) {
+    leavers.iter().for_each(|&n| cluster.consensus(n).give_notice());
+    for _ in leavers {
+        assert!(take_away_next(cluster, limit).is_some(), "not released: {}", cluster.describe());
+    }
+}
+
+/// Runs until some replica is released, and takes its machine and its disk away.
+fn take_away_next(cluster: &mut Cluster, limit: Duration) -> Option<usize> {
+    let released = |cluster: &Cluster| {
+        let mut leaving = cluster.machines.iter().map(|it| it.process.as_ref()?.leaving);
+        leaving.position(|it| it == Some(Leaving::Released))
+    };
+    cluster.run_until(limit, |it| released(it).is_some());
+    let n = released(cluster)?;
+    cluster.power_off(n);
+    cluster.machines[n].disk = MemoryDisk::default();
+    Some(n)
+}

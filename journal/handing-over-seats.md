@@ -1,0 +1,37 @@
+# Handing over seats
+
+## The problem
+
+A spot machine lasts about two hours. A replica took SIGTERM for a crash, so its bank ran a seat short for the 10 s before a spare was used, and then for the catch-up.
+Notice to two of three lost the bank. And once the first bank's three addresses were gone, no new node could join.
+
+## The hand-over
+
+| | |
+|---|---|
+| Exit, and have the leader use a spare at once | The bank is still short for the whole catch-up, and two at once still end it. |
+| Add a fourth voter, and then drop one | Every rule about seats and roll calls would have to allow for four. |
+| **Stay and vote, and be replaced as a dead replica is** | chosen: joint consensus already swaps any number of seats in one step |
+
+The notice is one flag in what a replica says of itself. Nothing of it is in the log, so a restart withdraws it, and a new leader needs no word from the old.
+
+**When may it go?** Not when it sees itself without a seat. Configurations take effect when they are applied, so a seat that has not heard of the last commit still counts by the joint one.
+If the two that left are gone and the leader dies, the two new seats have all the data and can elect nobody. And a spare that sees itself without a seat may be about to get one. So the leader releases a replica,
+once it has heard the notice and every seat that answers has the change. [The planted bug](../sim/planted/released-too-soon.patch) leaves that wait out. Nobody is released behind a barrier, since the next log forgets those changes.
+
+A dead seat takes any spare that has the log, since a slow vote is better than none. A live one waits until the spare keeps up, and comes second if spares are scarce.
+
+**SIGTERM cannot say whether the disk goes too.** To wait for a spare is right on a spot machine, and would make every restart of a bank without spares take 30 s. To wait only if the bank would lose its majority
+would do that to every shutdown of a whole cluster. So it is a flag, `--wait-for-spare`. `allback drain` is unambiguous, and always waits. SIGINT is the quick restart, which systemd can send by `RestartKillSignal`.
+
+## Finding the cluster
+
+Nodes with a link already learned new addresses. Reading found these gaps:
+
+- A dial of a name stopped at the first address that accepted it, and hung at one that was gone. The leader's list then replaced the name for good.
+- A spare named nobody, though after a few hand-overs it may be all that `--join` has left.
+- A client that had opened no line to a bank kept that bank's addresses of the day it connected.
+- A worker kept every address that the first bank ever had, and dialed them all when it was lost.
+
+To pick one of a name's addresses at random for each dial would have needed no plumbing. But a link to a useless replica stays open, and `stop` would give its orders to a different machine each time. So names and files are
+taken apart before anything is dialed, and again each second while a node is lost. A registry of our own would be one more thing that has to outlive the machines.
