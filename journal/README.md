@@ -23,6 +23,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Handing over seats](handing-over-seats.md) at a notice, and finding a cluster whose machines are all new.
+- [Containers](containers.md), and a gauge of waiting tasks by type.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.
 - [Sharing a channel](channels.md): jobs take turns, and large results go home before their run ends.

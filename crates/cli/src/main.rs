@@ -83,6 +83,8 @@ enum Command {
     Explain(explain::Args),
     /// Have a machine's workers and replicas hand over their tasks, tables and seats, and exit
     Drain(commands::drain::Args),
+    /// Succeed only if a machine's workers have joined, and its replicas are healthy
+    Ready(commands::ready::Args),
     /// Take a live bank out of the cluster while jobs run. Nothing is lost
     Retire(removal::RetireArgs),
     /// Give up a lost bank, disks or tables for good, so that nothing waits for them
@@ -141,6 +143,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Ready(args) => commands::ready::run(args, out),
         Command::Drain(args) => commands::drain::run(args, out),
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),

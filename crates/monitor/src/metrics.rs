@@ -1,5 +1,6 @@
-//! The latest sample, for Prometheus. Series are per bank and per running job. Only a barred worker has its own.
+//! The latest sample, for Prometheus. Series are per bank, per type of task and per running job. Only a barred worker has its own.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -88,6 +89,12 @@ impl Collector for Metrics {
             let values = cluster.banks.iter().map(|bank| (bank.id.to_string(), of(bank)));
             family(encoder, (kind, name, help), "bank", values)?;
         }
+
+        let mut waiting = BTreeMap::<String, u64>::new();
+        for (name, count) in cluster.banks.iter().flat_map(|bank| &bank.tasks_waiting) {
+            *waiting.entry(name.clone()).or_default() += count;
+        }
+        family(encoder, (Gauge, "tasks_waiting", "Tasks that wait for a worker"), "type", waiting)?;
 
         let help = "A worker that is kept from a type of task";
         let mut barred = encoder.encode_descriptor("worker_barred", help, None, Gauge)?;

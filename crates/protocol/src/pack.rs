@@ -168,6 +168,22 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         packs.flatten().map(move |value| look(&value)).chain(loose.map(look))
     }
 
+    /// Shows `visit` about so many values, or all if they are fewer, each with how many it stands for.
+    pub fn sample(&self, count: usize, mut visit: impl FnMut(&T, f64)) {
+        // With an even stride, values of two sorts that alternate would all seem to be of one.
+        let stride = self.len().div_ceil(count) | 1;
+        let loose = self.loose.iter().step_by(stride);
+        let weight = self.loose.len() as f64 / loose.len() as f64;
+        loose.for_each(|value| visit(value, weight));
+        let packs = self.packs.iter().step_by(self.packs.len().div_ceil(count).max(1));
+        let spread = self.packs.len() as f64 / packs.len() as f64;
+        for pack in packs {
+            let shown = pack.len().div_ceil(stride);
+            let weight = spread * pack.len() as f64 / shown as f64;
+            pack.copies().take(shown).for_each(|value| visit(&value, weight));
+        }
+    }
+
     /// Shows `visit` each value, oldest first.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.packs.iter().for_each(|pack| pack.visit(&mut visit));

@@ -172,6 +172,9 @@ pub struct BankStatus {
     pub machines: BTreeMap<String, Machine>,
     /// Tasks that wait for a worker.
     pub tasks_surplus: u64,
+    /// Those that a worker could take now, by the name of their type, which is empty if the bank does not know it.
+    /// Among the types that all of its workers run, a large number is divided by a sample.
+    pub tasks_waiting: BTreeMap<String, u64>,
     /// Children that it has been told of, and that wait for their parent to finish or flush.
     pub tasks_staged: u64,
     /// Logged tasks that its workers hold.

@@ -67,6 +67,12 @@ pub struct Options {
     /// After SIGTERM, wait for all of --drain-timeout even if no spare or no leader answers yet
     #[arg(long, env = "ALLBACK_WAIT_FOR_SPARE")]
     pub wait_for_spare: bool,
+    // Gains: `allback stop` works under Kubernetes, which would otherwise restart the old release at once, and so
+    // undo the stop. Off by default, since scripts wait for the exit. Turn it on if a service manager restarts
+    // whatever exits. See journal/containers.md.
+    /// Once it is stopped, drained or removed, do nothing until a signal comes, and only then exit
+    #[arg(long, env = "ALLBACK_STAY_STOPPED")]
+    pub stay_stopped: bool,
     /// What the status and `allback drain` call this replica's machine [default: the host's name]
     #[arg(long, env = "ALLBACK_HOST_LABEL", value_name = "TEXT")]
     pub host_label: Option<String>,

@@ -33,14 +33,24 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(crate) async fn serve(options: Options) -> Result<Ending, Error> {
     let mut notice = Notice::listen(&options)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
-    loop {
+    let outcome = loop {
         tokio::select! {
-            ending = serve_one_log(&options, &mut notice) => if let Some(ending) = ending? {
-                return Ok(ending);
+            ending = serve_one_log(&options, &mut notice) => if let Some(outcome) = ending.transpose() {
+                break outcome;
             },
-            _ = interrupt.recv() => return Ok(Ending::Signalled),
+            _ = interrupt.recv() => break Ok(Ending::Signalled),
+        }
+    };
+    if options.stay_stopped
+        && matches!(outcome, Ok(Ending::Stopped | Ending::Drained) | Err(Error::Removed(_)))
+    {
+        tracing::info!("this replica has ended, and exits at the next signal");
+        tokio::select! {
+            () = notice.signalled() => {}
+            _ = interrupt.recv() => {}
         }
     }
+    outcome
 }
 
 /// Gives nothing if the log has ended at a barrier, and the replica is to go on from there.

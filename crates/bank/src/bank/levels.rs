@@ -130,7 +130,7 @@ impl Levels {
     }
 
     /// The best first.
-    pub fn stacks(&self) -> impl Iterator<Item = &Stack> {
+    pub fn stacks(&self) -> impl ExactSizeIterator<Item = &Stack> {
         self.stacks.values().rev()
     }
 

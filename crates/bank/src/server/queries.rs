@@ -332,6 +332,7 @@ impl Leader {
             tasks_surplus: (bank.queues.len(&bank.parts)
                 + bank.parts.unplaced().map(|it| it.len()).sum::<usize>())
                 as u64,
+            tasks_waiting: crate::bank::census::waiting_tasks(bank),
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             frontier_bytes: bank.frontier().bytes() as u64,
             frontier_limit_bytes: u64::from(state.config.settings.frontier_mb) << 20,

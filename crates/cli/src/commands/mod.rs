@@ -9,6 +9,7 @@ pub mod explain;
 mod faults;
 pub mod job;
 pub mod node;
+pub mod ready;
 pub mod removal;
 pub mod restore;
 pub mod slurm;

@@ -9,6 +9,7 @@ mod bursts;
 mod checkpoints;
 mod come_and_go;
 mod commands;
+mod containers;
 mod contents;
 #[allow(dead_code, reason = "these tests only count what it finds")]
 #[path = "../../../../check/src/copies.rs"]

@@ -36,6 +36,8 @@ fn worker_program() {
             .task::<Do>()
             .task::<crate::estate::Estate>()
             .task::<crate::annex::Annex>()
+            .task::<crate::containers::Litter>()
+            .task::<crate::containers::Runt>()
             .task::<crate::seats::Orchard>()
             .task::<crate::homes::At>()
             .task::<crate::suspending::Quest>()
