@@ -271,7 +271,7 @@ class Client(Tables):
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
             program = _shipping.gather(task, named, folder, self._data, may_repeat)
-            type, tables = self._native.ship(*program, task.name, list(tables))
+            type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
             return type, arguments, tables, task._priority, task._key, task._slots
         type = task._type_now()
         if task._is_defined:
@@ -382,9 +382,21 @@ class Job:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
         return _output.printable(self._client.explain(self._job))
 
-    def retry(self) -> None:
-        """Has its parked tasks run again, with all of their tries."""
-        self._client.retry(self._job)
+    def retry(self, program: Task[...] | None = None) -> None:
+        """Has its parked tasks run again, with all of their tries.
+
+        With its first task as `program`, your code and variables are first shipped anew, as `submit` would.
+        Each task that starts from then on runs with those, unless its signature or version has changed.
+        """
+        if program is None:
+            return self._client.retry(self._job, None)
+        if not (self._owner._ship and checked(program)._is_defined):
+            raise AllbackError("only a client that ships its tasks can replace a job's program")
+        while True:
+            # A fence voids the program's table, which can be put anew.
+            table = self._owner._call(program, (), {})[2][-1]
+            with suppress(Fenced):
+                return self._client.retry(self._job, table)
 
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""

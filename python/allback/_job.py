@@ -86,8 +86,8 @@ def restart(words: list[str]) -> NoReturn:
     )
 
 
-def load(folder: str, *modules: str) -> list[str]:
-    """Gives the names of the job's tasks. Only `submit --program` names `modules`."""
+def load(folder: str, *modules: str) -> list[tuple[str, str]]:
+    """Gives the types of the job's tasks. Only `submit --program` names `modules`."""
     global failure
     _modules.is_shipped = True
     _poison.part_from_parent()
@@ -103,7 +103,10 @@ def load(folder: str, *modules: str) -> list[str]:
         except BaseException as error:  # noqa: BLE001
             failure = str(error) if type(error) is AllbackError else traceback.format_exc()
     AT_START.update(TASKS)
-    return [*TASKS]
+    note, types = _poison.note[:], [task._type for task in [*TASKS.values()]]
+    # An annotation may name a value that has stayed behind. No task has used that.
+    _poison.note[:] = note
+    return types
 
 
 def check() -> None:

@@ -13,5 +13,4 @@ if __name__ == "__main__":
         if not is_fit:
             _job.restart(words)
     _running.connect()
-    # All of a job's tasks run the same program, so none needs a shape.
-    _running.serve([(name, "") for name in _job.load(*words)])
+    _running.serve(_job.load(*words))

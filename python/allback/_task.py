@@ -10,6 +10,7 @@ import inspect
 import sys
 import traceback
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from types import CodeType, FrameType
 from typing import (
     TYPE_CHECKING,
@@ -45,7 +46,7 @@ WRITTEN_OUT = b"\xffallback.python:"
 TASKS: dict[str, Task[...]] = {}
 # The names of those that each of a shipped job's processes has from its start.
 AT_START: set[str] = set()
-# Any other has the name of its module after its arguments, between two of these. A pickle ends in a full stop.
+# Any other has its shape and its module after its arguments, between two of these. A pickle ends in a full stop.
 MODULE_MARK = b"\0"
 
 
@@ -214,16 +215,25 @@ class Task(Generic[P]):
             raise AllbackError(
                 f"the task {self.name} is defined too late: put it at a module's top"
             )
-        return MODULE_MARK + self._module.encode() + MODULE_MARK
+        return MODULE_MARK + f"{self._type[1]}:{self._module}".encode() + MODULE_MARK
 
     def _type_now(self) -> tuple[str, str]:
         from ._unshipped import version
 
         if _modules.is_shipped:
-            # All of a job's tasks run the same program, so none needs a shape.
-            return self.name, ""
+            # `options` makes a copy for each child, and none should work this out anew.
+            first = TASKS.get(self.name, self)
+            return self._shipped_type() if first is self else first._type
         own = self.version or version(self._module)
         return self.name, f"version {own} of {_shapes.of(self.function)}"
+
+    def _shipped_type(self) -> tuple[str, str]:
+        """Its shape says only whether the job's next program may read it, so it is no digest of code."""
+        shape = ""
+        # A compiled function may have no signature.
+        with suppress(TypeError, ValueError):
+            shape = _shapes.of(self.function)
+        return self.name, f"{_number(f'{self.version} {shape}'):x}"
 
 
 def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
@@ -249,10 +259,14 @@ def checked(task: Task[P]) -> Task[P]:
 
 def named(name: str, arguments: bytes) -> Task[...]:
     """The task of this name. If its arguments end in its origin, that is imported first."""
+    shape = ""
     if arguments.endswith(MODULE_MARK):
-        importlib.import_module(arguments.rsplit(MODULE_MARK, 2)[1].decode())
+        shape, _, module = arguments.rsplit(MODULE_MARK, 2)[1].decode().rpartition(":")
+        importlib.import_module(module)
     if name not in TASKS:
         raise AllbackError(f"there is no task called {name} here: import its module")
+    if shape and _modules.is_shipped and shape != TASKS[name]._type[1]:
+        raise AllbackError(f"the job's new program has {name} with another signature or version")
     return TASKS[name]
 
 

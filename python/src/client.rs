@@ -141,13 +141,13 @@ impl Client {
         py: Python,
         program: Program,
         digest: [u8; 32],
-        name: &str,
+        kind: (String, String),
         tables: Vec<TableRef>,
     ) -> PyResult<((String, String), Vec<TableRef>)> {
         let put =
             move |client: &allback::Client| Ok(program.0.lock().put_as(client, digest.into()));
         let shipped = self.call(py, put)?.map_err(refuse)?;
-        let task = shipped.first_task(name, Vec::new(), table::unwrap(&tables)?);
+        let task = shipped.first_task_shaped(&kind.0, &kind.1, table::unwrap(&tables)?);
         Ok(((task.name, task.shape), table::wrap(task.tables)))
     }
 
@@ -294,8 +294,11 @@ impl Client {
         self.call(py, move |client| Ok(client.explain(job.0)?.to_string()))
     }
 
-    fn retry(&self, py: Python, job: Job) -> PyResult<()> {
-        self.call(py, move |client| client.job_with_id(job.0)?.retry())
+    fn retry(&self, py: Python, job: Job, program: Option<TableRef>) -> PyResult<()> {
+        self.call(py, move |client| match (client.job_with_id(job.0)?, program) {
+            (job, Some(program)) => job.retry_with(program.own()?),
+            (job, None) => job.retry(),
+        })
     }
 
     fn is_stalled(&self, py: Python, job: Job) -> PyResult<bool> {

@@ -68,7 +68,7 @@ enum Command {
     /// End a job early
     Cancel(job::Name),
     /// Run a job's parked tasks again
-    Retry(job::Name),
+    Retry(job::RetryArgs),
     /// Move a job to a folder or to S3, or back it up there. Repeating this is harmless
     Suspend(suspend::SuspendArgs),
     /// Go on with a job that any cluster has suspended. Repeating this is harmless
@@ -135,7 +135,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
         Command::Logs(args) => job::logs(args, out),
-        Command::Retry(name) => job::retry(name, out),
+        Command::Retry(args) => job::retry(args, out),
         Command::Cancel(name) => job::cancel(name, out),
         Command::Suspend(args) => suspend::suspend(args, out),
         Command::Resume(args) => suspend::resume(args, out),

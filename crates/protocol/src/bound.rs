@@ -9,6 +9,10 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// The bound that counts how often a job's program was [replaced](crate::commit::Request::SetProgram), and whose result
+/// is the latest. As a bound, that is told to all workers and travels with its job. No task can use an empty name.
+pub const PROGRAM: &str = "";
+
 /// The value of a bound. Integers and floats are compared with each other exactly.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]

@@ -273,6 +273,17 @@ pub enum Request {
     Remove(Order),
     /// Has a job's parked tasks run again.
     Retry(JobId),
+    /// Gives a job a new program, in place of the one that its tasks carry.
+    SetProgram {
+        /// The job.
+        job: JobId,
+        /// The program, of which the sender holds a share.
+        table: TableId,
+        /// For the workers that ask for it.
+        extent: Extent,
+    },
+    /// Keeps a handle to the last such program.
+    KeepProgram(JobId),
     /// Takes a request about a job or pin to its home, with a share of each table that it names.
     Forward {
         /// The bank that the client has found to be that home.
@@ -424,6 +435,9 @@ pub enum Refusal {
     /// It takes credentials of another role.
     #[error("credentials of the role {0} do not allow that")]
     NotAllowed(Role),
+    /// Only a job that was submitted with a program can be given another.
+    #[error("the job has no program to replace: its code is installed on the workers")]
+    NotShipped,
     /// The job has gone on or ended, and its [cut](suspension) has been dropped.
     #[error("the suspension was interrupted")]
     CutGone,

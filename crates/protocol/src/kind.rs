@@ -37,6 +37,11 @@ impl Kind {
         Kind::new(name, "\0JSON")
     }
 
+    /// The kind of a first task in JSON that only this shape may read. It is known only in deliveries.
+    pub const fn in_json(self) -> Kind {
+        Kind(self.0 & NAME_BITS | hash(self.0, "\0JSON") & !NAME_BITS & !HAS_RESULTS)
+    }
+
     /// The same type, in a payload that is a [`Continuation`](crate::scope::Continuation).
     pub fn with_results(self) -> Kind {
         Kind(self.0 | HAS_RESULTS)

@@ -81,6 +81,9 @@ impl Request {
             }
             Request::Suspend(job, _) => Some(Matter::Jobs(job.home())),
             Request::Resume(order) => Some(order.matter()),
+            Request::SetProgram { job, .. } | Request::KeepProgram(job) => {
+                Some(Matter::Jobs(job.home()))
+            }
             _ => None,
         }
     }

@@ -75,6 +75,7 @@ impl Role {
             Request::Submit { .. }
             | Request::Cancel(_)
             | Request::Retry(_)
+            | Request::SetProgram { .. }
             | Request::Delete(_)
             | Request::Suspend(..)
             | Request::Resume(_)

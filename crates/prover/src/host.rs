@@ -17,6 +17,7 @@ use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use crate::mending::Mended;
 use crate::process::{Launch, Process};
 use crate::program::{Program, Start, unseal};
 use crate::python::parent::{Parents, Settings};
@@ -41,6 +42,7 @@ pub(crate) struct Host {
     most_idle: usize,
     parents: Parents,
     most_starting: u32,
+    pub mended: Mended,
 }
 
 /// The lock is held while the program is unpacked, so that its other tasks wait for that.
@@ -81,6 +83,7 @@ impl Host {
             idle,
             most_idle: 2 * slots + 6,
             parents: Parents::default(),
+            mended: Mended::default(),
             most_starting: Starts::most_for(options),
         });
         let weak = Arc::downgrade(&host);
@@ -224,6 +227,7 @@ impl Host {
         let over: Vec<_> = self.programs.lock().extract_if(|_, it| is_over(it)).collect();
         drop(over);
         self.parents.tidy(UNUSED_FOR);
+        self.mended.tidy(UNUSED_FOR);
         for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().starts_with(FOLDER_PREFIX.as_bytes()) {
                 _ = remove_if_left_over(&entry.path());

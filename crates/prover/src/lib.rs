@@ -10,6 +10,7 @@
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
 //!  host       unpacking them on a worker, and removing them
+//!  mending    a new program for a job that runs
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
@@ -28,6 +29,7 @@ mod family;
 mod gather;
 mod host;
 mod installed;
+mod mending;
 mod message;
 mod output;
 mod pipeline;
@@ -133,7 +135,9 @@ pub fn allow_programs(
 ) -> Result<Worker, allback::Error> {
     ensure_callers_are_known()?;
     let host = Host::start(memory, options)?;
-    let run = move |task, cx: &mut Context| Ok(host.run(task, cx)?);
+    let run = move |task, cx: &mut Context| {
+        Ok(host.mended.run(task, cx, |task, cx| host.run(task, cx))?)
+    };
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
 }
 
@@ -216,6 +220,11 @@ pub enum Error {
     /// A job was submitted with a type that its program lacks. These are the ones that it has.
     #[error("the program has no such task type, but only {}", .0.join(", "))]
     UnknownType(Vec<String>),
+    /// A job's new program cannot read a task of this type, which runs in its old one instead.
+    #[error(
+        "`{0}` runs in its old program, since the new one lacks it or has it in another shape or version"
+    )]
+    Misfit(String),
     /// It ended its task with `error`.
     #[error("{0}")]
     Reported(String),

@@ -219,6 +219,18 @@ impl Shipped {
         // the digest, it is not the same after an edit.
         task(format!("{name}@{}", self.digest), arguments, tables, &self.table)
     }
+
+    /// The same for arguments that are no JSON, and that only a type of this `shape` can read.
+    #[doc(hidden)]
+    pub fn first_task_shaped(&self, name: &str, shape: &str, tables: Vec<TableRef>) -> DynamicTask {
+        let name = format!("{} {}", crate::mending::shaped(name, shape), self.digest);
+        task(name, Vec::new(), tables, &self.table)
+    }
+
+    /// The table that it is in, for [`Job::retry_with`](allback::Job::retry_with).
+    pub fn table(&self) -> &TableRef {
+        &self.table
+    }
 }
 
 /// Each of a program's tasks refers to it, after its own tables. That alone keeps the program for

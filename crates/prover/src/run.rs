@@ -17,7 +17,7 @@ use crate::output::{Body, Output};
 use crate::process::{Process, breach};
 use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
-use crate::{Error, program};
+use crate::{Error, mending, program};
 
 /// Runs a task in an idle prover, or else in one that it starts. `program` is the table that it came in, if any.
 ///
@@ -48,7 +48,8 @@ pub(crate) fn in_prover(
         cx.runs_in(process.pid());
         let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_))) => {
+            result @ (Ok(())
+            | Err(Error::Reported(_) | Error::UnknownType(_) | Error::Misfit(_))) => {
                 (result, Some(process))
             }
             // An earlier task may be the cause. If this one is, it will do the same to a new prover.
@@ -73,6 +74,7 @@ fn converse(
     program: Option<&TableRef>,
     cx: &mut Context,
 ) -> Result<(), Error> {
+    mending::ensure_fit(task, &process.types)?;
     // A shipped task whose arguments are a pickle brings the name of any module that must be imported for it.
     let may_be_new =
         program.is_some() && process.link.is_some() && task.arguments.starts_with(b"\x80");
@@ -312,7 +314,9 @@ impl Conversation<'_> {
         let (name, version) = name.split_once('@').unwrap_or_else(own);
         let is_known = types.get(name).is_some_and(|known| known == version);
         let task = match self.program.filter(|_| is_known) {
-            Some(program) => program::task(name.into(), arguments, tables, program),
+            Some(program) => {
+                program::task(mending::shaped(name, version), arguments, tables, program)
+            }
             None => DynamicTask {
                 name: name.into(),
                 shape: version.into(),

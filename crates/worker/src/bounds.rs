@@ -68,6 +68,11 @@ impl Bounds {
 }
 
 impl BoundsView {
+    /// Whether this worker's bank has told it of the bounds yet, which may be after its first tasks have come.
+    pub fn has_heard(&self) -> bool {
+        self.all.version.load(Relaxed) > 0
+    }
+
     /// The best that this worker has heard of under `name`.
     #[inline]
     pub fn get(&mut self, job: JobId, name: &str) -> Option<&Bound> {

@@ -20,10 +20,12 @@ use serde::de::DeserializeOwned;
 use super::homes::until_at_home;
 use super::{Client, forward, one_job};
 use crate::node::Identity;
-use crate::{Error, payload};
+use crate::{Error, TableRef, payload};
 
 /// How long a wait that has timed out gives a busy bank to say how the job is.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Workers hear of a new program in a fraction of this. A parked task that came sooner would meet the old one.
+const NEWS_LAG: Duration = Duration::from_millis(250);
 
 /// A submitted job. The job runs whether or not anyone holds this, and is kept until it is deleted.
 #[derive(Clone)]
@@ -151,6 +153,17 @@ impl Job {
     /// Has its [parked](Client::parking_failures) tasks run again, with all of their tries.
     pub fn retry(&self) -> Result<(), Error> {
         self.client.request(Request::Retry(self.id), Handles::new()).map(drop)
+    }
+
+    /// Like [`Job::retry`], but first gives a job that was submitted with a program another, which
+    /// `allback_prover::Program` has put. Each task that starts from then on runs in that, if it has the task's
+    /// type in the same shape and version.
+    pub fn retry_with(&self, program: &TableRef) -> Result<(), Error> {
+        let (job, table, extent) = (self.id, program.id(), program.extent());
+        let tables = [program.handle.clone()].into_iter().collect();
+        self.client.request(Request::SetProgram { job, table, extent }, tables)?;
+        std::thread::sleep(NEWS_LAG);
+        self.retry()
     }
 
     /// Whether nothing is left of it but parked tasks, and what waits for those.

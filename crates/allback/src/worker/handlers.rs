@@ -6,6 +6,7 @@ use std::sync::Arc;
 use allback_protocol::activity::{MAX_ARGUMENTS_BYTES, cut};
 use allback_protocol::codec;
 use allback_protocol::kind::TaskTypes;
+use allback_protocol::limits::MAX_NAME_BYTES;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::Kind;
 use allback_worker::Handles;
@@ -21,7 +22,7 @@ use crate::{Context, Task, TaskError, payload, shape};
 #[derive(Default)]
 pub(super) struct Handlers {
     by_kind: FxHashMap<Kind, Handler>,
-    /// Each type's name and shape.
+    /// Each type's name and shape. Of those with one name, the last reads first tasks in JSON.
     shapes: Vec<(&'static str, String)>,
 }
 
@@ -50,7 +51,7 @@ impl Handlers {
             shape,
             Form::Typed(to_json::<T>),
             Box::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
-            Box::new(|json, _, cx| decode_json::<T>(json)?.run(cx)),
+            Arc::new(|json, _, cx| decode_json::<T>(json)?.run(cx)),
         );
     }
 
@@ -68,7 +69,7 @@ impl Handlers {
             shape.into(),
             Form::Dynamic,
             Box::new(move |payload, tables, cx| decode_and(payload, tables, |task| run(task, cx))),
-            Box::new(move |json, _, cx| {
+            Arc::new(move |json, _, cx| {
                 let task =
                     DynamicTask { name: name.into(), arguments: json.into(), ..Default::default() };
                 run_json(task, cx)
@@ -77,7 +78,17 @@ impl Handlers {
     }
 
     pub fn types(&self) -> TaskTypes {
-        self.by_kind.iter().map(|(&kind, handler)| (kind, handler.name)).collect()
+        let mut types = Vec::new();
+        for (at, (name, shape)) in self.shapes.iter().enumerate() {
+            // A bank finds the type that has read a first task in JSON by its name, so no other may have that.
+            let is_last = self.shapes[at + 1..].iter().all(|(later, _)| later != name);
+            let listed = if is_last { name.to_string() } else { earlier(name) };
+            types.extend([
+                (Kind::new(name, shape), listed),
+                (Kind::of_json(name), name.to_string()),
+            ]);
+        }
+        types.iter().map(|(kind, name)| (*kind, &**name)).collect()
     }
 
     /// The name of the type of this kind.
@@ -133,16 +144,24 @@ impl Handlers {
         shape: String,
         form: Form,
         run: Box<RunFn>,
-        run_json: Box<RunFn>,
+        run_json: Arc<RunFn>,
     ) {
-        let json = (Kind::of_json(name), run_json, Form::Json);
-        for (kind, run, form) in [(Kind::new(name, &shape), run, form), json] {
-            if let Some(other) = self.by_kind.insert(kind, Handler { name, run, form }) {
-                panic!(
-                    "the task types `{name}` and `{}` cannot be told apart: rename one",
-                    other.name
-                );
+        let kind = Kind::new(name, &shape);
+        let json = || {
+            let run = run_json.clone();
+            Handler {
+                name,
+                run: Box::new(move |json, tables, cx| run(json, tables, cx)),
+                form: Form::Json,
             }
+        };
+        self.by_kind.insert(Kind::of_json(name), json());
+        self.by_kind.insert(kind.in_json(), json());
+        if let Some(other) = self.by_kind.insert(kind, Handler { name, run, form }) {
+            panic!(
+                "the task types `{name}` and `{}` cannot be told apart: give one another name or version",
+                other.name
+            );
         }
         self.shapes.push((name, shape));
     }
@@ -206,6 +225,12 @@ impl Handlers {
         cx.gathered = None;
         result
     }
+}
+
+/// What a bank calls a type that has the `name` of a later one.
+fn earlier(name: &str) -> String {
+    const SUFFIX: &str = " (earlier)";
+    format!("{}{SUFFIX}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())])
 }
 
 /// Decodes a task and runs it. They are one step so that the task is not moved in between, which

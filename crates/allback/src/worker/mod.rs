@@ -17,6 +17,7 @@ mod idle_list;
 mod kinds;
 mod log;
 mod memory;
+mod new_program;
 mod notice;
 mod on_failure;
 mod pause;
@@ -54,6 +55,7 @@ pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::log::Logger;
 use self::memory::Warden;
+pub use self::new_program::NewProgram;
 use self::notice::{Notice, drain};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::large_stack;
@@ -90,8 +92,11 @@ impl Worker {
 
     /// Adds a task type.
     ///
+    /// Several may have one name, if they differ in shape or [version](Task::VERSION). Each then reads its own
+    /// tasks, and the last to be added reads first tasks in JSON.
+    ///
     /// # Panics
-    /// If another has the same name, or if the type is [untraceable](Error::Untraceable).
+    /// If another has the same name and shape, or if the type is [untraceable](Error::Untraceable).
     pub fn task<T: Task>(mut self) -> Self {
         self.handlers.add::<T>();
         self
@@ -100,7 +105,7 @@ impl Worker {
     /// Adds a task type that is known only at run time. Its tasks are [`DynamicTask`]s.
     ///
     /// # Panics
-    /// If another has the same name.
+    /// If another has the same name and shape.
     pub fn dynamic_task(
         self,
         name: &str,
@@ -113,7 +118,7 @@ impl Worker {
     /// any other text that changes when their arguments would be misread.
     ///
     /// # Panics
-    /// If another has the same name.
+    /// If another has the same name and shape.
     pub fn dynamic_task_shaped(
         mut self,
         name: &str,

@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use allback_credit::Share;
+use allback_credit::{Ledger, Share};
+use allback_protocol::bound::PROGRAM;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
 use allback_protocol::mark::Mark;
+use allback_protocol::nesting::Extent;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
@@ -231,6 +233,7 @@ impl Job {
 
     pub fn status(&self, id: JobId, unix_ms: u64) -> JobStatus {
         let (submitted_unix_ms, ended) = self.unix_ms;
+        let bounds = self.offers.bounds().filter(|it| it.name != PROGRAM);
         JobStatus {
             id,
             name: self.name.clone(),
@@ -239,7 +242,7 @@ impl Job {
             elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
-            bounds: self.offers.bounds().map(|it| (it.name.clone(), it.score)).collect(),
+            bounds: bounds.map(|it| (it.name.clone(), it.score)).collect(),
             results: self.outputs.len(),
             shared: self.shared,
             parked: Default::default(),
@@ -554,6 +557,46 @@ impl Jobs {
     /// The jobs whose bounds have improved since the last call.
     pub(super) fn take_news(&mut self) -> Vec<JobId> {
         std::mem::take(&mut self.news)
+    }
+
+    pub(super) fn programs(&mut self) -> Programs<'_> {
+        Programs(self)
+    }
+}
+
+/// The programs that running jobs have been given in place of those that their tasks carry.
+pub(super) struct Programs<'a>(&'a mut Jobs);
+
+impl Programs<'_> {
+    /// Swaps the new program's share in `shares` for that of the one before. A job that has ended takes none.
+    pub fn set(self, id: JobId, extent: Extent, shares: &mut Vec<Share>) -> Result<(), Refusal> {
+        let job = self.0.get(id).ok_or(Refusal::NoSuchJob)?;
+        if job.first_task.kind != Kind::of(allback_protocol::kind::SHIPPED) {
+            return Err(Refusal::NotShipped);
+        } else if job.verdict().is_none() {
+            let table = shares.pop().ok_or(Refusal::NoSuchTable)?;
+            self.0.news.push(id);
+            shares.extend(self.change(id, |offers| offers.set_program(table, extent)));
+        }
+        Ok(())
+    }
+
+    pub fn split(self, id: JobId, ledger: &mut Ledger) -> Result<(Share, Extent), Refusal> {
+        let program = self.0.by_id.get_mut(&id).and_then(|job| job.offers.program());
+        program.map(|(share, extent)| (ledger.split(share), extent)).ok_or(Refusal::NoSuchTable)
+    }
+
+    /// Gives the share of a job's program, which has no use once the job has ended.
+    pub fn release(self, id: JobId) -> Vec<Share> {
+        self.change(id, Offers::take_program)
+    }
+
+    fn change(self, id: JobId, change: impl FnOnce(&mut Offers) -> Vec<Share>) -> Vec<Share> {
+        let Some(job) = self.0.by_id.get_mut(&id) else { return Vec::new() };
+        self.0.bytes -= job.bytes();
+        let old = change(&mut job.offers);
+        self.0.bytes += job.bytes();
+        old
     }
 }
 

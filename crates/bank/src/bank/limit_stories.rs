@@ -978,7 +978,7 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
     join(&mut story, "2");
     assert_eq!(delivered(&story), None);
     join(&mut story, "1");
-    assert_eq!(delivered(&story), Some(json));
+    assert_eq!(delivered(&story), Some(Kind::new("split", "1").in_json()));
 }
 
 #[test]

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::TableId;
-use allback_protocol::bound::Bound;
+use allback_protocol::bound::{Bound, PROGRAM, Score, Sense};
+use allback_protocol::codec;
 use allback_protocol::limits::{Limit, MAX_BOUNDS, MAX_NAME_BYTES, result_bytes};
+use allback_protocol::nesting::Extent;
 use allback_protocol::task::Output;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +90,31 @@ impl Offers {
         self.0.values_mut().flat_map(|offer| &mut offer.tables).find(|it| it.account() == table)
     }
 
+    /// Keeps a table as the job's [`PROGRAM`], and gives the share of the one before.
+    pub(super) fn set_program(&mut self, table: Share, extent: Extent) -> Vec<Share> {
+        let before = self.0.get(PROGRAM).and_then(|it| it.bound.score.as_i64()).unwrap_or(0);
+        let score = Score::Int(before.saturating_add(1));
+        let bound = Bound { name: PROGRAM.into(), sense: Sense::Max, score };
+        let (tables, payload) = ([table.account()][..].into(), codec::encode(&extent).into());
+        let (old, result) = (self.take_program(), Output { tables, payload, bound: None });
+        self.0.insert(PROGRAM.into(), BestOffer { bound, result, tables: vec![table] });
+        old
+    }
+
+    pub(super) fn program(&mut self) -> Option<(&mut Share, Extent)> {
+        let BestOffer { result, tables, .. } = self.0.get_mut(PROGRAM)?;
+        tables.first_mut().zip(codec::decode(&result.payload).ok())
+    }
+
+    pub(super) fn take_program(&mut self) -> Vec<Share> {
+        self.0.remove(PROGRAM).map(|it| it.tables).unwrap_or_default()
+    }
+
+    /// How many bounds tasks have offered to.
+    fn of_tasks(&self) -> usize {
+        self.0.len() - usize::from(self.0.contains_key(PROGRAM))
+    }
+
     /// Takes out any one of them.
     pub(super) fn pop(&mut self) -> Option<Offers> {
         self.0.pop_first().map(|offer| Offers([offer].into()))
@@ -110,7 +137,7 @@ impl Offers {
             }
             Some(best) => Ok(best.bound.is_changed_by(*sense, *score)),
             None if name.len() > MAX_NAME_BYTES => Err("a bound's name is too long".into()),
-            None if self.0.len() == MAX_BOUNDS => Err(format!("the job went {}", Limit::Bounds)),
+            None if self.of_tasks() == MAX_BOUNDS => Err(format!("the job went {}", Limit::Bounds)),
             None => Ok(true),
         }
     }

@@ -133,7 +133,10 @@ impl Bank {
                 };
                 self.submit(client, name, task, extra_slots, shares)?
             }
-            Request::Cancel(job) | Request::Retry(job) | Request::KeepOutput { job, .. }
+            Request::Cancel(job)
+            | Request::Retry(job)
+            | Request::SetProgram { job, .. }
+            | Request::KeepOutput { job, .. }
                 if !self.jobs.contains(job) =>
             {
                 return Err(homes::why_missing(self, job));
@@ -143,6 +146,15 @@ impl Bank {
                 Reply::Ok
             }
             Request::Retry(job) => self.retry_parked(job)?,
+            Request::SetProgram { job, extent, .. } => {
+                self.jobs.programs().set(job, extent, shares)?;
+                self.parts.stir(job);
+                Reply::Ok
+            }
+            Request::KeepProgram(job) => {
+                let (share, extent) = self.jobs.programs().split(job, &mut self.ledger)?;
+                return Ok(with(share, extent));
+            }
             Request::Delete(job) => self.delete(job)?,
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
@@ -254,6 +266,7 @@ fn is_for_more(identity: &Identity, request: &Request) -> bool {
         Request::OpenTable
         | Request::OpenTableWith(_)
         | Request::KeepPinned { .. }
+        | Request::KeepProgram(_)
         | Request::KeepOutput { .. } => true,
         _ => false,
     }

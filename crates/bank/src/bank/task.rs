@@ -96,7 +96,7 @@ pub(crate) struct History {
     /// How many runs were stopped through no fault of its own, and what stopped the last.
     pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
-    /// The kind that a first task in JSON had until it flushed. Workers still decode it by that.
+    /// The kind that a first task in JSON had until it flushed. Its payload is still JSON.
     pub json_kind: Option<Kind>,
     /// Whether it is a table's clean-up, and not just a descendant of one. Few are, so this is kept here.
     pub is_cleanup: bool,
@@ -402,7 +402,8 @@ impl Task {
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
-        let kind = self.history.as_ref().and_then(|it| it.json_kind).unwrap_or(self.kind);
+        let is_json = self.history.as_ref().is_some_and(|it| it.json_kind.is_some());
+        let kind = if is_json { self.kind.in_json() } else { self.kind };
         Delivery {
             label: Label { kind, ..self.label() },
             mark: self.mark,

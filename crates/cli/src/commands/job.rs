@@ -54,6 +54,34 @@ pub struct SubmitArgs {
     command: Vec<String>,
 }
 
+#[derive(clap::Args)]
+pub struct RetryArgs {
+    #[command(flatten)]
+    job: Name,
+    #[command(flatten)]
+    program: NewProgram,
+}
+
+#[derive(clap::Args)]
+pub struct NewProgram {
+    /// Run the rest of the job with this, in place of the program that it was submitted with
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+    /// Start the program by these words instead, in the folder that has its files
+    #[arg(last = true, requires = "program")]
+    command: Vec<String>,
+}
+
+impl NewProgram {
+    pub fn read(self) -> Result<Option<Program>> {
+        let program = self.program.as_deref().map(Program::at).transpose()?;
+        Ok(match self.command.is_empty() {
+            true => program,
+            false => program.map(|program| program.started_by(Start::Command(self.command))),
+        })
+    }
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum OnFailure {
     /// Fail the job
@@ -81,10 +109,7 @@ pub struct LogsArgs {
 }
 
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
-    let mut program = args.program.as_deref().map(Program::at).transpose()?;
-    if !args.command.is_empty() {
-        program = program.map(|program| program.started_by(Start::Command(args.command)));
-    }
+    let program = NewProgram { program: args.program, command: args.command }.read()?;
     with_client(args.job.client, move |client| {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;
@@ -172,7 +197,8 @@ pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
     })
 }
 
-pub fn retry(Name { name, client }: Name, out: Output) -> Result<Exit> {
+pub fn retry(args: RetryArgs, out: Output) -> Result<Exit> {
+    let (Name { name, client }, program) = (args.job, args.program.read()?);
     with_client(client, move |client| {
         let job = find(client, &name)?;
         let JobStatus { verdict, parked, .. } = job.status()?;
@@ -182,7 +208,10 @@ pub fn retry(Name { name, client }: Name, out: Output) -> Result<Exit> {
                 verdict.word()
             );
         }
-        job.retry()?;
+        match program {
+            Some(program) => retry_with(&job, &program, client)?,
+            None => job.retry()?,
+        }
         let text = format!(
             "job {}: parked tasks that run again: {}",
             one_line(&name),
@@ -191,6 +220,17 @@ pub fn retry(Name { name, client }: Name, out: Output) -> Result<Exit> {
         out.print(json!({ "name": name, "retried": parked.tasks }), text)?;
         Ok(Exit::Success)
     })
+}
+
+/// Gives a job a new program, and has its parked tasks run again.
+pub fn retry_with(job: &Job, program: &Program, client: &Client) -> Result<()> {
+    loop {
+        match job.retry_with(put(program, client)?.table()) {
+            // That has voided the program's table, which can be put anew.
+            Err(allback::Error::Fenced) => {}
+            result => return Ok(result?),
+        }
+    }
 }
 
 pub fn delete(Name { name, client }: Name, out: Output) -> Result<Exit> {

@@ -37,6 +37,7 @@ mod limits;
 mod locking;
 mod memory;
 mod names;
+mod new_code;
 mod odd_uses;
 mod operators;
 mod other_users;

@@ -20,7 +20,7 @@ use super::wire::{
 };
 use crate::message::Types;
 use crate::process::{IsCancelled, Process, breach};
-use crate::{Error, program};
+use crate::{Error, mending, program};
 
 /// How often the worker looks at a process that has not rung. That is how it hears of what a busy task has dropped.
 const POLL: Duration = Duration::from_millis(25);
@@ -307,11 +307,7 @@ impl Calls<'_> {
         let (arguments, tables) = (arguments.into_vec(), self.held.tables(&tables)?);
         let task = match self.program {
             None => DynamicTask { name, shape, arguments, tables, priority: 0 },
-            Some(it) => {
-                // Whoever runs it takes off what follows the last `@`.
-                let name = if name.contains('@') { name + "@" } else { name };
-                program::task(name, arguments, tables, it)
-            }
+            Some(it) => program::task(mending::shaped(&name, &shape), arguments, tables, it),
         };
         Ok(task.with_priority(priority).with_slots(slots))
     }

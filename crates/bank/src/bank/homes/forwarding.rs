@@ -97,7 +97,9 @@ fn split_tables(
     let named = match request {
         Request::Submit { tables, .. } => &tables[..],
         Request::Resume(resumption::Order::Add(_, parcel)) => &parcel.tables,
-        Request::Pin { table, .. } => std::slice::from_ref(table),
+        Request::Pin { table, .. } | Request::SetProgram { table, .. } => {
+            std::slice::from_ref(table)
+        }
         _ => &[],
     };
     let identity = bank.identities.committing(client);

@@ -1,0 +1,56 @@
+//! How a run learns that its job has been [given another program](crate::Job::retry_with).
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use allback_protocol::bound::PROGRAM;
+use allback_protocol::codec;
+use allback_protocol::commit::Request;
+use allback_worker::{Handles, Outcome};
+
+use crate::{Context, Error, Refusal, TableRef};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// For whoever runs the programs that travel with jobs.
+#[doc(hidden)]
+pub struct NewProgram<'a>(pub &'a mut Context);
+
+impl NewProgram<'_> {
+    /// How often the job's program has been replaced, if this worker has heard that it was.
+    pub fn number(&mut self) -> Option<i64> {
+        let cx = &mut *self.0;
+        loop {
+            let view = || cx.identity.with(|state, _| state.worker.bounds());
+            // All the first runs of a new worker would take the old program otherwise. One without a mailbox gets no news.
+            let has_heard = cx.bounds.get_or_insert_with(view).has_heard();
+            if has_heard || cx.identity.mailbox().is_none() || cx.is_cancelled() {
+                return cx.best(PROGRAM)?.as_i64();
+            }
+            sleep(LOOK_INTERVAL);
+        }
+    }
+
+    /// Asks the job's home for the latest. There is none once the job has ended.
+    pub fn table(&mut self) -> Result<Option<TableRef>, Error> {
+        let cx = &mut *self.0;
+        let mut home = cx.job().home();
+        loop {
+            let request = codec::encode(&Request::KeepProgram(cx.job())).into();
+            let request = Request::Forward { home, made_by: 0, call: fastrand::u64(..), request };
+            let answer = cx
+                .identity
+                .begin_asking(|it, now| it.bank_link().request(request, Handles::new(), now));
+            match cx.await_home(answer) {
+                Ok(Outcome::Table(handle, extent)) => {
+                    return Ok(Some(TableRef::new(handle, extent)));
+                }
+                Ok(_) => return Err(Error::Protocol),
+                Err(Error::Refused(Refusal::NoSuchTable)) => return Ok(None),
+                Err(Error::Refused(Refusal::Elsewhere(successor))) => home = successor,
+                Err(error) => return cx.watch(Err(error)),
+            }
+            sleep(LOOK_INTERVAL);
+        }
+    }
+}

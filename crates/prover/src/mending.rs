@@ -1,0 +1,108 @@
+//! Runs a task in the program that its job has been given since the task was spawned, if it fits that.
+//!
+//! No waiting task is ever rewritten. Each still carries the program that spawned it, which can always read it. It also
+//! has the shape or version of its type after its name, to be compared with that in the new program.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use allback::{Context, DynamicTask, JobId, NewProgram, TableRef, WorkerId};
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::message::Types;
+
+/// Comes between a task's name and its shape. That has no space, and a digest may follow after one.
+const SHAPE_MARK: &str = "@=";
+/// What a first task in JSON demands.
+const ANY_SHAPE: &str = "*";
+
+/// The new programs of the jobs that this worker has lately run tasks of.
+#[derive(Default)]
+pub(crate) struct Mended(Mutex<HashMap<(WorkerId, JobId, i64), Known>>);
+
+struct Known {
+    table: TableRef,
+    used_at: Instant,
+    /// The types of which the job's log has been told that they do not fit.
+    misfits: HashSet<String>,
+}
+
+impl Mended {
+    /// `run` runs a task in the program that is its last table.
+    pub fn run(
+        &self,
+        task: DynamicTask,
+        cx: &mut Context,
+        run: impl Fn(DynamicTask, &mut Context) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(number) = NewProgram(cx).number() else { return run(task, cx) };
+        let (key, own) =
+            ((cx.worker(), cx.job(), number), task.tables.last().ok_or(Error::NoProgram)?);
+        let Some(new) = self.table(key, cx)?.filter(|new| new.id() != own.id()) else {
+            return run(task, cx);
+        };
+        let mut moved = DynamicTask { shape: demand(&task), ..task.clone() };
+        moved.tables.pop();
+        moved.tables.push(new);
+        let name = match run(moved, cx) {
+            Err(Error::Misfit(name)) => name,
+            result => return result,
+        };
+        let note = Error::Misfit(name.clone());
+        if self.0.lock().get_mut(&key).is_some_and(|it| it.misfits.insert(name)) {
+            cx.log(&note);
+        }
+        run(task, cx).map_err(|error| Error::Reported(format!("{error}\n{note}")))
+    }
+
+    /// Lets go of the programs that no task has needed for so long.
+    pub fn tidy(&self, unused_for: Duration) {
+        self.0.lock().retain(|_, it| it.used_at.elapsed() <= unused_for);
+    }
+
+    fn table(
+        &self,
+        key: (WorkerId, JobId, i64),
+        cx: &mut Context,
+    ) -> Result<Option<TableRef>, Error> {
+        if let Some(known) = self.0.lock().get_mut(&key) {
+            known.used_at = Instant::now();
+            return Ok(Some(known.table.clone()));
+        }
+        Ok(NewProgram(cx).table()?.inspect(|table| {
+            let (table, used_at, misfits) = (table.clone(), Instant::now(), HashSet::new());
+            self.0.lock().entry(key).or_insert(Known { table, used_at, misfits });
+        }))
+    }
+}
+
+/// The name under which a task of a type with this `shape` is spawned.
+pub(crate) fn shaped(name: &str, shape: &str) -> String {
+    [name, SHAPE_MARK, shape].concat()
+}
+
+/// Errs unless a prover with these `types` may read `task`. One that is in its own program demands no shape.
+pub(crate) fn ensure_fit(task: &DynamicTask, types: &Types) -> Result<(), Error> {
+    if task.shape.is_empty() {
+        return Ok(());
+    }
+    let fits = match types.get(&task.name) {
+        Some(shape) => task.shape == ANY_SHAPE || task.shape == shaped("", shape),
+        // Python is yet to import its module, which the arguments name. It compares the shapes itself then.
+        None => is_pickle(task) && task.arguments.ends_with(b"\0"),
+    };
+    if fits { Ok(()) } else { Err(Error::Misfit(task.name.clone())) }
+}
+
+fn demand(task: &DynamicTask) -> String {
+    match task.name.rsplit_once(SHAPE_MARK) {
+        Some((_, rest)) => shaped("", rest.split(' ').next().unwrap_or(rest)),
+        None if task.name.contains('@') && !is_pickle(task) => ANY_SHAPE.into(),
+        None => shaped("", ""),
+    }
+}
+
+fn is_pickle(task: &DynamicTask) -> bool {
+    task.arguments.starts_with(b"\x80")
+}
