@@ -44,11 +44,8 @@ Each variable is digested in the client, in a clean import on the client's machi
 | the whole folder, with an error past a limit | a notebook in a home folder cannot run, or sends that folder |
 | **a small folder whole, and otherwise its code** | a folder that grows past the limit starts to fail, but by name |
 
-Every name that stays behind is in the copy: a file as a socket, which no program can read as empty, and a folder without the right to list it. Each of Python's ways to ask about a path gives the client's answer or fails the task.
-At first hidden files and caches were simply left out, and a task took them for missing. To fail at any `stat` of one would break `iterdir` beside a `.gitignore`, so a socket's mode says what it stands for.
-The folders above the code bring their hidden names, or each search upwards for a `.env` would fail though there is none.
-An unreadable regular file would also be right for a child's `test -f`, but root would read it as zeros. Root cannot give up `CAP_DAC_READ_SEARCH`, since its Python may lie in another user's home.
-Root ignores modes, so a job's process gives up `CAP_DAC_OVERRIDE`. A read-only mount needs a right that containers lack and that `up --tls` takes away, and inotify allows a user only 128 watchers.
+What stays behind has [placeholders](placeholders.md). At first hidden files and caches were simply left out, and a task took them for missing.
+Root ignores modes, so a job's process gives up `CAP_DAC_OVERRIDE`. It cannot give up `CAP_DAC_READ_SEARCH`, since its Python may lie in another user's home. A read-only mount needs a right that containers lack and that `up --tls` takes away.
 
 ### What is compared
 
@@ -71,7 +68,7 @@ Seconds for a notebook's job of one task on a local cluster, on four cores of a 
 | an array of 200 MB | 0.77 | 0.24 | 0.77 | 0.21 and 0.95 |
 | a million lists | 3.0 | 0.77 | 2.4 | 5.1 and 1.5 |
 
-A job's interpreter starts twice, since the first one only reads the hash secret. The worker could set that itself. What the audit hook costs a task has not been measured.
+A job's interpreter starts twice, since the first one only reads the hash secret. The worker could set that itself.
 
 ## Wrong guesses
 
@@ -87,7 +84,6 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 ## What is left
 
 - Of 42 cases that were written against this code to make a task differ from its client, 22 did. All are mended or under a stated rule.
-- Compiled code and child programs get only the system's answer about what has stayed behind, and may take that for "no such file".
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
 - Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
 - An object that keeps a hash of an address is refused only if one of its methods both calls `hash` and sets an attribute. That is the one guess that remains, and it can only turn a copy into an error.

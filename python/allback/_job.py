@@ -165,7 +165,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:
     os.chdir(copy + folder)
-    _copy.guard(copy)
+    _copy.divert_logs(copy)
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):
         os.environ["PYTHONPATH"] = os.pathsep.join([*(copy + it for it in path), originals])

@@ -11,7 +11,6 @@ import functools
 import importlib
 import importlib.util
 import os
-import posix
 import sys
 import traceback
 from collections.abc import Callable, Collection, Sequence
@@ -22,8 +21,8 @@ from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from . import _poison
-from ._packages import is_installed
+from . import _copy, _poison
+from ._packages import COMMANDS, is_installed
 
 # Whether this process is importing a client's modules.
 is_loading = False
@@ -86,7 +85,11 @@ class Imports:
         places = [os.path.realpath(it) for it in sys.path if isinstance(it, str)]
         first = next(n for n, it in enumerate(places) if is_installed(it))
         before, after = (
-            [it for it in part if os.path.exists(it) and not is_installed(it)]
+            [
+                it
+                for it in part
+                if os.path.exists(it) and not is_installed(it) and it not in COMMANDS
+            ]
             for part in (places[:first], places[first:])
         )
         imports.path = before, after
@@ -132,7 +135,7 @@ class Finder:
         if isinstance(file, list):
             spec = ModuleSpec(name, None, is_package=True)
             spec.submodule_search_locations = [self.copy + it for it in file]
-        elif file and posix.access(file := self.copy + file, os.F_OK):
+        elif file and os.path.exists(file := self.copy + file):
             # A script's name need not end in `.py`.
             loader = None if file.endswith((".so", ".pyc")) else _Loader(name, file)
             spec = importlib.util.spec_from_file_location(name, file, loader=loader)
@@ -310,10 +313,9 @@ def _name_of_script(file: str) -> str:
 def _with_copy(copy: str, origin: str, place: str) -> list[str]:
     if os.path.isabs(place) and not place.startswith(copy):
         for path in map(Path, (os.path.normpath(place), os.path.realpath(place))):
-            with suppress(OSError, ValueError):
-                # Only a folder that has travelled is readable.
-                if posix.lstat(there := copy / path.relative_to(origin)).st_mode & 0o400:
-                    return [str(there), place]
+            with suppress(ValueError):
+                if _copy.has(copy, name := path.relative_to(origin)):
+                    return [str(copy / name), place]
     return [place]
 
 

@@ -5,18 +5,23 @@ import csv
 import functools
 import hashlib
 import os
-import posix
-import stat
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from . import _copy
+
 _PYTHONS = [sysconfig.get_path(it) for it in ("stdlib", "platstdlib")]
 _FOLDERS = tuple(f"{it}/" for it in [*_PYTHONS, os.path.dirname(__file__)])
 # An editor brings its debugger along in a folder of its own.
 _NAMES = frozenset(["site-packages", "dist-packages", "lib-dynload", "debugpy", "pydev"])
+# The folders of commands such as `pytest`, which Python puts first on the path of what they run.
+COMMANDS = [
+    os.path.realpath(sysconfig.get_path("scripts", it))
+    for it in (sysconfig.get_default_scheme(), "posix_user")
+]
 
 
 @functools.lru_cache(1 << 16)
@@ -81,8 +86,7 @@ def _installed_in(place: Path) -> set[Path]:
     """The files that `pip install --target` has put there. A package that was edited is the user's."""
     files: set[Path] = set()
     # In a job, to list a folder that has stayed behind would fail the task.
-    is_readable = posix.access(place, os.F_OK) and posix.stat(place).st_mode & stat.S_IRUSR
-    for _, folder in _distributions([place] if is_readable else []).values():
+    for _, folder in _distributions([] if _copy.is_absent(place) else [place]).values():
         hashes = {place / file: hash for file, hash, *_ in _record(folder)}
         if not any(_is_edited(*it) for it in hashes.items()):
             files.update(hashes)

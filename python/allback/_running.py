@@ -12,7 +12,18 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _job, _modules, _native, _output, _pickling, _poison, _threads, _unshipped
+from . import (
+    _context,
+    _copy,
+    _job,
+    _modules,
+    _native,
+    _output,
+    _pickling,
+    _poison,
+    _threads,
+    _unshipped,
+)
 from ._context import Context
 from ._task import TASKS, named
 
@@ -85,6 +96,7 @@ def run(
             end_child(error)
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
+        _copy.explain(error)
         text = "".join(traceback.format_exception(error))
         text = shorten(text.rstrip().encode(errors="backslashreplace"))
         # The worker can show JSON by itself.

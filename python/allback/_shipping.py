@@ -8,7 +8,6 @@ import json
 import os
 import pickle
 import sys
-import sysconfig
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -23,12 +22,6 @@ from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
-
-# The folders of commands such as `pytest`, which Python puts first on the path of what they run.
-COMMANDS = [
-    os.path.realpath(sysconfig.get_path("scripts", it))
-    for it in (sysconfig.get_default_scheme(), "posix_user")
-]
 
 
 def gather(
@@ -76,9 +69,6 @@ def gather(
             if spec and spec.has_location and not _packages.is_installed(spec.origin):
                 _add(program, [str(spec.origin)])
 
-    for above in {str(it) for path in [start, *imports.path[0]] for it in Path(path).parents}:
-        program.add_hidden_names(above, _place(above))
-
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
         # A start time must not make the next run of a script another job.
@@ -97,6 +87,7 @@ def gather(
     state = State.of(variables, clean)
     versions = _packages.versions()
     plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, sorted(found))
+    program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(identity.encode()).digest()
@@ -111,7 +102,7 @@ def _add(program: _native.Program, paths: Iterable[str]) -> None:
         if os.path.isfile(path):
             program.add(path, _place(path))
             path = os.path.dirname(path)
-        if path not in COMMANDS:
+        if path not in _packages.COMMANDS:
             program.add_surroundings(path, _place(path))
 
 

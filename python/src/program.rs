@@ -34,8 +34,8 @@ impl Program {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
     }
 
-    fn add_hidden_names(&self, py: Python, folder: PathBuf, name: PathBuf) {
-        exit::detach(py, || self.0.lock().add_hidden_names(&folder, &name));
+    fn outline_around(&self, py: Python, start: PathBuf) {
+        exit::detach(py, || self.0.lock().outline_around(&start));
     }
 
     fn digest(&self, with_surroundings: bool) -> String {

@@ -350,7 +350,8 @@ def test_secrets_and_clusters_do_not_travel(bare):
     put({"bank/lock": "", "bank/end-of-log": "", "worker/lock": "", "worker/disk-1.v2": ""})
     os.symlink(bare.dir, "cluster")
     os.symlink(bare.dir / "credentials/operator", "credentials")
-    answer = "sorted(subprocess.getoutput('find . -type f 2>/dev/null').split())"
+    # A placeholder has the sticky bit.
+    answer = "sorted(subprocess.getoutput('find . -perm -1000 -prune -o -type f -print').split())"
     assert ask(bare, answer) == "['./data.txt', './deploy/notes']"
 
 
@@ -370,6 +371,11 @@ def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
         sorted(it.name for it in pathlib.Path().glob("*") if it.is_file()),
         [open(it).read() for it in glob.glob("*.cnf")],
         pathlib.Path("target/solver").resolve().name,
+        [os.path.getsize(".rc"), os.access(".rc", os.R_OK)],
+        sorted(it.stat().st_size for it in os.scandir() if it.is_file()),
+        [test(f"target/{it}") for it in ("solver", "none") for test in
+            (os.path.exists, os.path.lexists, lambda it: os.access(it, os.F_OK))],
+        os.stat("target/solver", dir_fd=os.open(".", 0)).st_size,
     ]"""
     start = f"def look(): return {' '.join(looks.split())}\nHERE = look()"
     assert ask(bare, "look() == HERE or ascii(look())", start) == "True"
@@ -382,15 +388,8 @@ def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
     "look",
     [
         "open('.rc')",
-        "os.path.getsize('.rc') > 0",
-        "os.access('.rc', os.R_OK)",
-        "[it.stat().st_size > 0 for it in os.scandir()]",
         "subprocess.run('./.run')",
         "glob.glob('.lemmas/*')",
-        "os.path.exists('target/solver')",
-        "os.path.lexists('target/solver')",
-        "os.access('target/solver', os.F_OK)",
-        "os.stat('target/solver', dir_fd=os.open('.', 0))",
         "(os.chdir('target'), os.listdir())",
         "[*os.walk('.')]",
         "[*pathlib.Path().rglob('solver')]",
@@ -433,9 +432,9 @@ def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_ho
     with open("large", "wb") as file:
         file.truncate(0 if is_home else 1 << 40)
     env = {"HOME": str(tmp_path)} if is_home else {}
-    code = "__import__('rules').N, open('pack/n.txt').read(), os.system('cat diary.txt') != 0"
-    assert ask(bare, code, env=env) == "(1, '2', True)"
-    for look in "open('diary.txt')", "glob.glob('problems/*')", "os.path.isfile('problems/a.cnf')":
+    code = "__import__('rules').N, open('pack/n.txt').read()"
+    assert ask(bare, code, env=env) == "(1, '2')"
+    for look in "open('diary.txt')", "glob.glob('problems/*')", "os.system('cat diary.txt')":
         assert "has not travelled" in ask(bare, f"caught(lambda: {look})", env=env)
     named = f"client = allback.Client({bare.join!r}, data='problems')"
     assert ask(bare, "glob.glob('problems/*')", named, env=env) == "['problems/a.cnf']"
@@ -443,10 +442,8 @@ def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_ho
 
 def test_the_folder_of_a_command_does_not_travel(bare):
     start = f"BIN = {os.path.dirname(sys.executable)!r}; sys.path.insert(0, BIN)"
-    assert (
-        ask(bare, "os.system('test -e ' + os.getcwd().split('/files/')[0] + '/files' + BIN)", start)
-        == "256"
-    )
+    look = "os.system('ls ' + os.getcwd().split('/files/')[0] + '/files' + BIN)"
+    assert "has not travelled" in ask(bare, look, start)
 
 
 def test_data_past_the_limit_is_refused(bare):

@@ -12,14 +12,13 @@ use std::{env, fs};
 
 use crate::Error;
 use crate::archive::{self, KEYS};
-use crate::program::{File, Kind, LEFT_BEHIND, MAX_PROGRAM_BYTES, Program};
+use crate::placeholders::is_placeholder;
+use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
 
 /// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
 const SMALL: (u64, usize) = (32 << 20, 2000);
 /// A folder that has one of these is a virtual environment or a build's output.
 const CACHE_SIGNS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "CACHEDIR.TAG"];
-/// Tells Python that a folder has all of its hidden names, though it lacks others.
-const HIDDEN_LISTED: &str = ".allback-hidden-listed";
 /// So much of a file is searched for a key, which may follow a chain of certificates.
 const PEM_BYTES: u64 = 1 << 16;
 
@@ -36,7 +35,7 @@ impl Program {
     /// Adds a folder in which Python code lies or runs. Of one that is not small, or is the user's home,
     /// only the code is added, with each package by the same rule. The rest is marked as left behind.
     pub fn add_surroundings(&mut self, folder: &Path, name: &Path) -> Result<(), Error> {
-        if self.files.contains_key(&name.join("")) {
+        if self.has(name) {
             return Ok(());
         }
         if !is_home(folder) && !is_cluster(folder) && fits(folder, &mut { SMALL }).is_some() {
@@ -59,18 +58,9 @@ impl Program {
         Ok(())
     }
 
-    /// Marks the hidden entries of a folder that lies above the code. Tools search upwards for those, such as
-    /// `.env`, and a task may be told that there is none only if that is true.
-    pub fn add_hidden_names(&mut self, folder: &Path, name: &Path) {
-        let Ok(mut hidden) = entries(folder) else { return };
-        hidden.retain(|it| is_hidden(it));
-        // Each worker makes a file for each, and /tmp may have any number.
-        if !self.files.contains_key(name) && hidden.len() <= SMALL.1 {
-            for path in &hidden {
-                self.leave_behind(path, &name.join(path.file_name().unwrap_or_default()));
-            }
-            self.mark(name.join(HIDDEN_LISTED), Vec::new());
-        }
+    /// Whether the file or folder of this name travels.
+    pub(crate) fn has(&self, name: &Path) -> bool {
+        self.files.get(name).map_or(self.has_top && name == Path::new(""), File::has_travelled)
     }
 
     fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
@@ -97,7 +87,7 @@ impl Program {
     }
 
     fn read(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
-        if self.files.get(name).is_some_and(|it| it.kind != Kind::LeftBehind) {
+        if self.has(name) {
             return Ok(());
         }
         let metadata = fs::metadata(path).map_err(unreadable(path))?;
@@ -117,30 +107,36 @@ impl Program {
     }
 
     fn note_folder(&mut self, name: &Path) {
-        if name != Path::new("") {
+        if name == Path::new("") {
+            self.has_top = true;
+        } else if !self.has(name) {
+            // The folder above it may have left it behind, under a name without the slash.
+            self.files.remove(name);
             self.add_file(name.join(""), Vec::new());
         }
     }
 
-    fn leave_behind(&mut self, path: &Path, name: &Path) {
-        match path.metadata() {
-            // A folder that is not noted itself stays behind, and it is there only if something is in it.
-            Ok(it) if it.is_dir() => self.mark(name.join(LEFT_BEHIND), Vec::new()),
-            Ok(it) if it.is_file() => self.mark(name.into(), vec![is_executable(&it).into()]),
-            _ => self.mark(name.into(), Vec::new()),
-        }
-    }
-
-    fn mark(&mut self, name: PathBuf, bytes: Vec<u8>) {
-        let mark = File { kind: Kind::LeftBehind, bytes, is_surrounding: true };
-        self.files.entry(name).or_insert(mark);
+    /// Has only its name travel, unless the program has that already.
+    pub(crate) fn leave_behind(&mut self, path: &Path, name: &Path) {
+        self.files.entry(name.into()).or_insert_with(|| {
+            self.behind.push((path.into(), name.into()));
+            File { kind: Kind::LeftBehind, bytes: Vec::new(), is_surrounding: true }
+        });
     }
 }
 
-/// All of a folder's, but for Python's bytecode, which comes and goes by itself.
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    list(folder)?.collect()
+}
+
+/// All of a folder's entries, but for Python's bytecode, which comes and goes by itself.
+pub(crate) fn list(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<PathBuf>>> {
+    // A task may submit a job, and a worker's folder may lie near the user's.
+    if is_placeholder(folder) {
+        return Err(io::Error::other("it has not travelled with the job"));
+    }
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    paths.filter(|path| !path.as_ref().is_ok_and(|it| it.ends_with("__pycache__"))).collect()
+    Ok(paths.filter(|path| !path.as_ref().is_ok_and(|it| it.ends_with("__pycache__"))))
 }
 
 /// Whether it goes along with the folder that it is in.
@@ -149,14 +145,14 @@ fn may_travel(path: &Path) -> bool {
         true => CACHE_SIGNS.iter().any(|sign| path.join(sign).exists()) || is_cluster(path),
         false => !path.is_file(),
     };
-    !(is_hidden(path) || is_clutter() || is_secret(path))
+    !(is_hidden(path) || is_placeholder(path) || is_clutter() || is_secret(path))
 }
 
-fn is_hidden(path: &Path) -> bool {
+pub(crate) fn is_hidden(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
-fn is_executable(file: &fs::Metadata) -> bool {
+pub(crate) fn is_executable(file: &fs::Metadata) -> bool {
     file.permissions().mode() & 0o100 != 0
 }
 
@@ -173,7 +169,7 @@ fn fits(folder: &Path, room: &mut (u64, usize)) -> Option<()> {
 }
 
 /// Or has that in it. It holds all sorts of private things, however small it is.
-fn is_home(folder: &Path) -> bool {
+pub(crate) fn is_home(folder: &Path) -> bool {
     let home = env::home_dir().and_then(|it| it.canonicalize().ok()).unwrap_or("/".into());
     folder.canonicalize().is_ok_and(|folder| home.starts_with(folder))
 }

@@ -5,30 +5,26 @@
 
 use std::collections::HashMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{env, fs, io, thread};
 
 use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
-use tempfile::TempDir;
 
 use crate::mending::Mended;
+use crate::placeholders::{Placeholders, WIRES};
 use crate::process::{Launch, Process};
-use crate::program::{Program, Start, unseal};
+use crate::program::{Program, Start};
 use crate::python::parent::{Parents, Settings};
 use crate::python::starts::Starts;
+use crate::scratch::Scratch;
 use crate::{Error, run};
 
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
 const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-/// How the name of a folder begins in which a worker has unpacked a program.
-pub const FOLDER_PREFIX: &str = "allback-program-";
 
 pub(crate) struct Host {
     /// Where programs are unpacked. Other workers may use it too.
@@ -61,9 +57,12 @@ struct Unpacked {
     python: Option<String>,
     starts: Starts,
     used_at: Mutex<Instant>,
-    folder: TempDir,
-    /// Tells other workers that the folder is not left over from a crash.
-    lock: File,
+    placeholders: Arc<Placeholders>,
+    /// Once a placeholder has been used, each run has a copy to itself. Otherwise every try of the task that uses one
+    /// would fail all that run beside it, until those are given up too. These are the copies that no run has now.
+    spares: Mutex<Vec<Arc<Unpacked>>>,
+    /// It comes last, since the placeholders must no longer be watched as they are removed.
+    folder: Scratch,
 }
 
 impl Host {
@@ -97,20 +96,37 @@ impl Host {
 
     pub fn run(&self, mut task: DynamicTask, cx: &mut Context) -> Result<(), Error> {
         let table = task.tables.pop().ok_or(Error::NoProgram)?;
-        let program = self.unpacked(&table, cx)?;
+        let shared = self.unpacked(&table, cx)?;
+        if !shared.placeholders.were_used() {
+            return self.run_in(&shared, task, &table, cx);
+        }
+        let spare = shared.spares.lock().pop();
+        let own = spare.map_or_else(|| self.unpack_table(&cx.map_here(&table)?, cx), Ok)?;
+        let result = self.run_in(&own, task, &table, cx);
+        shared.spares.lock().extend(Some(own).filter(|it| !it.placeholders.were_used()));
+        result
+    }
+
+    fn run_in(
+        &self,
+        program: &Arc<Unpacked>,
+        mut task: DynamicTask,
+        table: &TableRef,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
         // A digest may follow the name, and before that a prover's version. A Python task's name may have an `@`.
         let end = if program.launch.is_own { task.name.rfind('@') } else { task.name.find('@') };
         task.name.truncate(end.unwrap_or(task.name.len()));
         let start = |cx: &mut Context| {
-            let started = self.start_prover(&program, &task.name, cx);
+            let started = self.start_prover(program, &task.name, cx);
             started.inspect_err(|error| match error {
                 Error::Start { cause, .. } if !program.is_to_blame_for(cause) => cx.excuse(),
                 _ => error.excuse(cx),
             })
         };
-        let take_idle = |cx: &Context| self.take_idle(&program, cx.slots());
+        let take_idle = |cx: &Context| self.take_idle(program, cx.slots());
         let (result, idle) =
-            run::in_prover(&program.starts, take_idle, start, &task, Some(&table), cx);
+            run::in_prover(&program.starts, take_idle, start, &task, Some(table), cx);
         if result.is_err() && program.has_lost_its_files() {
             cx.excuse();
             self.programs.lock().remove(&(cx.worker(), table.id()));
@@ -119,12 +135,12 @@ impl Host {
         *program.used_at.lock() = Instant::now();
         if let Some(process) = idle {
             let mut idle = self.idle.lock();
-            idle.push(Idle { process, program, since: Instant::now() });
+            idle.push(Idle { process, program: program.clone(), since: Instant::now() });
             let oldest = (idle.len() > self.most_idle).then(|| idle.remove(0));
             // Ending a process takes a while, which the other slots need not wait for.
             drop((idle, oldest));
         }
-        result
+        result.map_err(|error| program.explain(error))
     }
 
     fn start_prover(
@@ -160,25 +176,21 @@ impl Host {
         if let Some(program) = &*in_use {
             return Ok(program.clone());
         }
-        let program = Program::decode(&bytes).ok_or(Error::NoProgram)?;
-        let unpacked = self.unpack(program).map_err(|cause| {
+        Ok(in_use.insert(self.unpack_table(&bytes, cx)?).clone())
+    }
+
+    fn unpack_table(&self, bytes: &[u8], cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
+        let program = Program::decode(bytes).ok_or(Error::NoProgram)?;
+        self.unpack(program).map(Arc::new).map_err(|cause| {
             cx.excuse();
             Error::Unpack { folder: self.folder.clone(), cause }
-        })?;
-        Ok(in_use.insert(Arc::new(unpacked)).clone())
+        })
     }
 
     fn unpack(&self, program: Program) -> io::Result<Unpacked> {
         fs::create_dir_all(&self.folder)?;
-        let private = fs::Permissions::from_mode(0o700);
-        let folder = tempfile::Builder::new()
-            .prefix(FOLDER_PREFIX)
-            .permissions(private)
-            .tempdir_in(&self.folder)?;
-        let lock = File::open(&folder)?;
-        // Where there are no locks, nobody can take one in order to remove the folder either.
-        _ = lock.try_lock();
-        program.unpack(folder.path())?;
+        let folder = Scratch::new_in(&self.folder)?;
+        let placeholders = Arc::new(program.unpack(folder.path())?);
         let mut command: Vec<OsString> = Vec::new();
         let is_own = matches!(program.start, Start::Python(_));
         let python = is_own.then(|| program.launch());
@@ -202,9 +214,11 @@ impl Host {
             memory: self.memory,
             cores_per_slot: self.cores_per_slot,
             folder: Some(folder.path().into()),
+            placeholders: Some(placeholders.clone()),
             is_own,
         };
-        Ok(Unpacked { launch, python, starts, used_at: Mutex::new(Instant::now()), folder, lock })
+        let (used_at, spares) = (Mutex::new(Instant::now()), Mutex::default());
+        Ok(Unpacked { launch, python, starts, used_at, placeholders, spares, folder })
     }
 
     fn tidy(&self) {
@@ -213,6 +227,7 @@ impl Host {
             // One that was killed for its memory would keep its parent.
             it.process.has_exited()
                 || is_unused(&it.program)
+                || it.program.placeholders.were_used()
                 || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
         };
         let mut idle = self.idle.lock();
@@ -228,24 +243,23 @@ impl Host {
         drop(over);
         self.parents.tidy(UNUSED_FOR);
         self.mended.tidy(UNUSED_FOR);
-        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            if entry.file_name().as_encoded_bytes().starts_with(FOLDER_PREFIX.as_bytes()) {
-                _ = remove_if_left_over(&entry.path());
-            }
-        }
-    }
-}
-
-impl Drop for Unpacked {
-    fn drop(&mut self) {
-        _ = unseal(self.folder.path());
+        Scratch::remove_left_over(&self.folder);
+        Scratch::remove_left_over(WIRES.as_ref());
     }
 }
 
 impl Unpacked {
+    /// A run that has used a placeholder may fail in any way, and only the worker knows the cause.
+    fn explain(&self, error: Error) -> Error {
+        match (self.placeholders.ensure_unused(), error) {
+            (Err(cause), Error::Reported(text)) => Error::Reported(format!("{cause}\n{text}")),
+            (Err(error), _) | (Ok(()), error) => error,
+        }
+    }
+
     /// Whether their disk has failed or their folder was removed, for which no task is to blame.
     fn has_lost_its_files(&self) -> bool {
-        let error = tempfile::tempfile_in(&self.folder).err();
+        let error = tempfile::tempfile_in(self.folder.path()).err();
         let is_broken = error.is_some_and(|error| {
             matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::ESTALE))
         });
@@ -258,44 +272,13 @@ impl Unpacked {
         use libc::{E2BIG, EACCES, EISDIR, ELIBBAD, ELOOP, ENAMETOOLONG, ENOENT, ENOEXEC, ENOTDIR};
         match cause.raw_os_error() {
             _ if self.launch.is_own => false,
-            Some(EACCES) => !is_mounted_noexec(&self.lock),
+            Some(EACCES) => !self.folder.is_mounted_noexec(),
             Some(E2BIG | EISDIR | ELIBBAD | ELOOP | ENAMETOOLONG | ENOENT | ENOEXEC | ENOTDIR) => {
                 true
             }
             _ => cause.kind() == io::ErrorKind::InvalidInput,
         }
     }
-}
-
-fn is_mounted_noexec(folder: &File) -> bool {
-    // SAFETY: statvfs is plain integers, and fstatvfs writes only to this local.
-    unsafe {
-        let mut about: libc::statvfs = std::mem::zeroed();
-        libc::fstatvfs(folder.as_raw_fd(), &mut about) == 0 && about.f_flag & libc::ST_NOEXEC != 0
-    }
-}
-
-/// Removes a program's folder if the worker that made it is gone.
-fn remove_if_left_over(path: &Path) -> io::Result<()> {
-    // Other users may put anything here, and to open a FIFO would wait for ever.
-    let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
-    let folder = File::options().read(true).custom_flags(flags).open(path)?;
-    // A new one may not be locked yet.
-    let is_old = folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_FOR);
-    if !is_old || folder.try_lock().is_err() {
-        return Ok(());
-    }
-    unseal(path).and_then(|()| fs::remove_dir_all(path))
-}
-
-#[test]
-fn a_fifo_among_the_programs_is_not_waited_for() {
-    let folder = tempfile::tempdir().unwrap();
-    let fifo = folder.path().join(FOLDER_PREFIX);
-    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
-    let (sender, outcome) = std::sync::mpsc::channel();
-    thread::spawn(move || sender.send(remove_if_left_over(&fifo)));
-    assert!(outcome.recv_timeout(Duration::from_secs(30)).unwrap().is_err());
 }
 
 #[test]

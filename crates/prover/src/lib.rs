@@ -9,8 +9,11 @@
 //! ```text
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
+//!  outline    what it says of those that stay behind
 //!  host       unpacking them on a worker, and removing them
 //!  mending    a new program for a job that runs
+//!  scratch    the folders for that
+//!  placeholders  noticing that a task has used what has stayed behind
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
@@ -31,13 +34,16 @@ mod host;
 mod installed;
 mod mending;
 mod message;
+mod outline;
 mod output;
 mod pipeline;
+mod placeholders;
 mod process;
 mod program;
 #[doc(hidden)]
 pub mod python;
 mod run;
+mod scratch;
 mod stand_in;
 mod stderr;
 
@@ -48,11 +54,11 @@ use std::path::PathBuf;
 
 use allback::{Context, DynamicTask, Worker, WorkerOptions};
 
-pub use self::host::FOLDER_PREFIX;
 use self::host::Host;
 use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
 use self::python::starts::Starts;
+pub use self::scratch::FOLDER_PREFIX;
 
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> {
@@ -80,6 +86,7 @@ pub fn run_within(
         memory,
         cores_per_slot,
         folder: None,
+        placeholders: None,
         is_own: false,
     };
     let worker = for_provers(
@@ -104,7 +111,15 @@ pub fn add_python(
     let texts = rustix::fs::memfd_create("allback-texts", rustix::fs::MemfdFlags::empty());
     let texts = texts.map_err(|error| allback::Error::Start(error.into()))?.into_raw_fd();
     let variables = vec![("ALLBACK_PYTHON_TEXTS", texts.to_string())];
-    let launch = Launch { command, variables, memory, cores_per_slot, folder: None, is_own: true };
+    let launch = Launch {
+        command,
+        variables,
+        memory,
+        cores_per_slot,
+        folder: None,
+        placeholders: None,
+        is_own: true,
+    };
     let starts = Starts::at_once(Starts::most_for(options));
     Ok(for_provers(installed::add(worker, launch, starts)?, options))
 }
@@ -206,6 +221,12 @@ pub enum Error {
     /// A program's files are too large, as was found at this one.
     #[error("with {}, the program is over {} MiB: put its data in tables", .0.display(), program::MAX_PROGRAM_BYTES >> 20)]
     TooLarge(PathBuf),
+    /// A shipped task, or another of its job that ran at the same time, has used this placeholder.
+    #[error(
+        "{0} has not travelled with the job, and a task has looked there. Name it in `Client(data=[...])`, \
+         put it under a visible name in the folder of `--program`, or use an absolute path that the workers have"
+    )]
+    LeftBehind(String),
     /// A task that is said to be shipped refers to no program.
     #[error("the task came without its program")]
     NoProgram,

@@ -29,6 +29,7 @@ use crate::Error;
 use crate::child::Child;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
+use crate::placeholders::Placeholders;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
@@ -61,6 +62,8 @@ pub(crate) struct Launch {
     pub cores_per_slot: u32,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
+    /// Those among its files.
+    pub placeholders: Option<Arc<Placeholders>>,
     /// Whether it is this machine's Python, with this project's package.
     pub is_own: bool,
 }
@@ -95,6 +98,7 @@ pub(crate) struct Process {
     stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
+    placeholders: Option<Arc<Placeholders>>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
     looked_at: Instant,
@@ -219,7 +223,7 @@ impl Process {
             if line.starts_with(self.prefix.as_bytes()) {
                 self.has_spoken = true;
                 line.drain(..self.prefix.len());
-                return Ok(line);
+                return self.ensure_unmisled().map(|()| line);
             }
             message::ensure_harmless(&line, &self.prefix).map_err(|it| breach(&line, it))?;
             WARNING.call_once(|| {
@@ -359,6 +363,7 @@ impl Process {
             lent: Vec::new(),
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
+            placeholders: launch.placeholders.clone(),
             has_spoken: false,
             looked_at,
             memory: launch.memory,
@@ -401,11 +406,17 @@ impl Process {
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
+        self.ensure_unmisled()?;
         let exceeded =
             self.memory.filter(|&most| allback::family_memory(self.pid(), most / 256) > most);
         // Only now, since that may have taken longer than the time between two looks.
         self.looked_at = Instant::now();
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
+    }
+
+    /// Fails if it may have seen a placeholder. That is to be asked after it has spoken, and before it is believed.
+    pub fn ensure_unmisled(&self) -> Result<(), Error> {
+        self.placeholders.as_ref().map_or(Ok(()), |it| it.ensure_unused())
     }
 
     pub fn has_exited(&self) -> bool {

@@ -1,17 +1,18 @@
 //! A program that travels with its job, as its submitter sees it.
 
-use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions, Permissions};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use allback::{Client, DynamicTask, TableRef};
-use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::gather::unreadable;
+use crate::placeholders::{Placeholders, SIGN};
+use crate::scratch::set_modes;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
@@ -21,8 +22,6 @@ const COPY: &str = "files";
 const ORIGIN: &str = ".allback-origin";
 /// The file in which a Python client says how its job's interpreter must be started.
 const LAUNCH: &str = ".allback-launch";
-/// The only entry of a folder that has stayed behind.
-pub(crate) const LEFT_BEHIND: &str = ".allback-left-behind";
 
 /// Some files, and how to start a prover among them.
 ///
@@ -40,6 +39,12 @@ pub struct Program {
     pub(crate) files: BTreeMap<PathBuf, File>,
     #[serde(skip)]
     pub(crate) bytes: u64,
+    /// The path and the name of each entry that has stayed behind, and has yet to be outlined.
+    #[serde(skip)]
+    pub(crate) behind: Vec<(PathBuf, PathBuf)>,
+    /// Whether all entries of the outermost folder are here. That has no name among the files.
+    #[serde(skip)]
+    pub(crate) has_top: bool,
 }
 
 /// How a program's prover is started, in the folder that has its files.
@@ -62,13 +67,26 @@ pub(crate) struct File {
     pub is_surrounding: bool,
 }
 
+impl File {
+    pub fn has_travelled(&self) -> bool {
+        matches!(self.kind, Kind::Plain | Kind::Executable)
+    }
+}
+
 /// Saved programs have the first two as `false` and `true`, so their order must stay.
-#[derive(Serialize, Deserialize, PartialEq)]
+#[derive(Clone, Copy, Serialize, Deserialize, PartialEq)]
 pub(crate) enum Kind {
     Plain,
     Executable,
-    /// Only its name travels. If it is a regular file, one byte says whether it is executable.
+    /// Only its name travels.
     LeftBehind,
+    /// A file of which only this travels.
+    FileLeftBehind {
+        len: u64,
+        is_executable: bool,
+    },
+    /// A folder that has not travelled, but each name in it has.
+    FolderLeftBehind,
 }
 
 /// A program that has been put in a table.
@@ -80,7 +98,7 @@ pub struct Shipped {
 impl Program {
     /// One without files so far.
     pub fn new(start: Start) -> Program {
-        Program { start, files: BTreeMap::new(), bytes: 0 }
+        Program { start, files: BTreeMap::new(), bytes: 0, behind: Vec::new(), has_top: false }
     }
 
     /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).
@@ -97,6 +115,7 @@ impl Program {
             program.start = Start::Python(vec![name.into()]);
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
             program.add_surroundings(folder, Path::new(""))?;
+            program.outline();
             program.note_origin(folder)?;
         } else {
             program.start = Start::Command(vec![format!("./{name}")]);
@@ -121,7 +140,7 @@ impl Program {
 
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
     pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
-        self.add(&folder.join(""), Path::new(""))
+        self.add(&folder.join(""), Path::new("")).map(|()| self.outline())
     }
 
     /// A digest of its files. Without their surroundings, it stays the same while a log beside them grows.
@@ -160,46 +179,48 @@ impl Program {
         String::from_utf8_lossy(fit.unwrap_or_default()).into()
     }
 
-    /// Python's files go into a folder inside `folder`, and are read-only. There a folder that has stayed
-    /// behind cannot be listed.
-    pub(crate) fn unpack(&self, folder: &Path) -> io::Result<()> {
+    /// Python's files go into a folder inside `folder`, and are read-only.
+    pub(crate) fn unpack(&self, folder: &Path) -> io::Result<Placeholders> {
         let is_sealed = matches!(self.start, Start::Python(_));
         let (folder, write) =
             if is_sealed { (folder.join(COPY), 0) } else { (folder.into(), 0o200) };
-        fs::create_dir_all(&folder)?;
-        for (name, File { kind, bytes, .. }) in &self.files {
-            let is_named_too = name.ends_with(LEFT_BEHIND)
-                && name.parent().is_some_and(|folder| self.files.contains_key(folder));
-            if *kind == Kind::LeftBehind && (is_named_too || !is_sealed) {
-                continue;
-            }
-            let path = folder.join(name);
-            fs::create_dir_all(path.parent().unwrap_or(&folder))?;
-            if is_folder(name) {
-                fs::create_dir_all(path)?;
-            } else if *kind == Kind::LeftBehind {
-                // A listing shows it, and no program can take it for an empty file. `_copy.py` reads the mode.
-                let mode = match bytes[..] {
-                    [0] => Mode::RGRP,
-                    [1] => Mode::RGRP | Mode::XUSR,
-                    _ => Mode::empty(),
-                };
-                mknodat(CWD, &path, FileType::Socket, Mode::empty(), 0)?;
-                rustix::fs::chmod(&path, mode)?;
-            } else {
-                let mode = write | if *kind == Kind::Executable { 0o500 } else { 0o400 };
-                let mut options = OpenOptions::new();
-                options.write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)?;
+        // A Python client names each file by its whole path.
+        let origin = if self.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" };
+        let mut placeholders = Placeholders::new(&folder, origin.as_ref());
+        let is_folder = |name, kind| is_folder(name) || kind == Kind::FolderLeftBehind;
+        let folders = self.files.iter().flat_map(|(name, it)| {
+            name.ancestors().skip(if is_folder(name, it.kind) { 0 } else { 1 })
+        });
+        let folders = BTreeSet::from_iter(folders.chain([Path::new("")]));
+        folders.iter().try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
+
+        for (name, file) in self.files.iter().filter(|(name, _)| !folders.contains(name.as_path()))
+        {
+            let create = |sign, is_executable| {
+                let mode = sign | write | if is_executable { 0o500 } else { 0o400 };
+                OpenOptions::new().write(true).create_new(true).mode(mode).open(folder.join(name))
+            };
+            match file.kind {
+                Kind::LeftBehind => placeholders.link(name)?,
+                // It must be readable, since inotify reports no opening that is refused.
+                Kind::FileLeftBehind { len, is_executable } => {
+                    create(SIGN, is_executable)?.set_len(len)?
+                }
+                kind => create(0, kind == Kind::Executable)?.write_all(&file.bytes)?,
             }
         }
-        let has_travelled = |path: &Path| {
-            let name = path.strip_prefix(&folder).unwrap_or(path);
-            path == folder || self.files.contains_key(name)
-        };
-        match is_sealed {
-            true => set_modes(&folder, &|path| if has_travelled(path) { 0o500 } else { 0o100 }),
-            false => Ok(()),
+        set_modes(&folder, &|path| {
+            let file = self.files.get(path.strip_prefix(&folder).unwrap_or(path));
+            let has_stayed = file.is_some_and(|it| it.kind == Kind::FolderLeftBehind);
+            0o500 | write | if has_stayed { SIGN } else { 0 }
+        })?;
+        // Only now, since each has been opened above.
+        for (name, file) in &self.files {
+            if let Kind::FileLeftBehind { .. } | Kind::FolderLeftBehind = file.kind {
+                placeholders.watch(name)?;
+            }
         }
+        Ok(placeholders)
     }
 
     /// A script may put that folder on Python's path, and a worker may have other texts there.
@@ -271,23 +292,6 @@ fn is_folder(name: &Path) -> bool {
     name.as_os_str().as_encoded_bytes().ends_with(b"/")
 }
 
-/// Gives a folder and all those in it the modes that `mode` has for them.
-fn set_modes(folder: &Path, mode: &dyn Fn(&Path) -> u32) -> io::Result<()> {
-    fs::set_permissions(folder, Permissions::from_mode(0o700))?;
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            set_modes(&entry.path(), mode)?;
-        }
-    }
-    fs::set_permissions(folder, Permissions::from_mode(mode(folder)))
-}
-
-/// Makes a folder in which a program was unpacked fit to be removed.
-pub(crate) fn unseal(folder: &Path) -> io::Result<()> {
-    set_modes(folder, &|_| 0o700)
-}
-
 #[cfg(test)]
 mod tests {
     use std::process::Command;
@@ -309,7 +313,7 @@ mod tests {
             .unwrap()
             .files
             .into_iter()
-            .filter_map(|(name, it)| (it.kind != Kind::LeftBehind).then_some(name))
+            .filter_map(|(name, it)| it.has_travelled().then_some(name))
             .filter(|name| !is_folder(name) && name != ORIGIN);
         names.map(|name| name.display().to_string()).collect()
     }
@@ -324,7 +328,7 @@ mod tests {
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
             assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), names);
         }
-        unseal(there.path()).unwrap();
+        set_modes(there.path(), &|_| 0o700).unwrap();
     }
 
     #[test]

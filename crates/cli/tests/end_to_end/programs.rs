@@ -221,3 +221,20 @@ fn a_worker_that_cannot_start_a_sound_program_does_not_fail_its_job() {
     assert_eq!(run(Command::new("install").arg(&script).arg(&python)).code, Some(0));
     done(&up.client().job("job").unwrap());
 }
+
+#[test]
+fn a_prover_does_not_take_what_has_stayed_behind_for_missing() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1");
+    let folder = write_tree(&turn, 1);
+    fs::write(folder.join(".axioms"), "p").unwrap();
+    let look = |name, look| {
+        let task = format!("{look} .axioms; echo $id emit : $?; echo $id done");
+        let prover = format!("echo allback 2 look; while read -r _ id _; do {task}; done");
+        ship(&up, &format!("{name} look 0 --wait"), &folder, &["sh", "-c", &prover])
+    };
+    assert!(look("size", "test -s").stdout.starts_with("0\n"));
+    let read = look("read", "grep -q p");
+    assert_ne!(read.code, Some(0));
+    assert!((read.stdout + &read.stderr).contains(".axioms has not travelled"));
+}

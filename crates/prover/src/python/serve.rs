@@ -107,6 +107,9 @@ impl Link {
             let first_new = self.held.next;
             let mut calls = Calls { held: &mut self.held, program };
             process.has_spoken |= request.is_some();
+            if request.as_ref().is_some_and(may_outlast_a_failure) {
+                process.ensure_unmisled()?;
+            }
             match request {
                 None => {}
                 Some(Request::Tell(method)) => _ = calls.make(method, cx)?,
@@ -311,6 +314,15 @@ impl Calls<'_> {
         };
         Ok(task.with_priority(priority).with_slots(slots))
     }
+}
+
+/// The others count for nothing unless the run succeeds. They are frequent, and so are spared two system calls.
+fn may_outlast_a_failure(request: &Request) -> bool {
+    use Method::{Add, Emit, Max, Spawn};
+    !matches!(
+        request,
+        Request::Tell(Spawn(_) | Emit(..) | Add(..) | Max(..)) | Request::Done(Some(_))
+    )
 }
 
 fn add<T>(next: &mut Number, to: &mut HashMap<Number, T>, it: T) -> Number {

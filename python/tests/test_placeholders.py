@@ -1,0 +1,106 @@
+"""No process of a task takes what has stayed behind for missing or empty, whatever its language."""
+
+# ruff: noqa: F811
+
+import os
+
+import pytest
+from test_contract import ask
+from test_right_code import bare, client, put  # noqa: F401
+
+import allback
+
+SHELL = """
+def sh(command):
+    ran = subprocess.run(command, shell=True, capture_output=True)
+    return ran.returncode, ran.stdout
+"""
+
+
+@pytest.fixture(autouse=True)
+def project(away_from_the_source):
+    """A folder `src` that is too large to travel, with more names around it than an outline has."""
+    put({"src/rules.py": "", "src/small.txt": "abc", "src/data/deep/a.cnf": "p", "notes": "abc"})
+    put({"src/.git/refs/heads/main": "0", "src/venv/pyvenv.cfg": "", "src/venv/bin/z3": "z"})
+    put({"axioms/b.ax": "a", "src/data/many/a.cnf": "p"})
+    for n in range(2001):
+        os.link("src/data/many/a.cnf", f"src/data/many/{n}")
+    with open("src/large.txt", "wb") as file:
+        file.truncate(1 << 40)
+
+
+def test_a_child_gets_the_clients_answers_about_names_and_sizes(bare):
+    files = "large.txt data/deep/a.cnf .git/refs/heads/main venv/bin/z3 ../notes ../axioms/b.ax"
+    others = "data data/deep data/none none ../none ../axioms venv/bin/none"
+    tests = "for test in -e -f -d -L -r -s; do test $test $it; echo $?; done"
+    look = f"for it in {files} {others}; do {tests}; done; stat -c %s {files}; echo *.txt"
+    assert ask(bare, f"sh({look!r}) == HERE", f"{SHELL}HERE = sh({look!r})", cwd="src") == "True"
+
+
+@pytest.mark.parametrize(
+    ("look", "name"),
+    [
+        ("sh('head -c 1 large.txt')", "src/large.txt"),
+        ("sh('cat large.txt >/dev/null')", "src/large.txt"),
+        ("sh('grep -r p data')", "src/data"),
+        ("sh('echo data/deep/*.cnf')", "src/data/deep"),
+        ("sh('find ../axioms')", "axioms"),
+        ("sh('test -f data/many/a.cnf')", "src/data/many"),
+        ("sh('cd data/many')", "src/data/many"),
+        ("sh('it=${PWD%%/files/*}/$$; ln small.txt $it; cat $it')", "src/small.txt"),
+        ("__import__('ctypes').CDLL(None).open(b'../notes', 0)", "notes"),
+        ("__import__('ctypes').CDLL(None).access(b'data/many/a.cnf', 0)", "src/data/many"),
+        ("cx.put(pathlib.Path('small.txt'))", "src/small.txt"),
+        ("sh('cat small.txt'), os._exit(1)", "src/small.txt"),
+    ],
+)
+def test_any_other_look_fails_the_task_and_names_the_file(bare, tmp_path, look, name):
+    assert f"{tmp_path}/{name} has not travelled" in ask(bare, look, SHELL, cwd="src")
+
+
+@pytest.mark.parametrize(
+    "then", ["cx.spawn(tell, it); cx.flush(0)", "cx.on_failure(tell, it); raise ValueError"]
+)
+def test_nothing_counts_that_a_task_does_after_such_a_look(bare, then):
+    code = f"""
+        import os
+        @allback.task
+        def tell(cx, it): return it
+        @allback.task
+        def look(cx): it = os.system("test -f data/many/a.cnf"); {then}
+        job = client.submit(f"after{{os.getpid()}}", look)
+        print(job.wait(check=False).verdict, job.status().tasks)
+    """
+    assert client(bare, code, cwd="src") == "failed 0"
+
+
+def test_a_task_is_not_given_up_for_the_looks_of_others(tmp_path):
+    code = f"""
+        import os, time
+        @allback.task
+        def look(cx, n):
+            while not os.path.exists("{tmp_path}/begun"): time.sleep(0.01)
+            return os.system("cat small.txt")
+        @allback.task
+        def wait(cx):
+            open("{tmp_path}/begun", "w")
+            while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
+            return "waited"
+        @allback.task
+        def first(cx): cx.spawn(wait), [cx.spawn(look, n) for n in range(2)]
+        job = client.submit("beside", first, on_failure="park")
+        while job.status().parked_count < 2: time.sleep(0.05)
+        open("{tmp_path}/end", "w")
+        print(job.wait(check=False).parked_count, *job.results(check=False))
+    """
+    with allback.LocalCluster(1, slots=3) as cluster:
+        assert client(cluster, code, cwd="src") == "2 waited"
+
+
+def test_a_task_can_submit_a_job_from_among_placeholders(tmp_path):
+    put({"src/inner.py": "import allback\n@allback.task\ndef seven(cx): return 7"})
+    with allback.LocalCluster(2) as cluster:
+        connect = f"allback.Client({cluster.join!r}, credentials='{cluster.dir}/credentials')"
+        assert (
+            ask(cluster, f"{connect}.run(inner.seven).results", "import inner", cwd="src") == "[7]"
+        )
