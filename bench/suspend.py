@@ -86,6 +86,7 @@ def main(gigabytes=2, megabytes=100, workers=4):
             figures["plain_s"] = timed(it.folder, lambda: copy_plainly(files.values(), scratch / "plain", 8 * workers))
             shutil.rmtree(scratch / "plain")
         figures["suspend_s"] = timed(it.folder, lambda: it.ask(f"suspend job --to {scratch}/copy"))
+        it.ask("delete job")
         while any(size <= file.stat().st_size for file in saved_copies(it.folder) if file.exists()):
             time.sleep(2)
         figures["resume_s"] = timed(scratch, lambda: it.ask(f"resume {scratch}/copy"))
