@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use allback_place::{Draft, Index, Location, PlaceError, Saved, Storage};
+use allback_place::{Draft, Location, PlaceError, Saved, Storage};
 use allback_protocol::JobId;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::message::{Answer, Query};
@@ -68,6 +68,8 @@ fn copy_job(client: &Client, name: &str, to: Location, mode: Mode) -> Result<Job
             return find_copy(Storage::open(to).await, &status, verdict).await;
         }
         let storage = Storage::create(to).await?;
+        // A trial, so that a place which cannot be used disturbs no task.
+        Draft::begin(&storage, name, &origin(&status)).await?.tidy().await?;
         loop {
             let (call, store, storage) = (new_call()?, &store, &storage);
             match (Attempt { client, job: status.id, call, mode, store, storage })
@@ -119,26 +121,31 @@ struct Attempt<'a> {
 
 impl Attempt<'_> {
     async fn run(self, job: &JobStatus) -> Result<JobCopy, Error> {
-        // First, so that a place which cannot be used disturbs no task.
-        let mut draft = Draft::begin(self.storage, &job.name, &origin(job)).await?;
+        let mut draft = None;
         let outcome = self.copy(job, &mut draft).await;
         // A home that does not hear this lets go by itself in that time.
         _ = timeout(LEASE, self.order(Order::LetGo { call: self.call })).await;
-        if let Err(error) = draft.tidy().await {
+        if let Some(draft) = draft
+            && let Err(error) = draft.tidy().await
+        {
             tracing::warn!("stale files stay until the next copy: {error}");
         }
         outcome
     }
 
-    async fn copy(&self, job: &JobStatus, draft: &mut Draft) -> Result<JobCopy, Error> {
-        let earlier = draft.earlier_tables().await?;
+    async fn copy(&self, job: &JobStatus, draft: &mut Option<Draft>) -> Result<JobCopy, Error> {
         let ended = async |verdict| find_copy(Ok(self.storage.clone()), job, &verdict).await;
         let cut = match self.cut().await? {
             Ok(cut) => cut,
             Err(verdict) => return ended(verdict).await,
         };
+        // A job has one cut at a time. If the edition were claimed sooner, an earlier cut could get a later one.
+        let write = async {
+            let draft = draft.insert(Draft::begin(self.storage, &job.name, &origin(job)).await?);
+            self.write(&cut, draft).await
+        };
         let bytes = tokio::select! {
-            bytes = self.write(&cut, draft, earlier) => bytes?,
+            bytes = write => bytes?,
             Err(error) = self.renew(&cut) => return Err(error),
         };
         let place = self.storage.to_string();
@@ -181,7 +188,7 @@ impl Attempt<'_> {
     }
 
     /// Writes all of a cut, and says how large the copy is.
-    async fn write(&self, cut: &Cut, draft: &mut Draft, earlier: Index) -> Result<u64, Error> {
+    async fn write(&self, cut: &Cut, draft: &mut Draft) -> Result<u64, Error> {
         let queries = cut.parts.iter().flat_map(|part| {
             (0..part.pages).map(|page| Query::CutPage { cut: cut.id, bank: part.bank, page })
         });
@@ -199,6 +206,7 @@ impl Attempt<'_> {
         }
         audit.conclude().map_err(|flaw| Error::NotSuspended(flaw.to_string()))?;
         let (tables, place) = (Vec::from_iter(tables), (self.storage, draft.edition()));
+        let earlier = draft.earlier_tables().await?;
         Ok(draft.seal(&self.store.export(&tables, place, earlier).await?).await?)
     }
 
