@@ -46,6 +46,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Tasks and tables
 
+- [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [Serde](serde.md): tasks are checked against their shape as they are written, and results by writing them again.

@@ -178,12 +178,16 @@ class Client(Tables):
         """Makes the same copy as `suspend`, but the job keeps running."""
         return self._native.back_up(name, os.fspath(to))
 
-    def resume(self, place: StrPath, *, name: str | None = None) -> Job:
+    def resume(
+        self, place: StrPath, *, name: str | None = None, program: Task[...] | None = None
+    ) -> Job:
         """Goes on with a job that any cluster has suspended or backed up, perhaps under a new `name`.
 
         A damaged or partial copy is refused. Repeating it is harmless, and gives the same job.
+        `program` is as in `Job.retry`.
         """
-        return Job(self, *self._native.resume(os.fspath(place), name))
+        resume = partial(self._native.resume, os.fspath(place), name)
+        return Job(self, *self._with_program(program, resume))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
         """Reads a table and all that it contains: each table once, and the outermost first."""
@@ -285,6 +289,18 @@ class Client(Tables):
                     f"each worker has other code for {task.name}. {_unshipped.RESTART}"
                 )
         return type, arguments, tables, task._priority, task._key, task._slots
+
+    def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
+        """Ships the program of a `first` task anew, if there is one, and has its table used."""
+        if first is None:
+            return use(None)
+        if not (self._ship and checked(first)._is_defined):
+            raise AllbackError("only a client that ships its tasks can replace a job's program")
+        while True:
+            # A fence voids the program's table, which can be put anew.
+            table = self._call(first, (), {})[2][-1]
+            with suppress(Fenced):
+                return use(table)
 
     def _can_run(self, type: tuple[str, str]) -> bool:
         return self._native.can_run((type, b"", (), 0, None, 1))
@@ -388,15 +404,7 @@ class Job:
         With its first task as `program`, your code and variables are first shipped anew, as `submit` would.
         Each task that starts from then on runs with those, unless its signature or version has changed.
         """
-        if program is None:
-            return self._client.retry(self._job, None)
-        if not (self._owner._ship and checked(program)._is_defined):
-            raise AllbackError("only a client that ships its tasks can replace a job's program")
-        while True:
-            # A fence voids the program's table, which can be put anew.
-            table = self._owner._call(program, (), {})[2][-1]
-            with suppress(Fenced):
-                return self._client.retry(self._job, table)
+        self._owner._with_program(program, partial(self._client.retry, self._job))
 
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""

@@ -176,9 +176,16 @@ impl Client {
         self.call(py, move |client| Ok(client.back_up(&name, to)?.bytes))
     }
 
-    fn resume(&self, py: Python, place: OsString, name: Option<String>) -> PyResult<(Job, String)> {
+    fn resume(
+        &self,
+        py: Python,
+        place: OsString,
+        name: Option<String>,
+        program: Option<TableRef>,
+    ) -> PyResult<(Job, String)> {
         self.call(py, move |client| {
-            let job = client.resume_with(place, ResumeOptions { name })?;
+            let program = program.map(|it| it.own().cloned()).transpose()?;
+            let job = client.resume_with(place, ResumeOptions { name, program })?;
             Ok((Job(job.id()), job.name().into()))
         })
     }

@@ -51,5 +51,5 @@ def test_a_suspended_job_is_not_taken_for_done_and_goes_on_in_another_cluster(tm
             cluster.resume(gate.parent)
         job = cluster.resume(place)
         assert (job.name, list(job.results())) == ("job", [190])
-        assert list(cluster.resume(str(place), name="again").results()) == [190]
+        assert list(cluster.resume(str(place), name="again", program=fan_out).results()) == [190]
         expect_no_tables(cluster)

@@ -149,7 +149,7 @@ impl From<MoveError> for Error {
         match error {
             MoveError::Place(error) => error.into(),
             MoveError::Table(error) => error.into(),
-            MoveError::HasCleanup(_) | MoveError::TooManyTables(_) => {
+            MoveError::HasCleanup(_) | MoveError::TooManyTables => {
                 Error::NotSuspended(error.to_string())
             }
         }

@@ -60,6 +60,10 @@ impl Location {
         let prefix = object_store::path::Path::parse(prefix).map_err(|_| bad())?.into();
         let mut settings = self.settings.unwrap_or_else(variables);
         settings.retain(|name, value| key(name).is_some() && !value.is_empty());
+        // A key that is read from a file often ends in a line break, which no HTTP header can have.
+        if let Some((name, _)) = settings.iter().find(|(_, value)| value.ends_with(['\r', '\n'])) {
+            return Err(PlaceError::BadAddress(format!("{name} ends in a line break")));
+        }
         Ok(Address::S3 { bucket: bucket.into(), prefix, settings })
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use allback_place::{
-    Content, Draft, Index, OBJECT_BYTES, Piece, PlaceError, Saved, Storage, Table,
+    Content, Draft, Index, Location, OBJECT_BYTES, Piece, PlaceError, Saved, Storage, Table,
 };
 
 async fn place(folder: &Path) -> Storage {
@@ -183,5 +183,20 @@ async fn a_bad_address_is_refused_without_being_repeated() {
     for address in ["", "s3://", "s3://key:hush@bucket/x", "ftp://hush/x", "s3://bucket/hush//x"] {
         let error = Storage::create(address.into()).await.err().unwrap().to_string();
         assert_eq!(error, "a place is a folder, or s3://BUCKET/PREFIX");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_setting_is_refused_by_its_name() {
+    for (name, value) in [("AWS_ENDPOINT_URL", "127.0.0.1:1"), ("AWS_ACCESS_KEY_ID", "hush\n")] {
+        let sound = [
+            ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+            ("AWS_ACCESS_KEY_ID", "hush"),
+            ("AWS_SECRET_ACCESS_KEY", "hush"),
+        ];
+        let location =
+            Location::from("s3://bucket").with_variables(sound.into_iter().chain([(name, value)]));
+        let error = Storage::open(location).await.err().unwrap().to_string();
+        assert!(error.starts_with(name) && !error.contains("hush"), "{error}");
     }
 }

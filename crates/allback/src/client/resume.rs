@@ -4,19 +4,22 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
+use allback_protocol::kind::{Kind, SHIPPED};
 use allback_protocol::suspension::records::Page;
 use allback_protocol::{BankId, TableId};
 
 use super::loading::Load;
 use super::{Client, Job};
 use crate::node::{Identity, import_tables};
-use crate::{Error, payload};
+use crate::{Error, Refusal, TableRef, payload};
 
 /// What is to change about a job as it is [resumed](Client::resume_with).
 #[derive(Clone, Debug, Default)]
 pub struct ResumeOptions {
     /// Another name than it had. That makes it another job, which needs a place of its own.
     pub name: Option<String>,
+    /// The program that its tasks are to run from now on, as in [`Job::retry_with`].
+    pub program: Option<TableRef>,
 }
 
 impl Client {
@@ -28,7 +31,7 @@ impl Client {
         self.resume_with(from, ResumeOptions::default())
     }
 
-    /// The same, under another name.
+    /// The same, under another name or with a mended program.
     pub fn resume_with(
         &self,
         from: impl Into<Location>,
@@ -38,6 +41,8 @@ impl Client {
         let storage = background.wait(Storage::open(from.into()))?;
         loop {
             let identity = self.identity()?;
+            // A fence has voided it for good, so it would not help to start over.
+            identity.check(&Vec::from_iter(options.program.iter().map(|it| it.handle.clone())))?;
             let mut saved = background.wait(Saved::open(&storage))?;
             match resume(self, &identity, &mut saved, &options) {
                 Err(Error::Fenced) => {}
@@ -53,16 +58,19 @@ fn resume(
     client: &Client,
     identity: &Arc<Identity>,
     saved: &mut Saved,
-    ResumeOptions { name }: &ResumeOptions,
+    ResumeOptions { name, program }: &ResumeOptions,
 ) -> Result<Job, Error> {
     let background = &client.0.background;
     let Some(Page::Job(mut record)) = next_page(client, saved)? else {
         return Err(Error::NotResumed("its copy does not begin with a job".into()));
     };
+    if program.is_some() && record.first_task.kind != Kind::of(SHIPPED) {
+        return Err(Refusal::NotShipped.into());
+    }
     record.name = name.clone().unwrap_or(record.name);
     let mut load = Load::new(client, saved.id(), (*record).clone())?;
     if let Some(job) = load.job().filter(|_| load.is_whole()) {
-        return Ok(job);
+        return program.iter().try_for_each(|it| job.retry_with(it)).map(|()| job);
     }
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
@@ -72,13 +80,17 @@ fn resume(
     let handle = |old| tables.get(&old).map(|it| it.handle.clone());
 
     load.add(Page::Job(record), handle)?;
-    loop {
-        match next_page(client, saved) {
-            Ok(Some(page)) => load.add(page, handle)?,
-            Ok(None) => return load.finish(),
-            Err(error) => return load.abandon().and(Err(error)),
+    let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
+    while let Some(page) = next_page(client, saved).or_else(|it| load.abandon().and(Err(it)))? {
+        // A program that the job was given earlier is among its results, and would replace this one if it came
+        // later. But tasks run as they are loaded, so this one cannot wait for the end.
+        if let Some(program) = unsent.take_if(|_| !matches!(page, Page::Results(_))) {
+            job.retry_with(program)?;
         }
+        load.add(page, handle)?;
     }
+    let job = load.finish()?;
+    program.iter().try_for_each(|_| job.retry()).map(|()| job)
 }
 
 fn next_page(client: &Client, saved: &mut Saved) -> Result<Option<Page>, Error> {

@@ -150,7 +150,7 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
 }
 
 /// Says so if that waits, as it does for as long as too few workers have disks.
-fn put(program: &Program, client: &Client) -> Result<Shipped> {
+pub fn put(program: &Program, client: &Client) -> Result<Shipped> {
     let ((_putting, done), watcher) = (mpsc::channel::<()>(), client.clone());
     thread::spawn(move || {
         if done.recv_timeout(Duration::from_secs(5)) == Err(mpsc::RecvTimeoutError::Timeout) {

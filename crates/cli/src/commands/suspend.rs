@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde_json::json;
 
-use super::job::{find, follow, show};
+use super::job::{NewProgram, find, follow, put, show};
 use super::parse_time;
 use crate::exit::Exit;
 use crate::interrupt::with_client;
@@ -44,6 +44,8 @@ pub struct ResumeArgs {
     wait: bool,
     #[command(flatten)]
     client: ClientOptions,
+    #[command(flatten)]
+    program: NewProgram,
 }
 
 pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
@@ -64,8 +66,17 @@ pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
 }
 
 pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
+    let program = args.program.read()?;
     with_client(args.client, move |client| {
-        let job = client.resume_with(&args.place, ResumeOptions { name: args.name })?;
+        let job = loop {
+            let shipped = program.as_ref().map(|it| put(it, client)).transpose()?;
+            let (name, program) = (args.name.clone(), shipped.map(|it| it.table().clone()));
+            match client.resume_with(&args.place, ResumeOptions { name, program }) {
+                // That has voided the program's table, which can be put anew.
+                Err(allback::Error::Fenced) => {}
+                job => break job?,
+            }
+        };
         // Watching needs no identity, so a wait of days has no lease to keep.
         client.leave();
         if args.wait {

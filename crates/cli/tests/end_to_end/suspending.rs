@@ -1,5 +1,6 @@
 //! Jobs leave their clusters for a folder or an S3 server, and go on in others.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -22,14 +23,35 @@ const THROUGH_THE_CLIENT: &str = "go through this machine";
 /// Adds up the numbers of a tree's leaves in scopes. Each level wraps the table of the one above in one of its own.
 #[derive(Serialize, Deserialize)]
 pub enum Quest {
-    Split { depth: u32, number: u64, trail: TableRef, gate: Gate },
+    Split {
+        depth: u32,
+        number: u64,
+        trail: TableRef,
+        gate: Gate,
+    },
     Join,
+    /// Emits a table of so many more levels, and then waits.
+    Wrap {
+        levels: u64,
+        inner: Vec<TableRef>,
+        gate: Gate,
+    },
 }
 
 impl Task for Quest {
     const NAME: &'static str = "quest";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        if let Quest::Wrap { levels, mut inner, gate } = self {
+            let Some(levels) = levels.checked_sub(1) else {
+                return Ok(cx.emit(&inner[0]).and(cx.spawn(&Do::Wait(gate)))?);
+            };
+            for n in 0..15 {
+                inner.push(cx.put(format!("{levels} {n}"))?);
+            }
+            let inner = vec![cx.put_with(levels.to_string(), &inner)?; 2];
+            return Ok(cx.spawn_at(Place::Away(levels), &Quest::Wrap { levels, inner, gate })?);
+        }
         let &Quest::Split { depth, number, ref trail, ref gate } = &self else {
             let sum: u64 = cx.results::<u64>()?.into_iter().sum();
             return Ok(cx.emit(&sum)?);
@@ -339,7 +361,7 @@ fn a_job_goes_on_if_its_place_is_unusable_or_it_has_an_object_with_a_clean_up() 
 }
 
 #[test]
-fn a_shipped_program_travels_along_with_its_parked_task() {
+fn a_shipped_program_travels_along_and_can_be_mended_on_the_way() {
     let turn = Turn::take();
     let prover = |fifth| {
         format!(
@@ -349,9 +371,13 @@ fn a_shipped_program_travels_along_with_its_parked_task() {
         )
     };
     fs::write(turn.path("broken"), prover("echo $id error : no; continue")).unwrap();
+    fs::write(turn.path("mended"), prover("true")).unwrap();
     let flags = format!("--allow-programs {SMALL}");
     let up = Up::new(&turn, &flags);
     ask(&up, "submit job count 10 --program broken --on-failure park --wait").json_lines(5);
+    for _ in 0..2 {
+        ask(&up, "retry job --program broken").json();
+    }
     ask(&up, "suspend job --to copy").json();
     destroy(up);
     fs::remove_file(turn.path("broken")).unwrap();
@@ -359,6 +385,49 @@ fn a_shipped_program_travels_along_with_its_parked_task() {
     let up = Up::new(&turn, &flags);
     let stalled = ask(&up, "resume copy --name as-it-was --wait").json_lines(5).pop().unwrap();
     assert_eq!(stalled["parked"]["tasks"], 1);
+    ask(&up, "resume copy --program mended").json();
+    assert_eq!(done(&up.client().job("job").unwrap()).counters["total"], 55);
+}
+
+#[test]
+fn commands_that_overlap_all_succeed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, SMALL);
+    let gate = begin(&turn, &up.client()).1;
+    for args in ["suspend quest --to copy --keep-running", "suspend quest --to copy", "resume copy"]
+    {
+        let all = [(); 3].map(|()| Process::capture(&mut command(&up, args)));
+        all.into_iter().for_each(|it| _ = it.finish().json());
+    }
+    gate.open();
+    expect_the_answer(&up);
+}
+
+#[test]
+fn a_deep_and_wide_structure_of_small_tables_comes_back_as_it_was() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, LARGE);
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let job = client.submit("job", &Quest::Wrap { levels: 100, inner: Vec::new(), gate }).unwrap();
+    let read = |client: &Client, job: Job| {
+        let tables = client.read_nested(&job.results().next().unwrap().unwrap()).unwrap();
+        // Positions depend on the order in which the homes answer.
+        let bytes = |&at: &usize| tables[at].bytes.clone();
+        BTreeSet::from_iter(
+            tables
+                .iter()
+                .map(|it| (it.bytes.clone(), Vec::from_iter(it.references.iter().map(bytes)))),
+        )
+    };
+    let before = read(&client, job);
+    assert_eq!(before.len(), 100 * 16);
+    client.back_up("job", turn.path("copy")).unwrap();
+    assert!(files(&turn.path("copy")).len() < 20);
+    drop(client);
+
+    let up = replace(up, &turn, SMALL);
+    let client = up.client();
+    assert!(read(&client, client.resume(turn.path("copy")).unwrap()) == before);
 }
 
 #[test]

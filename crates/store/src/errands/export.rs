@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use allback_place::{Content, Edition, Index, OBJECT_BYTES, Object, Piece, Storage, Table};
 use allback_protocol::TableId;
-use allback_protocol::limits::MAX_KEPT_TABLES;
+use allback_protocol::limits::{MAX_CLIENTS_REFERENCES, MAX_KEPT_TABLES};
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Answer, Digest, Disk, ToCatalog};
 use futures_util::TryFutureExt;
@@ -56,8 +56,9 @@ impl Store {
         let vetted = shape.tables.len();
         self.explore(&mut shape).await?;
         let ids = Vec::from_iter(shape.tables.iter().map(|&(table, ..)| table));
-        if ids.len() > MAX_KEPT_TABLES {
-            return Err(MoveError::TooManyTables(ids.len()));
+        let references: usize = shape.tables.iter().map(|(.., inner)| inner.len()).sum();
+        if ids.len() > MAX_KEPT_TABLES || ids.len() + references > MAX_CLIENTS_REFERENCES {
+            return Err(MoveError::TooManyTables);
         }
         self.vet(ids[vetted..].to_vec()).await?;
 

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use allback_place::{Content, Edition, Object, Pass, PlaceError};
 use allback_protocol::TableId;
-use allback_protocol::limits::MAX_KEPT_TABLES;
+use allback_protocol::limits::{MAX_CLIENTS_REFERENCES, MAX_KEPT_TABLES};
 use allback_protocol::tables::{Copies, Digest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -47,8 +47,10 @@ pub enum MoveError {
     #[error("it refers to an object (table {0}) whose clean-up this cluster would run")]
     HasCleanup(TableId),
     /// The client that resumes the job has to hold them all.
-    #[error("it has {0} live tables, and the limit is {MAX_KEPT_TABLES}")]
-    TooManyTables(usize),
+    #[error(
+        "it has over {MAX_KEPT_TABLES} tables, or {MAX_CLIENTS_REFERENCES} references in those"
+    )]
+    TooManyTables,
 }
 
 /// An errand as it travels.

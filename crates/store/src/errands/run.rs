@@ -176,3 +176,20 @@ impl PieceReader<'_> {
         PlaceError::Damaged { path: self.storage.to_string(), fault }
     }
 }
+
+#[test]
+fn a_worker_writes_only_whole_chunks_that_fit_in_an_object() {
+    let table = TableId::new(allback_protocol::BankId::FIRST, 0);
+    let mut digest = crate::manifest::Manifest::of(&[]).digest(table);
+    let len = 2 * OBJECT_BYTES + 5;
+    digest.len = len as u64;
+    let edition = format!("000001-{0:016}-{0:016}", 0).try_into().unwrap();
+    let is_taken = |bytes, times| {
+        Errand::Write(edition, vec![Span { table, digest, bytes }; times]).is_within_limits()
+    };
+    assert!(is_taken(0..OBJECT_BYTES, 1) && is_taken(len - 5..len, MAX_TABLES));
+    assert!(!is_taken(0..OBJECT_BYTES, 2) && !is_taken(len - 5..len, MAX_TABLES + 1));
+    for bytes in [1..CHUNK_BYTES, 0..1, len - 5..len - 5 + CHUNK_BYTES, 0..usize::MAX] {
+        assert!(!is_taken(bytes, 1));
+    }
+}

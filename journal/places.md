@@ -1,0 +1,48 @@
+# A place for a suspended job
+
+A suspended job needs its records and its live tables outside the cluster, in a folder or in S3. The moment that matters is a bad one: every machine
+has notice, every slot is busy, and the copy is about to be the only one. The aim was that 20 GB take at most 1.5 times a plain parallel copy, and 5 s more.
+
+## Who moves the bytes
+
+| option | |
+|---|---|
+| The client alone | Simplest, but one machine's link carries all: 160 s for 20 GB at 1 Gbit/s. |
+| A built-in task type, in a job of its own | Our first plan, since retries and credit come free. But a draining worker starts no task and a busy one has no slot, so it fails exactly when it is needed. Its payloads would put the keys for S3 in the banks' logs, and a client that dies would leave a job. Not built. |
+| **Errands** from the client to the workers' stores | Every worker with a disk already serves tables, whatever its language and until its last moment. An errand ends with its connection. The price is a planner and a retry loop of our own. |
+
+An errand is one function, which the client can run too. So there is one rule for every failure, whether a worker has died, lacks the folder, runs as another user or cannot reach S3: try the next, and
+in the end do it yourself. Only the client's error is shown. A worker writes only where it sees the client's claim, and the client lists every object before it writes the manifest, so a folder that is not shared cannot give a copy with holes.
+
+Workers get the client's keys, and never use their own. Otherwise any client could write wherever the workers' role can.
+
+## What lies there
+
+- **Objects of at most 16 MiB,** named by their hash. One object for each table would mean a million `fsync`s for a large proof, and one worker for a table of 20 GB. With a fixed size, small tables share an object and large
+  ones are spread over their three holders. No multipart upload can be left behind, and a writer that was given up can only write the same bytes again.
+- **Editions, and no lock.** A lock on S3 needs a lease and so a clock, and not every server has conditional writes. The danger of two writers is that one removes what the other reuses. [An order of steps](../crates/place/src/draft.rs)
+  rules that out, and a test tries all 70 interleavings.
+- **A reused object is read and checked.** To trust its size is quicker, but then one damaged file would spoil every later backup, and the last suspend too.
+- **A job is known by its name and the millisecond of its submission.** The random number of its first task would do, but is known only after the pause, and two resumes under other names would share it.
+
+The library is `object_store`, with `ring`, so that there is no second library for cryptography. Its smaller feature `aws-core` does not compile alone in 0.14.3. The tests run MinIO.
+
+## Figures
+
+`bench/suspend.py 15 100 8` on 32 cores with one virtual disk, TLS and a cold page cache; three runs. The disk had no room for 20 GB with three copies of each table.
+
+| | median | range |
+|---|---|---|
+| plain copy of 15 GB, 64 at once | 6.9 s | 6.8 to 15.1 |
+| suspend | 9.8 s | 9.5 to 9.8 |
+| resume, which writes three copies | 22.3 s | 20.9 to 22.5 |
+| a second copy, which checks the first in the page cache | 1.0 s | |
+
+The aim allows 15.4 s. With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many machines, and S3 over a real network, were not measured.
+
+## Mistakes and leftovers
+
+- The edition was first claimed before the cut, so that a bad place would disturb no task. But then a backup that overtook a waiting suspend removed its claim, or hid its later cut. Now a trial claim comes before, and the real one after.
+- A draining worker stays for a table that a run holds, even if that run's job has been suspended or cancelled. A Rust task that never looks at `is_cancelled` so keeps its worker until the drain's time is up. The copy is whole by then.
+- A job that refers to an object with a clean-up is refused. To carry the clean-up along, the old cluster would have to drop it, though another job or a pin may refer to the same object. With a backup, both clusters would own it.
+- A resumed job's tables all have their home at the client's bank, and the client holds all at once. That is where the limits of a million tables and 16 million references come from. `suspend` checks them, so that it ends no job that could not come back.
