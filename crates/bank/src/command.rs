@@ -176,6 +176,8 @@ pub(crate) enum Command<'a> {
     },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
+    /// Runs of just these jobs are to keep their children until they end.
+    Crowded(Vec<JobId>),
     /// A worker is to have tasks from the ready queue.
     Pass(Pass),
     /// Another bank is to have so many `bytes` of the waiting tasks of each of these types and jobs.

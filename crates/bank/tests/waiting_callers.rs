@@ -103,6 +103,7 @@ fn a_bank_in_doubt_denies_no_job_and_takes_no_name() {
             Query::JobNamed("forgotten".into()),
             Query::Job { job, wait: true },
             Query::Outputs { job, from: 0 },
+            Query::Jobs { from: None },
             Query::Home(Matter::of("new")),
             Query::Request(Request::Cancel(job).into()),
         ]) {

@@ -434,6 +434,8 @@ pub enum Query {
     Request(Box<Request>),
     /// The position of the bank that answers for this. Any other refuses, as with every query that has a matter.
     Home(Matter),
+    /// The same, once the first bank knows the names that are in use at this one.
+    Witnessed(Matter),
     /// For the first bank: a page of the names that another has said that it keeps.
     NamesAt {
         /// Which bank.

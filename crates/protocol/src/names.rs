@@ -24,10 +24,10 @@ pub enum Name {
 }
 
 /// What decides which bank answers a query or request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Matter {
-    /// The names on this shelf.
-    Names(Shelf),
+    /// The job or pin that has this name, or would have it.
+    Name(Name),
     /// The jobs whose ids begin with this bank.
     Jobs(BankId),
 }
@@ -62,9 +62,14 @@ impl Name {
 }
 
 impl Matter {
-    /// That of a job's or a pin's name.
+    /// That of a job's name.
     pub fn of(name: &str) -> Matter {
-        Matter::Names(Shelf::of(name))
+        Matter::Name(Name::Job(name.into()))
+    }
+
+    /// That of a pin's name.
+    pub fn of_pin(name: &str) -> Matter {
+        Matter::Name(Name::Pin(name.into()))
     }
 }
 
@@ -73,8 +78,9 @@ impl Request {
     pub fn matter(&self) -> Option<Matter> {
         use Request::{Cancel, Delete, KeepOutput, KeepPinned, Pin, Retry, Submit, Unpin};
         match self {
-            Submit { name, .. } | Pin { name, .. } | Unpin { name, .. } | KeepPinned { name } => {
-                Some(Matter::of(name))
+            Submit { name, .. } => Some(Matter::of(name)),
+            Pin { name, .. } | Unpin { name, .. } | KeepPinned { name } => {
+                Some(Matter::of_pin(name))
             }
             Cancel(job) | Retry(job) | Delete(job) | KeepOutput { job, .. } => {
                 Some(Matter::Jobs(job.home()))
@@ -95,7 +101,7 @@ impl Query {
         use Query::{Best, Home, Job, JobNamed, Lemma, Lemmas, Outputs, Request};
         match self {
             Request(request) => request.matter(),
-            Home(matter) => Some(*matter),
+            Home(matter) | Query::Witnessed(matter) => Some(matter.clone()),
             JobNamed(name) => Some(Matter::of(name)),
             Query::CutPage { bank, .. } => Some(Matter::Jobs(*bank)),
             Job { job, .. }

@@ -16,6 +16,9 @@ pub struct WindowNews {
     pub shut: Vec<JobId>,
     /// The homes of these have no room for more results of runs that have not ended. Such runs keep theirs.
     pub full: Vec<JobId>,
+    /// The worker's own bank has no room for more children of such runs of these. The runs keep theirs.
+    #[serde(default)]
+    pub crowded: Vec<JobId>,
     /// None of the tasks of these start, whatever they have made.
     #[serde(default)]
     pub paused: Vec<(JobId, Pause)>,

@@ -91,8 +91,9 @@ impl Windows {
         in_next_commit: usize,
     ) -> bool {
         self.release(at, made);
-        // The run cannot wait for room at the home: the runs that fill it may be waiting for this one.
-        if made == Made::Results && self.news.is_full(job) {
+        // The run cannot wait for room at a bank: the runs that fill it may be waiting for this one.
+        let without_room = if made == Made::Results { &self.news.full } else { &self.news.crowded };
+        if without_room.binary_search(&job).is_ok() {
             return true;
         }
         let owner = (made != Made::Children).then_some(job);

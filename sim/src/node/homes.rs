@@ -92,7 +92,7 @@ impl Identity {
         }
         loop {
             let query = match request.needs_identity() {
-                true => Query::Home(matter),
+                true => Query::Home(matter.clone()),
                 false => Query::Request(request.clone().into()),
             };
             let (home, answer) = self.ask_home(query).await;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use allback_protocol::BankId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::message::{Answer, Query};
-use allback_protocol::names::Matter;
+use allback_protocol::names::{Matter, Shelf};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -28,10 +28,17 @@ const IN_TRANSIT: Duration = Duration::from_millis(20);
 /// A call that waits for a bank says so this often.
 pub(super) const WARN_EVERY: Duration = Duration::from_secs(5);
 
+/// What a hint is about. One for each name would grow without end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Names(Shelf),
+    Jobs(BankId),
+}
+
 #[derive(Clone)]
 pub(super) struct Homes {
     banks: Banks,
-    hints: Arc<Mutex<BTreeMap<Matter, BankId>>>,
+    hints: Arc<Mutex<BTreeMap<Topic, BankId>>>,
     refreshed_at: Arc<Mutex<Option<Instant>>>,
     /// Held by the one call that asks for the list of banks. The others wait for it together, as readers.
     refreshing: Arc<tokio::sync::RwLock<()>>,
@@ -77,15 +84,17 @@ impl Homes {
     }
 
     async fn ask_and_tell(&self, query: Query) -> Result<(BankId, Answer), Error> {
-        let matter = query.matter().unwrap_or(Matter::Jobs(BankId::FIRST));
-        let obvious = if let Matter::Jobs(bank) = matter { bank } else { BankId::FIRST };
-        let (mut bank, mut hops) = (self.hints.lock().get(&matter).copied().unwrap_or(obvious), 0);
+        let (topic, obvious) = match query.matter().unwrap_or(Matter::Jobs(BankId::FIRST)) {
+            Matter::Name(name) => (Topic::Names(name.shelf()), BankId::FIRST),
+            Matter::Jobs(bank) => (Topic::Jobs(bank), bank),
+        };
+        let (mut bank, mut hops) = (self.hints.lock().get(&topic).copied().unwrap_or(obvious), 0);
         loop {
             match self.ask_at(bank, query.clone()).await {
                 Err(Error::Refused(Refusal::Elsewhere(other))) => (bank, hops) = (other, hops + 1),
                 answer => return Ok((bank, answer?)),
             }
-            self.hints.lock().insert(matter, bank);
+            self.hints.lock().insert(topic, bank);
             if self.banks.line(bank).is_none() {
                 *self.refreshed_at.lock() = None;
             }
@@ -117,10 +126,13 @@ impl Homes {
                 continue;
             }
             let others = self.banks.known().into_iter().filter(|(other, _)| *other != bank);
-            let mut asked = JoinSet::from_iter(others.map(|(other, line)| async move {
-                match line.ask(Query::Home(matter)).await {
-                    Answer::Position(_) => other,
-                    _ => std::future::pending().await,
+            let mut asked = JoinSet::from_iter(others.map(|(other, line)| {
+                let query = Query::Home(matter.clone());
+                async move {
+                    match line.ask(query).await {
+                        Answer::Position(_) => other,
+                        _ => std::future::pending().await,
+                    }
                 }
             }));
             if let Ok(Some(Ok(home))) = timeout(FRESH, asked.join_next()).await {

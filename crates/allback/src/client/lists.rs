@@ -57,7 +57,7 @@ impl Client {
 
     /// The jobs and pins that a bank had when it was written off, and whose names have not been used since.
     ///
-    /// The list is as of the last moment at which that bank was in touch with the first, less a fifth of a second.
+    /// It lacks those that were made while that bank was out of touch with the first, if it never was in touch again.
     pub fn lost_with(&self, bank: BankId) -> Result<Vec<Name>, Error> {
         let mut names = Vec::new();
         let is_lost = self.membership()?.removals.get(&bank).is_some_and(|it| it.is_loss());
@@ -71,7 +71,7 @@ impl Client {
     }
 }
 
-/// Gives nothing if the bank is handing them over.
+/// Gives nothing if the bank is handing them over, or may have forgotten some.
 async fn jobs_at(bank: Queries) -> Option<Vec<JobStatus>> {
     let mut jobs = Vec::<JobStatus>::new();
     loop {

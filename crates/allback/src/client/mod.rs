@@ -172,7 +172,7 @@ impl Client {
         Ok(Job::new(self, one_job(self.ask(Query::Job { job: id, wait: false })?)?))
     }
 
-    /// The bank that is home to the job or pin of this name, or would be. Calls that use the name wait while
+    /// The bank that is home to the job of this name, or would be to a new job or pin. Calls that use the name wait while
     /// that bank is down. This one gives [`Error::HomeUnreachable`] after the timeout for connecting.
     pub fn home_of(&self, name: &str) -> Result<BankId, Error> {
         check_name(name)?;
@@ -266,7 +266,7 @@ impl Client {
         self.check_may_change()?;
         until_at_home(|| {
             // After an election the request is repeated, and must then spare what others have pinned since.
-            let (home, made_by) = self.locate(Matter::of(name))?;
+            let (home, made_by) = self.locate(Matter::of_pin(name))?;
             let query = Query::Request(Request::Unpin { name: name.into(), made_by }.into());
             self.0.background.wait(self.0.homes.ask_at(home, query)).map(drop)
         })
@@ -278,7 +278,7 @@ impl Client {
         let request = Request::KeepPinned { name: name.into() };
         self.through_fences(|identity| {
             until_at_home(|| {
-                identity.request_table(forward(self.locate(Matter::of(name))?, &request)?)
+                identity.request_table(forward(self.locate(Matter::of_pin(name))?, &request)?)
             })
         })
     }
@@ -376,7 +376,9 @@ impl Client {
         if let Some(matter) = request.matter().filter(|_| request.needs_identity()) {
             return self.once(|identity| {
                 until_at_home(|| {
-                    identity.request(forward(self.locate(matter)?, &request)?, tables.clone())
+                    let located = self.locate(matter.clone())?;
+                    let outcome = identity.request(forward(located, &request)?, tables.clone())?;
+                    self.await_witness(located.0, &matter).and(Ok(outcome))
                 })
             });
         }
@@ -386,6 +388,23 @@ impl Client {
             Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
             Answer::Reply(Reply::Resumption(progress)) => Ok(Outcome::Resumption(progress)),
             _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Waits until a write-off of `home` would list a name that it has just taken.
+    fn await_witness(&self, home: BankId, matter: &Matter) -> Result<(), Error> {
+        if home == BankId::FIRST || !matches!(matter, Matter::Name(_)) {
+            return Ok(());
+        }
+        match self.0.background.wait(self.0.homes.ask_at(home, Query::Witnessed(matter.clone()))) {
+            // The request has been served, and must not be made again at the next home.
+            Err(Error::Refused(Refusal::Elsewhere(_))) => {
+                match self.membership()?.removals.get(&home) {
+                    Some(removal) if removal.is_loss() => Err(Refusal::Lost(home).into()),
+                    _ => Ok(()),
+                }
+            }
+            answer => answer.map(drop),
         }
     }
 

@@ -234,6 +234,7 @@ fn stage(
         (!outputs.is_empty()).then(|| Report { outputs, cancels, ..Report::empty(account) });
     let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
     staged.unconfirmed += usize::from(goes_ahead);
+    staged.has_ended |= goes_ahead && has_ended;
     if !goes_ahead || account != job || results.is_none() {
         match (staged.reports.last_mut(), results) {
             // A scope takes all of a task's results or none.

@@ -22,6 +22,9 @@ use crate::command::Shortage;
 
 /// About what a table takes in the catalog and the ledger.
 const TABLE_BYTES: usize = 256;
+/// Runs that are told to keep their children still send the rest of a scope that they have sent in part. Beyond
+/// this much their job fails after all, or the replicas would run out of memory.
+const UNDER_WAY_BYTES: usize = 1 << 30;
 
 /// Every place at a bank where unfinished tasks are, for adding up what each job has there.
 pub(crate) struct Frontier<'a> {
@@ -42,7 +45,28 @@ impl Frontier<'_> {
         if self.bytes() <= limit {
             return None;
         }
-        Some(self.largest_job(self.sizes(), limit)?.0)
+        let (mut sizes, early) = (SizesByJob::default(), self.early_children());
+        self.sizes().for_each(|size| sizes.add(size));
+        if early.total() <= limit / 2 + UNDER_WAY_BYTES {
+            early.iter().for_each(|size| sizes.remove(size));
+        }
+        Some(self.largest_job(sizes.iter(), limit)?.0)
+    }
+
+    /// The jobs whose runs are to keep their children. Runs that may never count must not fail a job, so theirs
+    /// have room of their own, which is half of the `limit`. They cannot wait for it, since those that fill it may wait for them.
+    pub fn crowded_jobs(&self, limit: usize) -> Vec<JobId> {
+        let (early, room) = (self.early_children(), limit / 2);
+        let part = if early.total() > room { room / early.iter().count() } else { room };
+        early.iter().filter(|&(_, bytes)| bytes > part).map(|(job, _)| job).collect()
+    }
+
+    fn early_children(&self) -> SizesByJob {
+        let mut sizes = SizesByJob::default();
+        let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
+        let early = staged.flat_map(|staged| staged.early_children());
+        early.filter_map(ChildBatch::memory_size).for_each(|size| sizes.add(size));
+        sizes
     }
 
     /// The same for the tasks on disk.

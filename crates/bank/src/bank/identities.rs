@@ -82,12 +82,20 @@ pub(super) struct Staged {
     pub children: Vec<ChildBatch>,
     /// How many of those, from the first, were sent ahead by a run that has not returned.
     pub unconfirmed: usize,
+    /// Whether the run has returned, and the rest of its effects are on their way.
+    #[serde(default)]
+    pub has_ended: bool,
     pub reports: Vec<TaskReport>,
     /// If results were sent ahead: the report that is to tell their home how the run has ended.
     pub end: Option<TaskReport>,
 }
 
 impl Staged {
+    /// The children of a run that goes on and may never count.
+    pub fn early_children(&self) -> &[ChildBatch] {
+        if self.has_ended { &[] } else { &self.children[..self.unconfirmed] }
+    }
+
     pub fn take_children(&mut self) -> Vec<ChildBatch> {
         self.unconfirmed = 0;
         std::mem::take(&mut self.children)
@@ -240,11 +248,6 @@ impl Identities {
         for identity in self.live.values_mut() {
             identity.delivered_at_roll_call.get_or_insert(identity.tasks.delivered());
         }
-    }
-
-    /// Has every worker ask again for what another bank has not sent yet: that bank may be lost.
-    pub(super) fn abandon_remote_calls(&mut self) {
-        self.live.values_mut().for_each(|identity| identity.remote_calls.abandon());
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {

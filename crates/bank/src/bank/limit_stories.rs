@@ -615,6 +615,22 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
 }
 
 #[test]
+fn a_few_children_are_not_placed_after_all_those_of_another_job() {
+    let mut bank = Story::new(Rules { work_per_entry: 100, ..Rules::default() }).bank;
+    let born = WorkerId { bank: bank.id, serial: 0 };
+    let jobs = [1000, 1].map(|batches| {
+        let mut job = bank.ledger.open();
+        for _ in 0..batches {
+            let child = Task::first(bank.ledger.split(&mut job), Kind(0), Vec::new(), &[], born);
+            bank.parts.add_unplaced([super::child_batch::ChildBatch::new(&[], [child])]);
+        }
+        job.account()
+    });
+    bank.apply(&[]);
+    assert_eq!(bank.parts.jobs_with(super::job_part::Has::Unplaced), jobs[..1]);
+}
+
+#[test]
 fn the_children_of_a_wide_task_are_dropped_unread() {
     for ending in ["given up", "job cancelled", "scope cancelled"] {
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });

@@ -28,6 +28,10 @@ impl Pins {
         self.0.iter().map(|(name, pin)| (&name[..], &pin.share, pin.since))
     }
 
+    pub(super) fn contains(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
     pub(super) fn admit(&self, name: &str) -> Result<(), Refusal> {
         let has_room = self.0.len() < MAX_PINS || self.0.contains_key(name);
         has_room.then_some(()).ok_or(Refusal::OverLimit(Limit::Pins))

@@ -135,9 +135,10 @@ impl RemoteCalls {
         Some((reply, self.collect(purpose)?.into_iter().map(|(share, _)| share).collect()))
     }
 
-    /// Forgets the calls that have no answer yet, and has the worker make them again.
-    pub(super) fn abandon(&mut self) {
-        self.answers.retain(|_, shares| shares.is_some());
+    /// Forgets the calls to lost banks that have no answer yet, and has the worker make them again. Any other is still
+    /// on its way. A copy of it could arrive after the caller's next request, and undo that.
+    pub(super) fn abandon(&mut self, is_lost: impl Fn(BankId) -> bool) {
+        self.answers.retain(|purpose, shares| shares.is_some() || !is_lost(purpose.home()));
         self.prompt();
     }
 
@@ -228,13 +229,15 @@ fn a_call_that_is_made_again_keeps_only_its_first_answer() {
     let mut answer = || vec![(ledger.open(), Default::default())];
     let (mut calls, purpose) = (RemoteCalls::default(), Purpose::ReservedIds(BankId(1)));
     calls.begin(purpose);
-    calls.abandon();
-    assert!(!calls.has_begun(purpose) && calls.prompts() == 1);
+    calls.abandon(|bank| bank == BankId(2));
+    assert!(calls.has_begun(purpose), "a live bank would serve it twice");
+    calls.abandon(|bank| bank == BankId(1));
+    assert!(!calls.has_begun(purpose) && calls.prompts() == 2);
 
     calls.begin(purpose);
     assert!(calls.collect(purpose).is_none() && calls.handle_answer(purpose, answer()).is_empty());
     assert_eq!(calls.handle_answer(purpose, answer()).len(), 1, "the second goes back");
-    calls.abandon();
+    calls.abandon(|_| true);
     assert_eq!(calls.collect(purpose).map(|shares| shares.len()), Some(1));
     assert_eq!(calls.len(), 0);
 }

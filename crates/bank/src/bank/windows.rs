@@ -43,6 +43,10 @@ impl Windows {
         self.news.holds_back(job)
     }
 
+    pub(super) fn set_crowded(&mut self, jobs: Vec<JobId>) {
+        self.news.crowded = jobs;
+    }
+
     pub(super) fn said_by(&self, bank: BankId) -> Option<&WindowNews> {
         self.said.get(&bank)
     }
@@ -93,11 +97,8 @@ impl Windows {
             shut.extend(news.shut.iter().filter(|_| is_in_reach(bank)));
             full.extend(news.full.iter().filter(|job| directory.successor(job.home()) == bank));
         }
-        self.news = WindowNews {
-            shut: Vec::from_iter(shut),
-            full: full.into_iter().collect(),
-            paused: Vec::new(),
-        };
+        (self.news.shut, self.news.full) = (Vec::from_iter(shut), Vec::from_iter(full));
+        self.news.paused.clear();
     }
 }
 
@@ -109,6 +110,7 @@ pub(super) fn review(bank: &mut Bank) {
         shut: bank.windows.too_much(arrived, limit).collect(),
         full: bank.parts.full_jobs(&bank.rules),
         paused: Vec::new(),
+        crowded: Vec::new(),
     };
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));

@@ -4,7 +4,7 @@
 //! they were, the bank holds tasks that it has given away already, and only the bank that took them can
 //! tell. Any other would take the same credit twice, and close an account early.
 //!
-//! Nor does it act as a home. It may have forgotten jobs and pins, and would deny them or start them twice.
+//! Nor does it act as a home. It may have forgotten jobs and pins, and would deny them, leave them out of a list, or start them twice.
 //!
 //! The roll call and the end of the doubt are both in the log, so each leader knows if it must doubt.
 
@@ -14,6 +14,7 @@ use allback_protocol::BankId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::link::Time;
 use allback_protocol::message::Query;
+use allback_protocol::names::Matter;
 
 use super::ServerState;
 use super::leader::Leader;
@@ -33,7 +34,8 @@ impl Leader {
 
     /// Refuses a query about a job or pin that this bank cannot answer for, or not yet.
     pub fn check_home(&self, bank: &Bank, query: &Query) -> Result<(), Refusal> {
-        let Some(matter) = query.matter() else { return Ok(()) };
+        let lists = matches!(query, Query::Jobs { .. }).then_some(Matter::Jobs(bank.id));
+        let Some(matter) = query.matter().or(lists) else { return Ok(()) };
         homes::check(bank, matter)?;
         // To say that a job still runs settles nothing, and `explain` needs it to name the missing witness.
         let finds_a_running_job = || match query {

@@ -29,6 +29,10 @@ impl FrontierWatch {
         if bank.queues.spill_above() != spill_above {
             proposals.push(&Command::SpillAbove(spill_above));
         }
+        let crowded = bank.frontier().crowded_jobs((frontier_mb as usize) << 20);
+        if crowded != bank.windows.news().crowded {
+            proposals.push(&Command::Crowded(crowded));
+        }
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
         let of_cuts = bank.suspensions.blobs().bytes();
         if short.is_some() && of_cuts > LARGE_BYTES as u64 {

@@ -1,24 +1,72 @@
 //! The leader's part in dividing names among the banks, and in ending the jobs of a home that is lost.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::BankId;
-use allback_protocol::link::Time;
+use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
+use allback_protocol::message::{Answer, FromBank, Lane};
 
 use super::ServerState;
+use super::links::Links;
+use super::peer::{Peer, UNREACHABLE};
 use super::proposals::Proposals;
+use crate::Bank;
 use crate::command::{Command, Shortage};
 
-/// The first bank hears of new names this often. Most short jobs are deleted sooner, and cost it nothing.
+/// The first bank hears this often of names that are free again.
 const TELLING_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct HomesWatch {
     due_at: Time,
+    /// The answers that wait for the first bank, oldest first.
+    unwitnessed: VecDeque<Unwitnessed>,
+    /// At the first bank: how many names it has acknowledged.
+    acknowledged: u64,
+}
+
+struct Unwitnessed {
+    /// How many batches of credit had been sealed for the first bank.
+    batches: u64,
+    until: Time,
+    link: LinkId,
+    id: u64,
+    answer: Answer,
 }
 
 impl HomesWatch {
+    /// Keeps an answer until the first bank has the names that are in use here. If this bank were lost before that,
+    /// a job that it had confirmed would be called unknown. Nobody waits for a first bank that is out of reach.
+    pub fn hold(&mut self, bank: &Bank, link: LinkId, id: u64, answer: Answer, now: Time) {
+        let channel = bank.channels.get(BankId::FIRST);
+        let batches = channel.map_or(0, |it| it.outboxes()[Lane::Credit as usize].sealed());
+        self.unwitnessed.push_back(Unwitnessed {
+            batches,
+            until: now + UNREACHABLE,
+            link,
+            id,
+            answer,
+        });
+    }
+
+    /// Sends the answers that need not wait any longer for the `first` bank.
+    pub fn release(&mut self, first: Option<&Peer>, links: &mut Links, now: Time) {
+        let lanes = first.filter(|first| first.trades(now)).and_then(|first| first.outgoing);
+        let replicated = lanes.map_or(u64::MAX, |lanes| lanes[Lane::Credit as usize].replicated);
+        while let Some(Unwitnessed { link, id, answer, .. }) =
+            self.unwitnessed.pop_front_if(|it| it.batches <= replicated || now >= it.until)
+        {
+            links.send(link, &FromBank::Answer { id, answer });
+        }
+    }
+
+    /// Whether other banks have told this one of names since the last call, and so wait for its word.
+    pub fn has_heard_names(&mut self, bank: &Bank) -> bool {
+        std::mem::replace(&mut self.acknowledged, bank.names.heard()) != bank.names.heard()
+    }
+
     /// The work of each tick.
     pub fn tend(&mut self, state: &ServerState, proposals: &mut Proposals, now: Time) {
         let bank = &state.bank;

@@ -138,6 +138,7 @@ impl Leader {
                         self.proposals.push(&Command::Trim { to: id, batches });
                     }
                 }
+                self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
             }
             FromBank::Trading => peer.is_trading = true,
             FromBank::SendAgain => {
@@ -153,15 +154,21 @@ impl Leader {
         }
     }
 
-    /// Sends new batches, and acknowledges those that are too large to wait for a tick.
+    /// Sends new batches, and acknowledges those that cannot wait for a tick.
     pub fn update_peers(&mut self, state: &mut ServerState, now: Time) {
         if self.doubts() {
             return;
         }
+        let is_awaited = self.homes.has_heard_names(&state.bank);
         for (id, peer) in &mut self.peers {
             let Some(channel) = state.bank.channels.get(*id) else { continue };
             peer.send_batches(&state.bank.directory, channel, now);
-            if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= BUSY_BYTES) {
+            if is_awaited
+                || peer
+                    .incoming
+                    .as_ref()
+                    .is_some_and(|incoming| incoming.unacked_bytes >= BUSY_BYTES)
+            {
                 let received = state.bank.channels.received(*id);
                 peer.acknowledge(received, state.bank.position, &mut state.links);
             }
@@ -172,6 +179,7 @@ impl Leader {
     pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
         self.meet_peers(state);
         self.duplicate_banks.forget_the_silent(now);
+        self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
         self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));

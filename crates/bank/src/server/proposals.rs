@@ -76,6 +76,7 @@ pub(super) enum Waiter {
     Explain(LinkId, u64, AccountId),
     /// It waits for the reply to its [`Command::Request`], which is in the same entry.
     Request(LinkId, u64),
+    Witnessed(LinkId, u64),
 }
 
 impl Proposals {

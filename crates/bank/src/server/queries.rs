@@ -8,7 +8,7 @@ use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
-use allback_protocol::names::{Matter, Name};
+use allback_protocol::names::Name;
 use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 use allback_protocol::{BankId, codec};
@@ -18,7 +18,6 @@ use super::proposals::Waiter;
 use super::readers::Inquiry;
 use super::{ServerState, waits};
 use crate::bank::explain::QUICK_ITEMS;
-use crate::bank::homes;
 
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
@@ -61,6 +60,7 @@ pub(super) fn take(
                 links.close(link);
             }
         }
+        Query::Witnessed(_) => leader.proposals.wait(Waiter::Witnessed(link, id)),
         Query::Explain(account) => leader.proposals.wait(Waiter::Explain(link, id, account)),
         query => leader.readers.unconfirmed.push((link, id, query)),
     }
@@ -202,7 +202,7 @@ impl Leader {
                 reliance.short = reliance.short.max(self.lists_a_lost_disk(bank).into());
                 Answer::Reliance(reliance)
             }
-            Query::Request(_) => return None,
+            Query::Request(_) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
             }
@@ -354,11 +354,10 @@ impl Leader {
     }
 }
 
-/// Refuses a query about jobs that are at another bank, or were lost with one.
+/// Refuses a query about jobs that were lost with a bank.
 fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
-    use Query::{Best, Job, JobNamed, Jobs, Lemma, Lemmas, Outputs};
+    use Query::{Best, Job, JobNamed, Lemma, Lemmas, Outputs};
     match query {
-        Jobs { .. } => homes::check(bank, Matter::Jobs(bank.id)),
         JobNamed(name) => bank.names.loss_of(&Name::Job(name.clone())).map_or(Ok(()), Err),
         Job { job, .. }
         | Outputs { job, .. }

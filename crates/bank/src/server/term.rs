@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Placer;
+use allback_protocol::BankId;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query, ToBank};
@@ -107,10 +108,23 @@ impl Leader {
                         Reply::Refused(refusal) => Answer::Refused(refusal),
                         reply => Answer::Reply(reply),
                     };
-                    state.links.send(link, &FromBank::Answer { id, answer });
+                    match answer {
+                        Answer::Reply(Reply::Job(_)) => {
+                            self.homes.hold(&state.bank, link, id, answer, now)
+                        }
+                        answer => _ = state.links.send(link, &FromBank::Answer { id, answer }),
+                    }
                 }
+                Waiter::Witnessed(link, id) => self.homes.hold(
+                    &state.bank,
+                    link,
+                    id,
+                    Answer::Position(state.bank.position),
+                    now,
+                ),
             }
         }
+        self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
         self.update_peers(state, now);
         self.update_workers(state, now);
         state.links.update_readers(state.bank.revoked());

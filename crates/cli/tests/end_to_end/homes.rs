@@ -156,20 +156,32 @@ fn a_bank_that_retires_hands_over_its_jobs_and_pins() {
 }
 
 #[test]
-fn a_retirement_says_that_it_waits_for_a_job_with_shared_goals() {
+fn a_retirement_says_that_it_waits_for_a_job_with_shared_goals_and_waits_for_no_later_one() {
     let turn = Turn::take();
     let (up, gate) = (Up::with_test_tasks(&turn, THREE_BANKS), Gate::new(&turn, "gate"));
     let client = up.client();
-    let goal = Share::Wait("goal".into(), Share::Do(Do::Wait(gate.clone())).into());
-    let waits = Share::Scope(Share::Count("end".into()).into(), vec![goal]);
-    let job = client.submit(&name_at(&client, 1, "job"), &waits).unwrap();
+    let waits = |gate: &Gate| {
+        let goal = Share::Wait("goal".into(), Share::Do(Do::Wait(gate.clone())).into());
+        Share::Scope(Share::Count("end".into()).into(), vec![goal])
+    };
+    let job = client.submit(&name_at(&client, 1, "job"), &waits(&gate)).unwrap();
     gate.first_arrival();
     client.retire_bank(BankId(1)).unwrap();
     let words = format!("the retirement of bank 1 waits for job {}", job.id());
     eventually("the status says why", || up.run("status").stdout.contains(&words));
+
+    // If a new job on the same shelf came to that bank, such jobs could keep it for ever.
+    let mut names = (0..).map(|n| format!("next{n}"));
+    let name = names.find(|name| Shelf::of(name) == Shelf::of(job.name())).unwrap();
+    eventually("the shelf has left", || client.home_of(&name).unwrap() == BankId::FIRST);
+    let later = Gate::new(&turn, "later");
+    let next = client.submit(&name, &waits(&later)).unwrap();
+    later.first_arrival();
+    assert_eq!(up.client().submit(job.name(), &waits(&gate)).unwrap().id(), job.id());
     gate.open();
     assert_eq!(up.run("retire 1 --json").json()["stage"], "retired");
-    assert_eq!(done(&job).counters["end"], 1);
+    later.open();
+    assert_eq!([&job, &next].map(|job| done(job).counters["end"]), [1, 1]);
 }
 
 #[test]
@@ -178,23 +190,25 @@ fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
     let up = Up::with_test_tasks(&turn, THREE_BANKS);
     let client = up.client();
     let (pin, table) = (name_at(&client, 1, "pin"), client.put(pattern(10)).unwrap());
-    client.pin(&pin, &table).unwrap();
+    let (late, other) = (name_at(&client, 1, "late"), client.put(pattern(11)).unwrap());
     let endless =
         client.submit(&name_at(&client, 1, "job"), &At(2, 0, Do::Forever(table))).unwrap();
-    // The first bank has heard of both by the time that the job has run for a while.
     eventually("it is under way", || endless.status().unwrap().tally.finished > 1000);
+    client.pin(&pin, &other).unwrap();
+    drop(other);
+    client.submit(&late, &Do::Count).unwrap();
     signal(up.pids("bank")[1], libc::SIGSTOP);
 
     eventually("the bank is missed", || !client.bank_answers(BankId(1)).unwrap());
     let report = up.run("write-off bank 1 --json").json();
     assert_eq!(
         [&report["lost_jobs"], &report["lost_pins"]],
-        [&json!([endless.name()]), &json!([pin])]
+        [&json!([endless.name(), late]), &json!([pin])]
     );
     let is_lost = |error| matches!(error, Error::Refused(Refusal::Lost(BankId(1))));
     assert!(endless.wait_timeout(Duration::from_secs(60)).is_err_and(is_lost));
     assert!(client.job(endless.name()).is_err_and(is_lost));
-    assert!(client.pinned(&pin).is_err_and(is_lost));
+    assert!(client.pinned(&pin).is_err_and(is_lost) && client.job(&late).is_err_and(is_lost));
     // Its tasks at the other banks would hold the table for ever.
     up.expect_no_tables(&client);
 

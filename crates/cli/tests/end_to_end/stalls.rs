@@ -10,7 +10,7 @@ use allback::{Client, Context, Job, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
-use crate::tasks::Do;
+use crate::tasks::{Do, Gate};
 
 const CLUSTER: &str = "--banks 1 --replicas 1 --workers 2 --slots 2";
 
@@ -214,6 +214,22 @@ fn the_job_that_outgrows_a_bank_fails_and_the_one_beside_it_does_not() {
     }
     assert_eq!(done(&honest).counters["tasks"], 1023);
     assert_eq!(total(&client, |bank| bank.frontier_bytes), 0);
+}
+
+#[test]
+fn the_children_of_a_run_that_does_not_count_fail_no_job_and_do_not_fill_the_bank() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 1 --slots 2 ALLBACK_FRONTIER_MB=16";
+    let (up, gate) = (Up::with_test_tasks(&turn, flags), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let spawns = (0..400).map(|_| Do::SpawnPayload(500_000));
+    let job =
+        client.submit("job", &Do::All(spawns.chain([Do::Wait(gate.clone())]).collect())).unwrap();
+    gate.first_arrival();
+    assert!(total(&client, |bank| bank.tasks_staged) < 300);
+    job.cancel().unwrap();
+    gate.open();
+    assert_eq!(job.wait().unwrap().verdict, Some(allback::Verdict::Cancelled));
 }
 
 #[test]

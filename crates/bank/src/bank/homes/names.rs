@@ -1,6 +1,6 @@
 //! What a bank knows of shelves, and what the first knows of the names at the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::BankId;
@@ -17,7 +17,8 @@ const MOST_TOLD: usize = 8192;
 pub(crate) struct Names {
     /// The shelves that are not at the first bank. That one lists them all, and any other only its own.
     lent: BTreeMap<Shelf, BankId>,
-    /// How many jobs and pins here are on each shelf that has any.
+    /// How many names are on each shelf that has any, here or `abroad`. Only the first bank can say where those
+    /// are, or that they were lost, so it must not lend their shelves.
     used: BTreeMap<Shelf, u32>,
     /// The banks among which shelves were last divided, and whether each was in reach.
     divided_among: Vec<(BankId, bool)>,
@@ -25,11 +26,14 @@ pub(crate) struct Names {
     has_emptied: bool,
     /// The names of which the first bank has yet to hear, and whether each is in use now.
     untold: BTreeMap<Name, bool>,
-    /// At the first bank: the names in use at the others, as last heard. It serves only to say what a
-    /// write-off has lost. Such a name stays until it is used anew.
+    /// Those that this entry has taken. Empty between entries.
+    #[serde(default)]
+    new: Vec<Name>,
+    /// At the first bank: the names in use at the others, as last heard. One that a write-off has lost stays until it is used anew.
     abroad: BTreeMap<Name, BankId>,
-    /// The shelves that have had lost names.
-    with_losses: BTreeSet<Shelf>,
+    /// How many it has ever heard of.
+    #[serde(default)]
+    heard: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,8 +46,17 @@ pub(crate) enum NamesMessage {
 
 impl Names {
     /// Who keeps a shelf, or knows who does. It is certain only if it is this bank.
-    pub fn keeper(&self, shelf: Shelf) -> BankId {
+    fn keeper(&self, shelf: Shelf) -> BankId {
         self.lent.get(&shelf).copied().unwrap_or(BankId::FIRST)
+    }
+
+    /// The same for a name that is not in use here.
+    pub(super) fn home(&self, name: &Name) -> BankId {
+        self.abroad.get(name).copied().unwrap_or_else(|| self.keeper(name.shelf()))
+    }
+
+    pub fn heard(&self) -> u64 {
+        self.heard
     }
 
     /// A job or pin has been made at this bank, which is `own`.
@@ -53,13 +66,7 @@ impl Names {
     }
 
     pub(in crate::bank) fn remove(&mut self, own: BankId, name: Name) {
-        let shelf = name.shelf();
-        let used = self.used.get_mut(&shelf).expect("the name was added");
-        *used -= 1;
-        if *used == 0 {
-            self.used.remove(&shelf);
-            self.has_emptied |= self.destination(own, shelf).is_some();
-        }
+        self.count_out(own, name.shelf());
         self.note(own, name, false);
     }
 
@@ -70,7 +77,9 @@ impl Names {
 
     /// Stops saying that a name was lost.
     pub(in crate::bank) fn forget_loss(&mut self, name: &Name) {
-        self.abroad.remove(name);
+        if self.abroad.remove(name).is_some() {
+            self.count_out(BankId::FIRST, name.shelf());
+        }
     }
 
     pub fn at(&self, bank: BankId, after: Option<&Name>) -> impl Iterator<Item = &Name> {
@@ -91,7 +100,14 @@ impl Names {
         !staying(directory).eq(self.divided_among.iter().copied())
     }
 
-    /// Gives up the empty shelves that belong elsewhere. Gives what is to be sent, and to whom.
+    /// The names that this entry has taken. They would pile up in the channel to a first bank that is away.
+    pub(super) fn take_new(&mut self, directory: &Directory) -> Option<NamesMessage> {
+        let new = self.new.drain(..).filter(|_| !directory.is_away(BankId::FIRST));
+        let uses = Vec::from_iter(new.filter_map(|name| self.untold.remove_entry(&name)));
+        (!uses.is_empty()).then_some(NamesMessage::Uses(uses))
+    }
+
+    /// Gives up the shelves that belong elsewhere. Gives what is to be sent, and to whom.
     pub(super) fn tend(
         &mut self,
         own: BankId,
@@ -103,9 +119,12 @@ impl Names {
             let uses = std::iter::from_fn(|| self.untold.pop_first()).take(MOST_TOLD).collect();
             messages.push((BankId::FIRST, NamesMessage::Uses(uses)));
         }
-        // A shelf must not overtake word that its names are free, or the first bank would call them lost.
+        // A shelf must not overtake word of its names, or the first bank would give one to a second job.
         self.has_emptied = self.reaches(BankId::FIRST) && !self.untold.is_empty();
-        let is_free = |shelf: &Shelf| self.keeper(*shelf) == own && !self.used.contains_key(shelf);
+        let is_leaving = directory.removal(own).is_some();
+        let is_free = |shelf: &Shelf| {
+            self.keeper(*shelf) == own && (is_leaving || !self.used.contains_key(shelf))
+        };
         let mut leaving = BTreeMap::<_, Vec<_>>::new();
         for shelf in Shelf::all().filter(|_| !self.has_emptied).filter(is_free) {
             if let Some(to) = self.destination(own, shelf) {
@@ -127,36 +146,49 @@ impl Names {
             }
             NamesMessage::Uses(uses) => {
                 for (name, is_used) in uses {
-                    match is_used {
-                        true => self.abroad.insert(name, from),
-                        false => self.abroad.remove(&name),
-                    };
+                    if !is_used {
+                        self.forget_loss(&name);
+                    } else if self.abroad.insert(name.clone(), from).is_none() {
+                        *self.used.entry(name.shelf()).or_default() += 1;
+                        self.heard += 1;
+                    }
                 }
             }
         }
     }
 
-    /// At the first bank: takes back the shelves of a bank whose removal is complete. Those of lost names stay
-    /// here for good, since only this bank can say that they were lost.
+    /// At the first bank: takes back the shelves of a bank whose removal is complete.
     pub(in crate::bank) fn inherit(&mut self, bank: BankId, is_loss: bool) {
         self.lent.retain(|_, keeper| *keeper != bank);
-        self.abroad.retain(|_, at| *at != bank || is_loss);
-        let lost = self.abroad.iter().filter(|(_, at)| **at == bank).map(|(name, _)| name.shelf());
-        self.with_losses.extend(lost);
+        if !is_loss {
+            Vec::from_iter(self.at(bank, None).cloned())
+                .iter()
+                .for_each(|name| self.forget_loss(name));
+        }
         self.has_emptied = true;
     }
 
     /// How much it keeps for names that are in use, or were until lately.
     pub(in crate::bank) fn remembered(&self, directory: &Directory) -> usize {
-        let abroad = self.abroad.values().filter(|&&bank| !directory.is_lost(bank));
-        self.used.len() + self.untold.len() + abroad.count()
+        let lost = self.abroad.values().filter(|&&bank| directory.is_lost(bank));
+        self.used.values().sum::<u32>() as usize - lost.count() + self.untold.len()
     }
 
-    /// A name that comes and goes between two tellings costs the first bank nothing.
+    fn count_out(&mut self, own: BankId, shelf: Shelf) {
+        let used = self.used.get_mut(&shelf).expect("the name was added");
+        *used -= 1;
+        if *used == 0 {
+            self.used.remove(&shelf);
+            self.has_emptied |= self.keeper(shelf) == own && self.destination(own, shelf).is_some();
+        }
+    }
+
+    /// A name that comes and goes while the first bank is away costs nothing.
     fn note(&mut self, own: BankId, name: Name, is_used: bool) {
         if own == BankId::FIRST {
             self.forget_loss(&name);
         } else if self.untold.remove(&name).is_none() {
+            self.new.extend(is_used.then(|| name.clone()));
             self.untold.insert(name, is_used);
         }
     }
@@ -166,7 +198,7 @@ impl Names {
     fn destination(&self, own: BankId, shelf: Shelf) -> Option<BankId> {
         let best = shelf.best_of(self.divided_among.iter().map(|&(bank, _)| bank))?;
         let next = if own == BankId::FIRST { best } else { BankId::FIRST };
-        let can_go = self.reaches(best) && self.reaches(next) && !self.with_losses.contains(&shelf);
+        let can_go = self.reaches(best) && self.reaches(next);
         (best != own && can_go).then_some(next)
     }
 

@@ -31,7 +31,9 @@ impl Bank {
             self.channels.push_in_both_lanes(bank, &counted);
         }
         self.removals.recount = Recounter::begin(number, self.directory.incoming_lanes().collect());
-        self.identities.abandon_remote_calls();
+        for identity in self.identities.live.values_mut() {
+            identity.remote_calls.abandon(|bank| self.directory.is_lost(bank));
+        }
     }
 
     /// Reads some of this bank's own count and, once that is complete, reports a part of it.

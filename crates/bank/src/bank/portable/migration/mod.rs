@@ -29,7 +29,7 @@ pub(super) const STEPS: &[&[Step]] = &[
         names::count,
         job_parts::gather,
     ],
-    &[whole_parts::gather],
+    &[whole_parts::gather, names::count_those_abroad],
 ];
 
 /// The same for each value that follows the bank.
