@@ -1,6 +1,8 @@
 //! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
@@ -23,6 +25,24 @@ pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.
 const WINDOW_BYTES: usize = 4 << 20;
+
+/// The live workers and clients.
+#[derive(Default)]
+pub(super) struct Workers(pub BTreeMap<WorkerId, Attendance>);
+
+impl Deref for Workers {
+    type Target = BTreeMap<WorkerId, Attendance>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Workers {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
 
 /// What the leader has heard from a live identity during this term.
 #[derive(Default)]

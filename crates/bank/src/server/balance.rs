@@ -39,7 +39,7 @@ impl Leader {
             state.bank.queues.ready(&state.bank.parts, &state.bank.windows) as u64,
             self.loads(now),
         );
-        self.keep_wanted(&state.bank, &mut survey.excess, now);
+        self.peers.keep_wanted(&state.bank, &mut survey.excess, now);
         self.balance.idle_percent = survey.idle_percent;
         let owed = self.owe_other_banks(state, &survey, now);
         let told = self.tell_load(survey.load, now);
@@ -64,7 +64,7 @@ impl Leader {
     fn owe_other_banks(&mut self, state: &ServerState, survey: &Survey, now: Time) -> u64 {
         let part = survey.part_to_give(self.loads(now));
         let (mut total, mut left) = (0, survey.load.spare.clamp(0, u32::MAX.into()) as u32);
-        for (&to, peer) in &mut self.peers {
+        for (&to, peer) in self.peers.iter_mut() {
             let lack = if peer.is_open(now) { peer.expected_load(now).lack() } else { 0 };
             let tasks = ((lack as f64 * part).ceil() as u32).min(left);
             if tasks > 0 {

@@ -11,7 +11,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::ServerState;
 use super::activity::Reports;
-use super::attendance::Attendance;
+use super::attendance::Workers;
 use super::cancellations::RecentCancellations;
 use super::duplicate_banks::DuplicateBanks;
 use super::duplicate_disks::{DuplicateDisks, KnownWorkers};
@@ -19,7 +19,7 @@ use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::news::Feeds;
 use super::outgrown::Outgrown;
-use super::peer::Peer;
+use super::peer::Peers;
 use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
@@ -30,10 +30,10 @@ use crate::command::Command;
 
 pub(super) struct Leader {
     pub proposals: Proposals,
-    pub workers: BTreeMap<WorkerId, Attendance>,
+    pub workers: Workers,
     /// When the first of the deliveries that wait for their pace may go.
     pub deliveries_due: Time,
-    pub peers: BTreeMap<BankId, Peer>,
+    pub peers: Peers,
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Rebalancing,

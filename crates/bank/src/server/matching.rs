@@ -9,7 +9,7 @@ use allback_protocol::{BankId, JobId};
 use allback_sched::balance::Excess;
 
 use super::ServerState;
-use super::leader::Leader;
+use super::peer::Peers;
 use crate::Bank;
 
 /// So many of a worker's tasks stand for all of them.
@@ -18,10 +18,10 @@ const SAMPLE: usize = 32;
 /// Strays are asked for until they take this part of the limit on the frontier's memory.
 const STOCK_PART: u64 = 32;
 
-impl Leader {
+impl Peers {
     /// Once a tick: tells each other bank of tasks that wait here, and that its workers can run.
     pub fn offer_strays(&mut self, state: &mut ServerState, now: Time) {
-        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_open(now)) {
+        for (&id, peer) in self.0.iter_mut().filter(|(_, peer)| peer.is_open(now)) {
             let mut some = state.bank.queues.strays(&state.bank.parts, id, &state.bank.directory);
             let of = some.len() as u32;
             if of > 0 {
@@ -47,7 +47,7 @@ impl Leader {
             state.bank.queues.is_short_of(&state.bank.parts, it, best, bytes)
         });
         let wanted = Vec::from_iter(short.map(|(strays, _)| strays));
-        if let Some(peer) = self.peers.get_mut(&from).filter(|_| !wanted.is_empty()) {
+        if let Some(peer) = self.0.get_mut(&from).filter(|_| !wanted.is_empty()) {
             peer.dialer.send(&ToBank::SendStrays { wanted, bytes }, now);
         }
     }
@@ -65,7 +65,7 @@ impl Leader {
         });
         let banks = bank.directory.routes().iter().filter(|route| {
             let is_owed = bank.channels.owed(route.info.id) > 0;
-            let peer = self.peers.get(&route.info.id).filter(|peer| peer.is_open(now));
+            let peer = self.0.get(&route.info.id).filter(|peer| peer.is_open(now));
             peer.is_some_and(|peer| is_owed || peer.load.lack() > 0)
         });
         let mut takers: Vec<_> = hungry

@@ -21,7 +21,7 @@ impl Leader {
     /// The work of each tick.
     pub fn mix(&mut self, state: &mut ServerState, now: Time) {
         let mut summaries = Vec::new();
-        for (&worker, attendance) in &mut self.workers {
+        for (&worker, attendance) in self.workers.iter_mut() {
             let Some(identity) = state.bank.identities.live.get(&worker) else { continue };
             let (commit, summary) = &identity.summary;
             let is_new = std::mem::replace(&mut attendance.mixed_at, *commit) != *commit;

@@ -535,7 +535,7 @@ impl Server {
 
     /// What to ask of the network.
     pub fn poll_link(&mut self) -> Option<LinkCommand> {
-        self.state.links.poll().or_else(|| self.leader.as_mut()?.poll_dialers())
+        self.state.links.poll().or_else(|| self.leader.as_mut()?.peers.poll_dialers())
     }
 
     /// The next entry for the log.
@@ -553,7 +553,7 @@ impl Server {
     fn step_down(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.state.successors.end_term();
-            leader.hang_up(&mut self.state.links);
+            leader.peers.hang_up(&mut self.state.links);
             self.state.links.close_all(|standing| standing != Standing::Waiting);
         }
     }

@@ -1,5 +1,7 @@
 //! What the leader keeps for one other bank: the links both ways, and how far batches have come.
 
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use allback_protocol::BankId;
@@ -26,6 +28,24 @@ pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
 /// A bank that stays so for longer than an election takes is away: its workers' disks get no copies, and it gets no workers.
 const AWAY: Duration = Duration::from_secs(2);
+
+/// The other banks.
+#[derive(Default)]
+pub(super) struct Peers(pub BTreeMap<BankId, Peer>);
+
+impl Deref for Peers {
+    type Target = BTreeMap<BankId, Peer>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Peers {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
 
 pub(super) struct Peer {
     pub dialer: Dialer,

@@ -8,7 +8,7 @@ use allback_protocol::wait::Need;
 
 use super::leader::{Leader, unknown_batches};
 use super::links::Links;
-use super::peer::{Incoming, Peer};
+use super::peer::{Incoming, Peer, Peers};
 use super::{ServerState, TICK};
 use crate::bank::channel::BUSY_BYTES;
 use crate::command::Command;
@@ -20,7 +20,7 @@ const MOST_TICKS_UNACKED: usize = 3;
 
 impl Leader {
     pub fn connect_peer(&mut self, state: &mut ServerState, bank: BankId, link: LinkId, now: Time) {
-        self.meet_peers(state);
+        self.peers.meet_peers(state);
         let doubts = self.doubts();
         let Some(peer) = self.peers.get_mut(&bank) else { return };
         let (acked, unacked_bytes, was_ignored, pieces) = Default::default();
@@ -32,7 +32,7 @@ impl Leader {
             peer.invite_batches(&mut state.links);
         }
         peer.acknowledge(state.bank.channels.received(bank), state.bank.position, &mut state.links);
-        self.dial_peers(state, now);
+        self.peers.dial_peers(state, now);
     }
 
     /// Takes what another bank sent on the link that it dialed.
@@ -76,7 +76,7 @@ impl Leader {
             }
             ToBank::Load(load) => self.handle_load(state, from, load, now),
             ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
-            ToBank::Strays { some, of } => self.handle_strays(state, from, some, of, now),
+            ToBank::Strays { some, of } => self.peers.handle_strays(state, from, some, of, now),
             ToBank::SendStrays { wanted, bytes } => {
                 self.proposals.push(&Command::SendStrays { to: from, wanted, bytes })
             }
@@ -160,7 +160,7 @@ impl Leader {
             return;
         }
         let is_awaited = self.homes.has_heard_names(&state.bank);
-        for (id, peer) in &mut self.peers {
+        for (id, peer) in self.peers.iter_mut() {
             let Some(channel) = state.bank.channels.get(*id) else { continue };
             peer.send_batches(&state.bank.directory, channel, now);
             if is_awaited
@@ -177,14 +177,14 @@ impl Leader {
 
     /// The work of each tick.
     pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
-        self.meet_peers(state);
+        self.peers.meet_peers(state);
         self.duplicate_banks.forget_the_silent(now);
         self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
         self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));
         let pause = TICK * (self.peers.len() / ACKS_PER_TICK).min(MOST_TICKS_UNACKED) as u32;
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in self.peers.iter_mut() {
             if bank.channels.get(id).is_some() && now >= peer.ack_at {
                 peer.ack_at = now + pause + TICK / 2;
                 peer.acknowledge(bank.channels.received(id), bank.position, links);
@@ -231,11 +231,13 @@ impl Leader {
             self.proposals.push(&Command::Away(away));
         }
     }
+}
 
+impl Peers {
     pub fn dial_peers(&mut self, state: &ServerState, now: Time) {
         let bank = &state.bank;
         let Some(own) = bank.directory.get(bank.id) else { return };
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in &mut self.0 {
             peer.dialer.handle_timeout(now, || {
                 let batches = bank.channels.trimmed(id);
                 let position = if bank.cluster.is_some() { peer.position } else { 0 };
@@ -247,12 +249,12 @@ impl Leader {
     }
 
     pub fn poll_dialers(&mut self) -> Option<LinkCommand> {
-        self.peers.values_mut().find_map(|peer| peer.dialer.poll_link())
+        self.0.values_mut().find_map(|peer| peer.dialer.poll_link())
     }
 
     /// Closes every link that this term dialed.
     pub fn hang_up(self, links: &mut Links) {
-        self.peers.values().flat_map(|peer| peer.dialer.links()).for_each(|link| links.close(link));
+        self.0.values().flat_map(|peer| peer.dialer.links()).for_each(|link| links.close(link));
     }
 
     /// Makes sure that there is a peer for every bank known, with its latest addresses.
@@ -266,7 +268,7 @@ impl Leader {
         for (id, addresses) in
             listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
         {
-            let peer = self.peers.entry(id).or_insert_with(|| {
+            let peer = self.0.entry(id).or_insert_with(|| {
                 Peer::new(addresses, links.reserve_dialed(), bank.channels.received(id))
             });
             if peer.dialer.leader().is_none() {

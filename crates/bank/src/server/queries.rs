@@ -117,7 +117,7 @@ impl Leader {
                 }
                 return true;
             };
-            self.give_notice(state, &answer);
+            self.workers.give_notice(state, &answer);
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
             let bytes = bytes.max(LEAST_ANSWER_BYTES);
             *self.readers.answered_bytes.entry(link).or_default() += bytes;
@@ -194,7 +194,7 @@ impl Leader {
                 }))
             }
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
-            Query::Drain(workers) => self.to_drain(state, workers)?,
+            Query::Drain(workers) => self.workers.to_drain(state, workers)?,
             Query::Reliance(disks) => {
                 let disks = disks.iter().copied().collect();
                 let mut reliance = self.placer.reliance(&bank.catalog, &disks)?;

@@ -7,7 +7,9 @@ use allback_protocol::link::Time;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::{Estate, FromBank, ToBank};
 
+use super::attendance::Workers;
 use super::leader::Leader;
+use super::peer::Peers;
 use super::peer::UNREACHABLE;
 use super::{ServerState, Settings};
 use crate::Rules;
@@ -93,22 +95,29 @@ impl Leader {
         {
             first.dialer.send(&ToBank::Estate(own), now);
         }
-        let next = self.retirees(state).find(|&(_, estate, told_at)| {
+        let next = self.peers.retirees(state).find(|&(_, estate, told_at)| {
             now < told_at + UNREACHABLE && estate.reaches_all && has_room_for(estate, state)
         });
         if let Some((next, ..)) = next.filter(|_| own.reaches_all) {
             self.proposals.push(&Command::HandOver(next));
         }
     }
+}
 
-    /// At the first bank: the retiring banks that wait for room here.
-    pub fn cramped_retirees(&self, state: &ServerState) -> impl Iterator<Item = BankId> {
-        self.retirees(state).filter(|it| !has_room_for(it.1, state)).map(|it| it.0)
+impl Workers {
+    /// While this bank is being retired, keeps telling its workers to go.
+    pub fn move_workers(&self, state: &mut ServerState) {
+        if state.bank.removal(state.bank.id).is_some() {
+            let links = self.0.values().filter_map(|attendance| attendance.link());
+            links.for_each(|link| _ = state.links.send(link, &FromBank::Move));
+        }
     }
+}
 
+impl Peers {
     /// Those whose turn it could be, with what each last said that it has, and when.
     fn retirees(&self, state: &ServerState) -> impl Iterator<Item = (BankId, Estate, Time)> {
-        self.peers.iter().filter_map(|(&id, peer)| {
+        self.0.iter().filter_map(|(&id, peer)| {
             let (estate, told_at) = peer.estate.filter(|_| {
                 state.bank.removals.may_hand_over(id, &state.bank.parts, &state.bank.directory)
             })?;
@@ -116,12 +125,9 @@ impl Leader {
         })
     }
 
-    /// While this bank is being retired, keeps telling its workers to go.
-    pub fn move_workers(&self, state: &mut ServerState) {
-        if state.bank.removal(state.bank.id).is_some() {
-            let links = self.workers.values().filter_map(|attendance| attendance.link());
-            links.for_each(|link| _ = state.links.send(link, &FromBank::Move));
-        }
+    /// At the first bank: the retiring banks that wait for room here.
+    pub fn cramped_retirees(&self, state: &ServerState) -> impl Iterator<Item = BankId> {
+        self.retirees(state).filter(|it| !has_room_for(it.1, state)).map(|it| it.0)
     }
 }
 

@@ -28,9 +28,9 @@ impl Leader {
         let ServerState { bank, config, random, lineage, .. } = state;
         let mut leader = Leader {
             proposals: Proposals::new(bank),
-            workers: BTreeMap::new(),
+            workers: Default::default(),
             deliveries_due: Time::MAX,
-            peers: BTreeMap::new(),
+            peers: Default::default(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Rebalancing::default(),
             feeds: Feeds::new(bank),
@@ -136,7 +136,7 @@ impl Leader {
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),
                 Effect::Cancelled(accounts) => self.tell_cancelled(state, &accounts, now),
-                Effect::Recalled(labels) => self.recall(state, &labels),
+                Effect::Recalled(labels) => self.workers.recall(state, &labels),
             }
         }
         self.serve_placer(state, now);
@@ -155,7 +155,7 @@ impl Leader {
             self.list_self(state);
             state.links.waiting().into_iter().for_each(|link| self.consider(state, link, now));
             self.count_leases(state, listened);
-            self.move_workers(state);
+            self.workers.move_workers(state);
             self.frontier.tend(state, &mut self.proposals);
             self.homes.tend(state, &mut self.proposals, now);
             self.feeds.publish(&state.bank, now);
@@ -169,8 +169,8 @@ impl Leader {
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
             self.mix(state, now);
-            self.offer_strays(state, now);
-            self.move_large_tasks(state);
+            self.peers.offer_strays(state, now);
+            self.workers.move_large_tasks(state);
             self.move_late_runs(state, now);
             self.outgrown.tend(&state.bank, &mut self.proposals, now);
             self.reports.expire(now);
@@ -185,7 +185,7 @@ impl Leader {
         if now >= self.deliveries_due {
             self.update_workers(state, now);
         }
-        self.dial_peers(state, now);
+        self.peers.dial_peers(state, now);
         self.rebalance(state, now);
     }
 

@@ -13,6 +13,7 @@ use allback_protocol::{AccountId, WorkerId};
 use allback_sched::tuning::DELIVERY_BURST;
 
 use super::ServerState;
+use super::attendance::Workers;
 use super::attendance::{ABSENCE, WorkerLink};
 use super::leader::Leader;
 use super::news::Follower;
@@ -181,40 +182,12 @@ impl Leader {
         }
     }
 
-    /// Asks those who hold these shared goals to give them back.
-    pub fn recall(&mut self, state: &mut ServerState, labels: &[Label]) {
-        let ServerState { bank, links, .. } = state;
-        let by_part = BTreeMap::from_iter(labels.iter().filter_map(|it| Some((it.scope?, *it))));
-        let parts = by_part.keys().copied().collect();
-        for (&worker, identity) in &bank.identities.live {
-            let line = self.workers.get_mut(&worker).and_then(|it| it.line.as_mut());
-            let Some(line) = line else { continue };
-            let mut held = identity.tasks.accounts_among(&parts);
-            held.sort_unstable();
-            for held in held.chunks(MAX_LISTED) {
-                // Their deliveries may be waiting for the pace, and must come first.
-                line.send_deliveries(links, worker, identity, bank.cancelled.accounts());
-                let labels = held.iter().map(|part| by_part[part]).collect();
-                links.send(line.link, &FromBank::Recall(labels));
-            }
-        }
-    }
-
     /// Once a tick: lets workers forget the cancelled jobs and scopes that have ended.
     pub fn tell_ended(&mut self, state: &mut ServerState, now: Time) {
         self.cancellations.expire(now);
         for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
             let has_ended = |account: &_| !self.cancellations.covers(&state.bank, account);
             line.watcher.tell_ended(&mut state.links, line.link, has_ended);
-        }
-    }
-
-    /// Has large tasks go where they can start at once.
-    pub fn move_large_tasks(&self, state: &mut ServerState) {
-        for worker in state.bank.identities.crowded(&state.bank.standings) {
-            if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
-                state.links.send(link, &FromBank::ShedLarge);
-            }
         }
     }
 
@@ -297,5 +270,35 @@ impl Leader {
             }
             identity.is_some()
         });
+    }
+}
+
+impl Workers {
+    /// Has large tasks go where they can start at once.
+    pub fn move_large_tasks(&self, state: &mut ServerState) {
+        for worker in state.bank.identities.crowded(&state.bank.standings) {
+            if let Some(link) = self.0.get(&worker).and_then(|attendance| attendance.link()) {
+                state.links.send(link, &FromBank::ShedLarge);
+            }
+        }
+    }
+
+    /// Asks those who hold these shared goals to give them back.
+    pub fn recall(&mut self, state: &mut ServerState, labels: &[Label]) {
+        let ServerState { bank, links, .. } = state;
+        let by_part = BTreeMap::from_iter(labels.iter().filter_map(|it| Some((it.scope?, *it))));
+        let parts = by_part.keys().copied().collect();
+        for (&worker, identity) in &bank.identities.live {
+            let line = self.0.get_mut(&worker).and_then(|it| it.line.as_mut());
+            let Some(line) = line else { continue };
+            let mut held = identity.tasks.accounts_among(&parts);
+            held.sort_unstable();
+            for held in held.chunks(MAX_LISTED) {
+                // Their deliveries may be waiting for the pace, and must come first.
+                line.send_deliveries(links, worker, identity, bank.cancelled.accounts());
+                let labels = held.iter().map(|part| by_part[part]).collect();
+                links.send(line.link, &FromBank::Recall(labels));
+            }
+        }
     }
 }
