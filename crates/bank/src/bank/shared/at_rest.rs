@@ -63,6 +63,7 @@ fn node(id: NodeId, node: &WaitNode) -> records::Node {
         open_parts: _,
         rank: _,
         visit: _,
+        likely_waiters: _,
         first: _,
     } = node;
     let owner = match owner {

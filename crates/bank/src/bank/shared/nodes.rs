@@ -16,6 +16,8 @@ use crate::bank::task::Task;
 
 /// The most edges that are worth reading ahead at once.
 const PREFETCHED_EDGES: usize = 256;
+/// What so many waiters touch still fits in the cache.
+const MOST_LIKELY_WAITERS: usize = 1024;
 
 pub(in crate::bank) type NodeId = Key;
 pub(super) type EdgeId = Key;
@@ -52,6 +54,9 @@ pub(super) struct WaitNode {
     pub visit: Visit,
     /// The newest edge of each of its lists.
     pub(super) first: [Option<EdgeId>; 2],
+    /// Most of the edges that have led to it. They are only [read ahead](Nodes::prefetch_waiters), so a wrong or missing one costs only time.
+    #[serde(default)]
+    pub(super) likely_waiters: Vec<EdgeId>,
 }
 
 /// Who gets what comes of a node.
@@ -132,6 +137,7 @@ impl WaitNode {
             need,
             visit,
             first,
+            likely_waiters: Vec::new(),
         }
     }
 
@@ -245,6 +251,27 @@ impl Nodes {
         }
     }
 
+    /// The same for answering a node's waiters. Their edges are all over the memory, and their list gives only one at a time.
+    pub fn prefetch_waiters(&mut self, id: NodeId) {
+        for ids in std::mem::take(&mut self[id].likely_waiters).chunks(64) {
+            let edges = || ids.iter().filter_map(|&id| self.edges.get(id));
+            edges().for_each(|edge| _ = std::hint::black_box(*edge));
+            for edge in edges() {
+                let beside = [edge.previous, edge.next]
+                    .map(|it| self.edges.get(it[Way::Out as usize]?).copied());
+                std::hint::black_box(beside);
+            }
+            for from in edges().map(|edge| &self[edge.from]) {
+                std::hint::black_box((
+                    from.first,
+                    from.is_stopped(),
+                    from.visit.suspected_in,
+                    from.results.bytes(),
+                ));
+            }
+        }
+    }
+
     fn out_edges(&self, first: Option<EdgeId>) -> impl Iterator<Item = &Edge> {
         let next = |edge: &&Edge| Some(&self.edges[edge.next(Way::Out)?]);
         std::iter::successors(first.map(|edge| &self.edges[edge]), next)
@@ -254,6 +281,11 @@ impl Nodes {
         let (previous, next) = Default::default();
         let id = self.edges.insert(Edge { from, to, role, times: 1, priority, previous, next });
         self.join_list(id, from, Way::Out);
+        let node = &mut self[to];
+        // Most nodes have one waiter, and need no list.
+        if node.first(Way::In).is_some() && node.likely_waiters.len() < MOST_LIKELY_WAITERS {
+            node.likely_waiters.push(id);
+        }
         self.join_list(id, to, Way::In);
         id
     }
@@ -264,6 +296,10 @@ impl Nodes {
 
     pub fn unlink(&mut self, id: EdgeId) -> Edge {
         let edge = self.unlink_unlisted(id);
+        // Otherwise waits that come and go would take memory that no limit counts.
+        let likely = &mut self[edge.to].likely_waiters;
+        likely.pop();
+        likely.shrink_to(4 * likely.len());
         self.leave_list(edge, edge.to, Way::In);
         edge
     }
