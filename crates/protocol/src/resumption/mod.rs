@@ -61,7 +61,7 @@ pub struct Parcel {
 pub enum Progress {
     /// No job has been made of it, and none is in its way.
     Absent,
-    /// A job that it will replace has no verdict yet.
+    /// A job that it is to replace has no verdict yet: one that is suspended, or was resumed only in part.
     Waiting,
     /// The job lacks pages, or the word that it has them all.
     Loading {

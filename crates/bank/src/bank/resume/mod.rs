@@ -103,6 +103,11 @@ pub(super) fn serve(
         Order::Look(head) => look(bank, &head),
         Order::Begin(head) => match look(bank, &head)? {
             Progress::Absent => begin(bank, *head),
+            Progress::Waiting => {
+                let replaced = bank.jobs.named(&head.job.name).expect("it is waited for");
+                bank.end_early(replaced, Verdict::Cancelled);
+                Ok(Progress::Waiting)
+            }
             progress => Ok(progress),
         },
         Order::Ask(job) => progress_of(bank, job),
@@ -157,14 +162,16 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
 fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
-    let has_given_up = job.resumed().is_some() && progress_of(bank, id)? == Progress::Ended(id);
     let is_same_search = job.origin() == record.first_task.call;
-    if has_given_up || is_same_search && job.is_suspended() {
-        Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting })
-    } else if job.resumed().is_some_and(|it| it.copy == *copy) {
-        progress_of(bank, id)
-    } else {
-        Err(Refusal::NameTaken)
+    let is_same_copy = job.resumed().is_some_and(|it| it.copy == *copy);
+    let replace = Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting });
+    match progress_of(bank, id) {
+        _ if is_same_search && job.is_suspended() => replace,
+        Ok(Progress::Ended(_)) => replace,
+        Ok(progress) if is_same_copy => Ok(progress),
+        // Its own copy may have been overwritten by this one, and then nobody could finish it.
+        Ok(Progress::Loading { .. }) if is_same_search => replace,
+        _ => Err(Refusal::NameTaken),
     }
 }
 

@@ -380,18 +380,21 @@ fn a_copy_gives_the_same_answer_on_any_number_of_banks_and_a_repeat_finds_the_sa
 #[test]
 fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_anew() {
     let pages = copy(TableId::new(BankId::FIRST, 0)).len();
-    for (sent, is_cancelled) in (1..=pages).flat_map(|sent| [(sent, false), (sent, true)]) {
+    for (sent, sequel) in
+        (1..=pages).flat_map(|sent| ["repeat", "abandon", "new copy"].map(|it| (sent, it)))
+    {
         let mut cluster = Cluster::new(3);
         let table = cluster.table();
         let pages = copy(table);
-        let progress = cluster.load(head(&pages), &pages[..sent]).progress();
+        let head = Head { copy: 1 + u64::from(sequel == "new copy"), ..head(&pages) };
+        let progress = cluster.load(head, &pages[..sent]).progress();
         let Some(Progress::Loading { job: first, .. }) = progress else { panic!("{progress:?}") };
         assert_eq!(cluster.verdict(first), None);
-        if is_cancelled {
+        if sequel == "abandon" {
             cluster.order(Order::Abandon(first));
         }
         let job = cluster.resume(&pages);
-        assert_eq!(job != first, is_cancelled);
+        assert_eq!(job == first, sequel == "repeat");
         cluster.order(Order::Abandon(job));
         cluster.expect_the_answer(job);
         cluster.expect_nothing_left(table);
