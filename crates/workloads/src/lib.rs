@@ -42,7 +42,7 @@ pub use search::Search;
 pub use shapes::{SHAPES_MEMORY_BUDGET, Shapes};
 pub use tables::Tables;
 pub use uts::Uts;
-pub use weather::{Fleet, Machine, MachineSpec, Weather};
+pub use weather::{Fleet, Machine, MachineSpec, Successor, Weather};
 
 /// A benchmark and its size.
 #[derive(Clone, Debug, clap::Subcommand)]

@@ -1,5 +1,6 @@
 //! `allback bench` and `allback meter`.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -7,7 +8,9 @@ use std::time::Duration;
 use allback::status::JobStatus;
 use allback::{Client, ClientOptions};
 use allback_workloads::meter::{self, Reading};
-use allback_workloads::{Bench, Fleet, Observer, Report, SHAPES_MEMORY_BUDGET, Workload};
+use allback_workloads::{
+    Bench, Fleet, Observer, Report, SHAPES_MEMORY_BUDGET, Successor, Workload,
+};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{DecimalBytes, HumanCount};
@@ -182,6 +185,7 @@ fn measure(
         killers: Vec::new(),
         kills: Vec::new(),
         costs: Vec::new(),
+        successor: None,
     };
     let seed = args.seed.unwrap_or_else(new_seed);
     let mut report = Bench::run(&args.workload, seed, client, &mut run)?;
@@ -202,6 +206,7 @@ struct Benchmark<'a> {
     killers: Vec<(&'static str, Killer)>,
     kills: Vec<(&'static str, u64)>,
     costs: Vec<Costs>,
+    successor: Option<Owner>,
 }
 
 struct Costs {
@@ -241,6 +246,13 @@ impl Observer for Benchmark<'_> {
 
     fn fleet(&self) -> Option<Box<dyn Fleet>> {
         Some(Box::new(self.cluster?.clone()))
+    }
+
+    fn successor(&mut self) -> io::Result<Successor> {
+        let first = self.cluster.ok_or(io::ErrorKind::Unsupported)?;
+        let next = self.successor.insert(first.successor().map_err(io::Error::other)?).cluster();
+        let client = next.start().map_err(io::Error::other)?;
+        Ok(Successor { client, place: next.dir.join("place"), fleet: Box::new(next) })
     }
 }
 

@@ -1,15 +1,20 @@
 //! Workers that stand for machines: each has its own processes, folder and cache, and can go for good.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::PathBuf;
-use std::{fs, io};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use allback_workloads::{Fleet, Machine, MachineSpec};
 use procfs::process::Process;
 
-use super::{Cluster, Node, Role, Supervisor};
+use super::{Cluster, Node, Owner, Ports, Role, Supervisor, security_for_orders};
 
 const SLOTS: u32 = 8;
 const MEMORY_BUDGET: u64 = 32 << 20;
+/// The file that lists the addresses of the first bank's spares.
+const SPARES: &str = "spares";
 
 struct LocalMachine {
     // Dropped in this order.
@@ -18,6 +23,35 @@ struct LocalMachine {
 }
 
 struct Disk(PathBuf);
+
+impl Cluster {
+    /// Claims a new cluster like this one, inside its folder, but with one more bank.
+    pub fn successor(&self) -> anyhow::Result<Owner> {
+        let mut options = self.options.clone();
+        options.size.banks = Some((self.count(Role::Bank) / self.join.len()) as u16 + 1);
+        Owner::claim(Some(&self.dir.join(format!("successor-{:08x}", fastrand::u32(..)))), options)
+    }
+
+    fn start_spare(&self, old: &Node, ports: &mut Ports) -> anyhow::Result<()> {
+        let (name, address) =
+            (format!("{}-spare", old.name), format!("127.0.0.1:{}", ports.take()?));
+        let node = Node { dir: self.dir.join(&name), name, address, ..*old };
+        let mut program = node.program(self, None);
+        program.env.push(("ALLBACK_JOIN", Some(self.moving_join()?.into())));
+        if old.bank == 0 {
+            let mut list = File::options().append(true).open(self.dir.join(SPARES))?;
+            list.write_all(format!("{}\n", node.address).as_bytes())?;
+        }
+        self.processes.add(program)
+    }
+
+    /// Leads to the first bank even after all of its replicas have been replaced.
+    fn moving_join(&self) -> io::Result<String> {
+        let spares = self.dir.join(SPARES);
+        File::options().create(true).append(true).open(&spares)?;
+        Ok(format!("{},@{}", self.join.join(","), spares.display()))
+    }
+}
 
 impl Fleet for Cluster {
     fn slots(&self) -> u32 {
@@ -31,6 +65,7 @@ impl Fleet for Cluster {
         let memory_budget = self.options.memory_budget.map_or(MEMORY_BUDGET, |budget| budget.0);
         let own = [
             ("ALLBACK_DOMAIN", domain),
+            ("ALLBACK_JOIN", self.moving_join()?),
             ("ALLBACK_HOST_LABEL", name.clone()),
             ("ALLBACK_CACHE_NAME", name),
             ("ALLBACK_SLOTS", self.slots().to_string()),
@@ -42,6 +77,23 @@ impl Fleet for Cluster {
         let supervisor = Supervisor::new().map_err(io::Error::other)?;
         supervisor.processes().add(program).map_err(io::Error::other)?;
         Ok(Box::new(LocalMachine { supervisor, _disk: Disk(node.dir) }))
+    }
+
+    fn replicas(&self) -> usize {
+        self.count(Role::Bank)
+    }
+
+    fn replace_replica(&self, number: usize, notice: Duration) -> io::Result<bool> {
+        let (old, mut ports, began) = (&self.nodes[number], Ports::default(), Instant::now());
+        let security = security_for_orders(&self.client_options()).map_err(io::Error::other)?;
+        allback_replica::give_notice(&old.address, &security).map_err(io::Error::other)?;
+        self.start_spare(old, &mut ports).map_err(io::Error::other)?;
+        while self.processes.pids()[number].is_some() && began.elapsed() < notice {
+            thread::sleep(Duration::from_millis(20));
+        }
+        let has_left = self.processes.kill(number).is_none();
+        drop(Disk(old.dir.clone()));
+        Ok(has_left)
     }
 }
 

@@ -307,8 +307,9 @@ impl Cluster {
 
     /// The CPU time that the processes of a role have used.
     pub fn cpu(&self, role: Role) -> Duration {
-        let all = self.nodes.iter().zip(self.processes.cpu());
-        all.filter(|(node, _)| node.role == role).map(|(_, cpu)| cpu).sum()
+        // Any further processes are spares.
+        let roles = self.nodes.iter().map(|node| node.role).chain(std::iter::repeat(Role::Bank));
+        roles.zip(self.processes.cpu()).filter(|&(of, _)| of == role).map(|(_, cpu)| cpu).sum()
     }
 
     fn kill(&self, number: usize) -> Option<&Node> {

@@ -76,6 +76,12 @@ fn a_search_with_tables_outlasts_a_pool_that_never_returns() {
 }
 
 #[test]
+fn a_search_outlasts_every_machine_and_replica_and_then_its_cluster() {
+    let report = weather("churn,pool,replicas,move");
+    assert!(report["replicas_gone"] == 6 && number(&report, "copy_bytes") > 0.0, "{report}");
+}
+
+#[test]
 fn calm_weather_takes_no_less_than_its_bound() {
     let report = weather("calm");
     assert!((3.5..4.5).contains(&number(&report, "bound_seconds")), "{report}");

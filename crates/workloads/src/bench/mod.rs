@@ -3,6 +3,7 @@
 mod report;
 mod watch;
 
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,17 +14,21 @@ use serde_json::Value;
 pub use self::report::{BankLoad, Report};
 use self::watch::Watch;
 use crate::answer::{Answer, TASKS, counter};
-use crate::{Fleet, Machine, Workload};
+use crate::{Fleet, Machine, Successor, Workload};
 
 /// One run of a workload on a cluster.
 pub struct Bench<'a> {
-    client: &'a Client,
+    client: Client,
     observer: &'a mut dyn Observer,
     watch: Watch,
     report: Report,
     jobs: Vec<Job>,
     /// Those that the workload has started. They stay until their tables are seen to be freed.
     machines: Vec<Box<dyn Machine>>,
+    /// When the next job is to be suspended, the cluster that is to resume it, and the place in between.
+    planned_move: Option<(Duration, Client, PathBuf)>,
+    /// The cluster that it has left.
+    former: Option<(Client, Watch)>,
 }
 
 /// Is told how a run is going.
@@ -39,6 +44,10 @@ pub trait Observer {
     /// What starts machines for this cluster, if anything can.
     fn fleet(&self) -> Option<Box<dyn Fleet>> {
         None
+    }
+    /// Starts another cluster, with one more bank.
+    fn successor(&mut self) -> std::io::Result<Successor> {
+        Err(std::io::ErrorKind::Unsupported.into())
     }
 }
 
@@ -61,7 +70,7 @@ impl<'a> Bench<'a> {
     pub fn run(
         workload: &Workload,
         seed: u64,
-        client: &'a Client,
+        client: &Client,
         observer: &'a mut dyn Observer,
     ) -> Result<Report, BenchError> {
         let start = whole_status(client)?;
@@ -74,8 +83,9 @@ impl<'a> Bench<'a> {
         };
         report.count_workers(&start);
         let watch = Watch::new(client.clone(), start);
+        let (client, (jobs, machines, planned_move, former)) = (client.clone(), Default::default());
         let mut bench =
-            Bench { client, observer, watch, report, jobs: Vec::new(), machines: Vec::new() };
+            Bench { client, observer, watch, report, jobs, machines, planned_move, former };
         match workload {
             Workload::Search(search) => search.run(&mut bench),
             Workload::Weather(weather) => weather.run(&mut bench),
@@ -96,6 +106,14 @@ impl<'a> Bench<'a> {
         }?;
         bench.observer.ended();
         bench.wait_for_frees()?;
+        if let Some(former) = bench.former.take() {
+            (bench.client, bench.watch) = former;
+            let end = bench.wait_until(|status| watch::tables_live(status) == 0)?;
+            if let left @ 1.. = watch::tables_live(&end) {
+                bench.problem(format!("{left} tables were not freed in the first cluster"));
+            }
+            bench.watch.finish(&end, &mut bench.report);
+        }
         if bench.report.correct {
             bench.jobs.iter().try_for_each(Job::delete)?;
         }
@@ -175,9 +193,14 @@ impl<'a> Bench<'a> {
         let name = self.client.fresh_name(self.report.workload)?;
         self.observer.submitting(&name, expected.tasks);
         let began = Instant::now();
-        let job = self.client.submit(&name, root)?;
+        let mut job = self.client.submit(&name, root)?;
         let (status, verdict) = loop {
-            let status = job.wait_timeout(Duration::from_millis(200))?;
+            if let Some((_, to, place)) = self.planned_move.take_if(|it| it.0 <= began.elapsed()) {
+                job = self.move_job(&name, to, place)?;
+            }
+            let to_move = self.planned_move.iter().map(|it| it.0.saturating_sub(began.elapsed()));
+            let status =
+                job.wait_timeout(to_move.fold(Duration::from_millis(200), Duration::min))?;
             self.observer.running(&status, counter(&status, TASKS), self.watch.tables_live());
             if let Some(verdict) = status.verdict.clone() {
                 break (status, verdict);
@@ -198,6 +221,29 @@ impl<'a> Bench<'a> {
         }
         self.jobs.push(job.clone());
         Ok(Some(job))
+    }
+
+    /// Has the next job move to another cluster `after` so long. Gives the client and the fleet of that.
+    pub(crate) fn plan_move(
+        &mut self,
+        after: Duration,
+    ) -> Result<(Client, Box<dyn Fleet>), BenchError> {
+        let Successor { client, fleet, place } = self.observer.successor()?;
+        self.planned_move = Some((after, client.clone(), place));
+        Ok((client, fleet))
+    }
+
+    fn move_job(&mut self, name: &str, to: Client, place: PathBuf) -> Result<Job, BenchError> {
+        let began = Instant::now();
+        let copy = self.client.suspend(name, place.clone())?;
+        let (suspended, watch) = (began.elapsed(), Watch::new(to.clone(), whole_status(&to)?));
+        let job = to.resume(place)?;
+        self.figure("copy_bytes", copy.bytes);
+        self.figure("seconds_to_suspend", suspended.as_secs_f64());
+        self.figure("seconds_to_resume", (began.elapsed() - suspended).as_secs_f64());
+        let client = std::mem::replace(&mut self.client, to);
+        self.former = Some((client, std::mem::replace(&mut self.watch, watch)));
+        Ok(job)
     }
 
     /// The workers, once each has told its bank about its cache.
@@ -248,7 +294,7 @@ impl<'a> Bench<'a> {
     }
 
     pub(crate) fn client(&self) -> &Client {
-        self.client
+        &self.client
     }
 
     pub(crate) fn seed(&self) -> u64 {

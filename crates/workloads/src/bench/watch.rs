@@ -54,10 +54,11 @@ impl Watch {
     pub fn finish(&self, end: &ClusterStatus, report: &mut Report) {
         let mut seen = self.seen.lock();
         seen.add(end);
-        report.peak_table_bytes = seen.peak_table_bytes;
-        report.peak_worker_memory_bytes = seen.peak_worker_memory_bytes;
+        report.peak_table_bytes = seen.peak_table_bytes.max(report.peak_table_bytes);
+        report.peak_worker_memory_bytes =
+            seen.peak_worker_memory_bytes.max(report.peak_worker_memory_bytes);
         let fetched_before: u64 = workers(&self.start).map(|w| w.usage.fetched_bytes).sum();
-        report.bytes_fetched = seen.fetched.values().sum::<u64>().saturating_sub(fetched_before);
+        report.bytes_fetched += seen.fetched.values().sum::<u64>().saturating_sub(fetched_before);
         if let Some(worker) = &seen.over_budget {
             report.problem(format!("the machine of {worker} went over its memory budget"));
         }

@@ -1,11 +1,14 @@
 //! Makes a forecast come true: starts machines, gives them notice, and destroys them.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+
+use allback::Client;
 
 use super::forecast::{Forecast, Stay};
 use super::tasks::{HEALTH_VARIABLE, TASK_MEMORY};
@@ -18,11 +21,26 @@ const NOTICE: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(20);
 
 /// Starts machines for a cluster.
-pub trait Fleet: Send {
+pub trait Fleet: Send + Sync {
     /// How many slots each has.
     fn slots(&self) -> u32;
     /// Starts one, with a folder and a cache of its own.
     fn start(&self, spec: MachineSpec) -> io::Result<Box<dyn Machine>>;
+    /// How many replicas its banks have together.
+    fn replicas(&self) -> usize;
+    /// Gives notice to one of the first of those, and starts a spare at a new address. The old one is killed, and
+    /// loses its folder, as soon as it has left or the `notice` is over. Says whether it had left.
+    fn replace_replica(&self, number: usize, notice: Duration) -> io::Result<bool>;
+}
+
+/// A second cluster, which shares nothing with the first but a folder, and has no machine yet.
+pub struct Successor {
+    /// Its client.
+    pub client: Client,
+    /// What starts its machines.
+    pub fleet: Box<dyn Fleet>,
+    /// That folder.
+    pub place: PathBuf,
 }
 
 /// What sets one machine apart.
@@ -47,10 +65,14 @@ pub trait Machine: Send {
 
 /// The machines of a forecast, before its clock starts.
 pub struct Storm {
-    fleet: Box<dyn Fleet>,
+    fleet: Arc<dyn Fleet>,
+    successor: Option<Box<dyn Fleet>>,
     /// The last to come is first.
     coming: Vec<Stay>,
     present: Vec<Present>,
+    /// When each replica that is still there gets notice.
+    replicas: Vec<(usize, f64)>,
+    replacements: Vec<JoinHandle<io::Result<bool>>>,
     started: u64,
     aftermath: Aftermath,
 }
@@ -67,7 +89,8 @@ pub struct Aftermath {
     pub machines: Vec<Box<dyn Machine>>,
     /// How many went as forecast.
     pub gone: u64,
-    /// How many of those were still there at the end of their notice.
+    pub replicas_gone: u64,
+    /// How many of either were still there at the end of their notice.
     pub notices_run_out: u64,
     pub lost_to_memory: u64,
 }
@@ -81,11 +104,18 @@ struct Present {
 
 impl Storm {
     /// Starts the machines that are there from the beginning.
-    pub fn gather(fleet: Box<dyn Fleet>, forecast: &Forecast) -> io::Result<Storm> {
+    pub fn gather(
+        fleet: Box<dyn Fleet>,
+        successor: Option<Box<dyn Fleet>>,
+        forecast: &Forecast,
+    ) -> io::Result<Storm> {
         let mut coming = forecast.stays.clone();
         coming.sort_by(|a, b| b.time.start.total_cmp(&a.time.start));
-        let (present, started, aftermath) = Default::default();
-        let mut storm = Storm { fleet, coming, present, started, aftermath };
+        let replicas = (0..fleet.replicas()).zip(forecast.replica_notices()).collect();
+        let (fleet, (present, replacements, started, aftermath)) =
+            (fleet.into(), Default::default());
+        let mut storm =
+            Storm { fleet, successor, coming, present, replicas, replacements, started, aftermath };
         storm.advance(0.0)?;
         Ok(storm)
     }
@@ -97,6 +127,11 @@ impl Storm {
             while !told.load(Relaxed) {
                 self.advance(began.elapsed().as_secs_f64())?;
                 thread::sleep(TICK);
+            }
+            for replacement in self.replacements {
+                let has_left = replacement.join().expect("a replica's thread has panicked")?;
+                self.aftermath.replicas_gone += 1;
+                self.aftermath.notices_run_out += u64::from(!has_left);
             }
             let machines = self.present.into_iter().map(|it| it.machine).collect();
             Ok(Aftermath { machines, ..self.aftermath })
@@ -132,6 +167,10 @@ impl Storm {
             aftermath.gone += 1;
             false
         });
+        for (number, _) in self.replicas.extract_if(.., |(_, at)| *at <= now) {
+            let fleet = self.fleet.clone();
+            self.replacements.push(thread::spawn(move || fleet.replace_replica(number, NOTICE)));
+        }
         while let Some(stay) = self.coming.pop_if(|stay| stay.time.start <= now) {
             self.add(stay)?;
         }
@@ -141,7 +180,8 @@ impl Storm {
     fn add(&mut self, stay: Stay) -> io::Result<()> {
         let name = format!("machine-{}", self.started);
         self.started += 1;
-        let machine = self.fleet.start(MachineSpec {
+        let fleet = self.successor.as_deref().filter(|_| stay.is_successor).unwrap_or(&*self.fleet);
+        let machine = fleet.start(MachineSpec {
             domain: stay.zone.map_or(name.clone(), |zone| format!("zone-{zone}")),
             name,
             env: vec![

@@ -15,6 +15,10 @@ pub struct Forecast {
     pub outage: Option<Range<f64>>,
     /// When the job that grows without end is submitted.
     pub hog: Option<f64>,
+    /// When every machine gets notice, and those of another cluster start.
+    pub move_at: Option<f64>,
+    /// The dice for the notices of replicas, and the seconds of the search.
+    replicas: Option<(Rng, f64)>,
 }
 
 /// One machine's time in the fleet.
@@ -26,6 +30,8 @@ pub struct Stay {
     pub health: Health,
     /// Without one, it is a failure domain of its own.
     pub zone: Option<usize>,
+    /// Whether it belongs to the cluster that the job moves to.
+    pub is_successor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -45,6 +51,35 @@ struct Departure {
 
 impl Forecast {
     pub fn draw(weather: &Weather, seed: u64) -> Forecast {
+        let first = Forecast::of_one_cluster(weather, seed);
+        if !weather.has(Kind::Move) {
+            return first;
+        }
+        let dice = &mut Rng::with_seed(mix(seed, Kind::Move as u64));
+        let at = f64::from(weather.seconds) * between(dice, 0.6..0.8);
+        let machines =
+            if dice.bool() { weather.machines * 3 / 2 } else { weather.machines * 5 / 6 };
+        let lasting =
+            [Kind::Churn, Kind::Broken, Kind::Slow].into_iter().filter(|&it| weather.has(it));
+        let kinds = lasting.chain([Kind::Calm]).collect();
+        let next = Forecast::of_one_cluster(&Weather { kinds, machines, ..*weather }, dice.u64(..));
+
+        let before = first.stays.into_iter().filter(|it| it.time.start < at).map(|it| Stay {
+            gets_notice: it.gets_notice || it.time.end > at,
+            time: it.time.start..it.time.end.min(at),
+            ..it
+        });
+        let after = next.stays.into_iter().map(|it| Stay {
+            time: it.time.start + at..it.time.end + at,
+            is_successor: true,
+            ..it
+        });
+        // Nobody would move that job.
+        let hog = first.hog.map(|time| at + time / 4.0);
+        Forecast { stays: before.chain(after).collect(), hog, move_at: Some(at), ..first }
+    }
+
+    fn of_one_cluster(weather: &Weather, seed: u64) -> Forecast {
         let (places, span) = (usize::from(weather.machines), f64::from(weather.seconds));
         // Each kind has dice of its own, so that it is the same alone as among the others.
         let dice = |kind| weather.has(kind).then(|| Rng::with_seed(mix(seed, kind as u64)));
@@ -94,7 +129,16 @@ impl Forecast {
                 start..start + 0.3 + span * between(dice, 0.0..0.1)
             }),
             hog: dice(Kind::Hog).as_mut().map(|dice| span * between(dice, 0.1..0.5)),
+            move_at: None,
+            replicas: dice(Kind::Replicas).map(|dice| (dice, span)),
         }
+    }
+
+    /// When each of any number of replicas gets notice. That is before any move.
+    pub fn replica_notices(&self) -> impl Iterator<Item = f64> {
+        self.replicas.clone().into_iter().flat_map(|(mut dice, span)| {
+            std::iter::repeat_with(move || span * between(&mut dice, 0.05..0.55))
+        })
     }
 
     /// When the healthy machines can have done `work`, in seconds of one machine.
@@ -119,7 +163,13 @@ fn stays(mut departures: Vec<Departure>, health: Health, zone: Option<usize>) ->
     let (mut stays, mut from) = (Vec::new(), 0.0);
     for Departure { at, has_notice, replaced_at } in departures {
         if from < at {
-            stays.push(Stay { time: from..at, gets_notice: has_notice, health, zone });
+            stays.push(Stay {
+                time: from..at,
+                gets_notice: has_notice,
+                health,
+                zone,
+                is_successor: false,
+            });
         }
         from = replaced_at.max(from);
     }
@@ -143,7 +193,13 @@ mod tests {
             stays(vec![while_away, lost], Health::Sound, None),
             stays(vec![], Health::Broken, None),
         ];
-        let forecast = Forecast { stays: stays.concat(), outage: Some(7.0..8.0), hog: None };
+        let forecast = Forecast {
+            stays: stays.concat(),
+            outage: Some(7.0..8.0),
+            hog: None,
+            move_at: None,
+            replicas: None,
+        };
         for (work, time) in [(4.0, 2.0), (8.0, 6.0), (12.0, 9.0)] {
             assert!((forecast.time_for(work) - time).abs() < 0.01, "{work}");
         }

@@ -12,7 +12,7 @@ use allback::status::Verdict;
 use clap::ValueEnum;
 
 use self::fleet::Storm;
-pub use self::fleet::{Fleet, Machine, MachineSpec};
+pub use self::fleet::{Fleet, Machine, MachineSpec, Successor};
 use self::forecast::Forecast;
 use self::tasks::Tree;
 pub use self::tasks::{Goal, Hog};
@@ -62,6 +62,10 @@ pub enum Kind {
     Memory,
     /// The task of a second job grows without end
     Hog,
+    /// All get notice. The job is suspended, and resumed on a cluster of another size
+    Move,
+    /// Each replica of the banks gets notice, and is replaced by one at a new address
+    Replicas,
 }
 
 impl Weather {
@@ -81,14 +85,16 @@ impl Weather {
         };
         let walk = tree.walk(tasks.max(1));
 
-        let storm = Storm::gather(fleet, &forecast)?;
+        let successor = forecast.move_at.map(|at| bench.plan_move(Duration::from_secs_f64(at)));
+        let (client, successor) = successor.transpose()?.unzip();
+        let client = client.unwrap_or(bench.client().clone());
+        let storm = Storm::gather(fleet, successor, &forecast)?;
         bench.wait_for_workers(self.machines.into())?;
         let (began, date) = (Instant::now(), SystemTime::now());
         let dated = |seconds| date + Duration::from_secs_f64(seconds);
         tree.outage = forecast.outage.as_ref().map(|it| (dated(it.start), dated(it.end)));
         let storm = storm.start(began);
         let patience = Duration::from_secs_f64(self.horizon());
-        let client = bench.client().clone();
         let hog = forecast.hog.map(|at| thread::spawn(move || run_hog(&client, at)));
 
         let job = bench.run_job_within(&tree.root(tasks.max(1)), walk.answer, patience)?;
@@ -108,6 +114,7 @@ impl Weather {
         bench.figure("bound_seconds", bound);
         bench.figure("over_bound", bench.seconds() / bound);
         bench.figure("machines_gone", aftermath.gone);
+        bench.figure("replicas_gone", aftermath.replicas_gone);
         bench.figure("machines_lost_to_memory", aftermath.lost_to_memory);
         bench.figure("notices_run_out", aftermath.notices_run_out);
         Ok(())
