@@ -1,57 +1,43 @@
-# A replica that only lost its process
+# Building a job from its copy
 
-**The problem.** [A replica that comes back](replica-restart.md) had no vote until it had caught up, after every start. So with one
-replica of three off, a mere crash of a second process stopped the bank, though the promises said that it works while most replicas do.
-An outside check found it. And if the first was off for good, the only way on was a blank replica at its very address.
+**The problem.** A [suspended job](../docs/suspending.md) is pages of records from any number of banks, with tens of millions of tasks. Another cluster, with other banks, must make the same job of them.
+No log entry can take it all, so the job exists in part for a while, and clients and leaders may die meanwhile. A job that closed on a part of its tasks would give a wrong `done`.
 
-## Keeping the vote
+## What keeps a part from closing
 
-A process may keep its predecessor's Raft id if it has forgotten nothing, because to the others it was then only paused. The question
-is what can prove that.
-
-| proof | |
+| option | |
 |---|---|
-| The machine has not restarted (its boot id) | Wrong: a folder can be swapped for an old copy while the machine stays up. The model loses an entry in 6 steps. |
-| The leader remembers how far the follower had come | It says nothing of votes, and does not help when the leader is the one that restarts. |
-| A counter on a second disk | That disk can be in the same image. |
-| **A mark in shared memory** | Chosen. No backup has it, and it dies with the machine. |
+| Copy the banks' states | It needs as many banks as before, and a migration of every inner type for as long as a copy may be kept. |
+| Keep the tasks in a queue of their own until the last page | The frontier must fit on the home's disk, and is then written and read once more to hand it out. |
+| Pause the job at every bank until then | The pause travels in the lane for credit and the tasks in that for work, so each bank would have to confirm it first. |
+| **Hold shares** | Chosen. |
 
-The mark has the id, the term, the vote, the last roll call answered, and the last entry on disk. The model loses an entry without the
-position, the vote (7 steps) or the roll call (9 steps). It costs one small write to memory whenever one of them changes, before
-anything that vouches for them leaves the process.
+The [load](../crates/bank/src/bank/resume/mod.rs) holds a share of the job and of each scope, as a task does that spawns for long and flushes. That is invariant 3, and no other part of a bank knows of it.
+Tasks are the last section, and run as they come. Cancelling, failing, write-offs and limits work on a partial job as on any other. The price is that a copy which turns out unsound late has run some tasks.
+Tasks may rerun anyway, and the client checks every checksum before the first page. None of the other options was built.
 
-Two first ideas were dropped on paper:
+Two things cannot be kept back by a share:
 
-- *"The disk's log is at least as good as the mark's."* A log that ends in a later term may lack entries which the present leader believes
-  that this id has, and a heartbeat would commit others in their place. The disk must **contain** the marked entry.
-- *"Mark what Raft calls persisted."* An acknowledgement can leave for entries that were written, while Raft already has others in place of
-  the last of them and so counts none as persisted. We mark the writes themselves.
+- **Seen keys** go to new owners, and a unique task could overtake them. So the home takes no further page until the owners have confirmed the last.
+- **The graph of waits** would finish a goal whose edges have yet to come. It sleeps until the first task. Only nodes and edges are recorded, and it then works out what is wanted and where the rings are, as for new ones.
 
-The first counterexample that the model gave was its own mistake: an old disk that had a commit index from a later term than its own. The
-two are written in one record, so no disk can be like that. It had been out of reach only because no leader stepped down within its term.
+The sums of [marks](marks.md) are taken as recorded, and never added up anew. So they check the whole way through suspend, place and resume.
 
-## A disk that is gone
+## Repeats
 
-With a machine restarted and another off, no rule can help: the one that is off may have the only copy of an entry. Only an operator can
-say that its disk is gone. A roll call then leaves that seat out, and the leader gives it to a spare in the ordinary way.
+Pages have numbers, and every reply says how many the home has. Any client with the same copy goes on from there, and two at once do no harm. It puts the tables anew, so the job may have some twice until their tasks end.
+To begin afresh would be simpler, but two `resume`s that a batch system starts together would then cancel each other.
 
-The word must not outlive its truth. If only the caller needs it, the model loses an entry in 10 steps: the seat is filled again, commits
-with a third replica, and that one is rolled back. So the word lives only in a process's memory, and **every** member of the roll call must
-have it. A flag on the spare, "I stand in for that address", was rejected for the same reason: it would stay in a service file.
+## Nothing in a page is trusted
 
-## Evidence
+A client could so far make only one task. Now it makes scopes and graphs, whose code panics on what cannot happen. So each record is checked before it gets a share, and union-find refuses scopes in a circle, in which the search for a shortcut would never end.
+A test changes bytes of a copy at random, and demands that no bank panics and nothing is left. The first run of the stories found one leak: the stand-in continuation of a part never runs, so tables in it were never freed.
 
-The model found no lost entry at these sizes. Where processes resume, they may do so any number of times. The first two run with the tests.
+## Later releases
 
-| terms | entries | other restarts | resuming | declarations | a replaced process still runs | states |
-|---|---|---|---|---|---|---|
-| 3 | 2 | 1 | yes | no | no | 2,873,853 |
-| 3 | 2 | 2 | no | yes | no | 7,403,277 |
-| 3 | 3 | 1 | yes | no | no | 16,589,802 |
-| 3 | 2 | 3 | no | yes | no | 41,451,073 |
-| 3 | 2 | 2 | yes | yes | no | 54,488,521 |
-| 3 | 4 | 1 | yes | no | no | 71,143,215 |
-| 3 | 2 | 1 | yes | yes | yes | 132,178,605 |
+Records are stored with the names of their fields. A new field needs a default, and none may go or change its meaning. Any other change raises the format in the manifest, and the client converts older pages before it sends them, so banks know only one form.
+Payloads stay bytes, and so their encoding, the kinds of tasks, keys of goals, and a continuation's results in its payload are frozen. Each release adds a copy to [those that CI finishes](../crates/cli/tests/end_to_end/resuming.rs).
 
-**What is left.** With one replica off, the restart of a second *machine* still stops the bank, and the promise now says so. A VM that
-is resumed from an old snapshot of its memory rolls the mark back with the disk. That was beyond the rule before, too, for a running replica.
+## Limits
+
+All open scopes begin at the job's home, so they must fit in that bank's `--frontier-mb`: about 3 million by default. To spread them, other banks would need loads of their own.

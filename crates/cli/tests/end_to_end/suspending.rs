@@ -119,7 +119,7 @@ fn replace(up: Up, turn: &Turn, flags: &str) -> Up {
     Up::with_test_tasks(turn, flags)
 }
 
-fn destroy(Up { process, dir, .. }: Up) {
+pub fn destroy(Up { process, dir, .. }: Up) {
     signal(process.pid(), libc::SIGTERM);
     process.finish();
     fs::remove_dir_all(dir).unwrap();

@@ -43,6 +43,8 @@ fn worker_program() {
             .task::<crate::suspending::Quest>()
             .task::<Goal>()
             .task::<Share>()
+            .task::<crate::heirloom::Heirloom>()
+            .task::<crate::resuming::Field>()
             .task::<Small>()
             .task::<Handover>()
             .task::<Wrapper>()

@@ -2,7 +2,8 @@
 //!
 //! These records say nothing of banks, workers or credit. The ids in them are only names, by which they refer to each
 //! other. They are stored with the names of their fields, and every later release must read them. So a new field needs
-//! `#[serde(default)]`, and none may go or change its meaning.
+//! `#[serde(default)]`, and none may go or change its meaning. For any other change, raise the format in the copy's
+//! manifest, and have the client convert older pages as it reads them. Banks know only the present form.
 
 use std::collections::{BTreeMap, BTreeSet};
 
