@@ -121,7 +121,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
 - [The headline figures up to fac8da89](figures-before-the-bridge.md), and the targets that they missed.
 - [A fleet that is never healthy](weather.md): how `weather` is drawn and bounded, and what surviving it costs elsewhere.
-- [Building a job from its copy](resuming.md): a load holds shares, so its tasks run as they come.
+- [Building a job from its copy](resuming.md): a load holds shares, and why its tasks wait all the same.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
 - [Rates since fac8da89](rates.md): the main job's shape held, and lines of hops got far slower.

@@ -107,7 +107,8 @@ pub(super) fn review(bank: &mut Bank) {
     let arrived = bank.parts.with(Has::Pile).map(|(job, part)| (job, part.pile())).collect();
     let limit = ARRIVED_ENTRIES * BYTES_PER_UNIT * bank.rules.work_per_entry as usize;
     let news = WindowNews {
-        shut: bank.windows.too_much(arrived, limit).collect(),
+        // No scope of a job closes while that is being resumed, so the results of all tasks that ran would pile up here.
+        shut: bank.windows.too_much(arrived, limit).chain(bank.loads.unfinished()).collect(),
         full: bank.parts.full_jobs(&bank.rules),
         paused: Vec::new(),
         crowded: Vec::new(),

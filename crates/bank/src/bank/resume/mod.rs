@@ -1,8 +1,9 @@
 //! Builds a job from the pages of a suspended one, at the bank that is to be its home.
 //!
 //! A **load** is like a task that spawns for a long time and flushes as it goes. It holds a share of the job, and of each
-//! scope that it has opened, until it is told that no more comes. So the tasks that it has made can run at once, and
-//! nothing can close for lack of those that are still to come. `journal/resuming.md` has the reasons.
+//! scope that it has opened, until it is told that no more comes. So nothing can close for lack of the tasks that are still
+//! to come. The job's [window](super::windows) is shut meanwhile, but it does no harm if a bank has not heard of that, and
+//! runs some. `journal/resuming.md` has the reasons.
 //!
 //! Any client may send pages, so nothing in them is trusted. One that is not sound fails its job.
 
@@ -141,6 +142,8 @@ fn advance(
         // A cancellation in that step could not find the load.
         if bank.cancelled.contains(&job) || progress_of(bank, job)? == Progress::Whole(job) {
             bank.loads.end(job);
+            // The other banks are idle until they hear that the window is open.
+            bank.channels.is_credit_urgent = true;
         }
     }
     progress_of(bank, job)

@@ -389,7 +389,7 @@ fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_a
         let head = Head { copy: 1 + u64::from(sequel == "new copy"), ..head(&pages) };
         let progress = cluster.load(head, &pages[..sent]).progress();
         let Some(Progress::Loading { job: first, .. }) = progress else { panic!("{progress:?}") };
-        assert_eq!(cluster.verdict(first), None);
+        assert_eq!((cluster.verdict(first), cluster.ran.len()), (None, 0));
         if sequel == "abandon" {
             cluster.order(Order::Abandon(first));
         }
