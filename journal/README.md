@@ -55,6 +55,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Going on without a task](parking.md): parked at its job's home, or replaced in one last run.
 - [Checkpoints](checkpoints.md): a task finishes inside a cut, and leaves its run and its history to the one that it names.
 - [New code for a running job](new-code.md): it is stored and told as a bound, and no waiting task is rewritten.
+- [A prover's task](provers-that-follow.md): it costs 16 µs, and follows its table if a new prover is cheaper than the fetch.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Wide tasks](wide-tasks.md): they wait at the bank by size, a worker keeps room in rounds that double, and a suspect is one that needs it all.
 - [Tasks' memory](task-memory.md): learnt and not declared, told apart by page faults, and held before it is stopped.

@@ -88,6 +88,8 @@ pub(crate) struct Process {
     prefix: String,
     pub stderr: Stderr,
     pub types: Types,
+    /// How long it took to greet.
+    pub start_took: Duration,
     /// It runs only tasks of so many slots, since its libraries have chosen their threads by that.
     pub slots: u32,
     /// The tables that it keeps for its next task.
@@ -181,6 +183,7 @@ impl Process {
             let (link, types) = Link::open(&mut process, began, &is_cancelled)?;
             (process.link, process.types) = (Some(Box::new(link)), types);
         } else {
+            process.start_took = began.elapsed();
             process.pipeline = Pipeline::of(process.pid());
             process.types =
                 message::parse_greeting(&line).map_err(|problem| match launch.is_own {
@@ -358,6 +361,7 @@ impl Process {
             prefix: String::new(),
             stderr,
             types: Types::new(),
+            start_took: Duration::ZERO,
             slots,
             kept: Vec::new(),
             lent: Vec::new(),

@@ -228,7 +228,8 @@ impl Conversation<'_> {
         index: usize,
         table: &TableRef,
     ) -> Result<PathBuf, Error> {
-        let bytes = cx.map_here(table)?;
+        // The protocol cannot stop a task, so one that follows its table costs a new prover.
+        let bytes = cx.map_or_leave(table, Some(self.process.start_took))?;
         let (path, stand_in) = match bytes.path() {
             Some(path) => (path, None),
             None => {

@@ -507,3 +507,35 @@ fn readers_that_wait_for_bytes_in_their_slots_are_not_taken_for_slow() {
     let figure = library_on_twelve_machines("--waiting-tasks 0", size);
     assert!(figure("bytes_fetched") <= 2.0 * figure("bytes_needed"), "{}", figure("bytes_fetched"));
 }
+
+/// A line of 300 tasks passes a table from worker to worker. A few late ones map it, and note in `$1` that they ask.
+const SELDOM_READS: &str = r#"echo allback 2 hop
+while read -r _ n _ tables _ left; do
+    if [ "$tables" = 0 ]; then echo "$n put 40000000"; head -c 40000000 /dev/zero; read -r _; fi
+    if [ "$left" -lt 100 -a $((left % 10)) = 0 ]; then
+        echo "$left" >> "$1"; echo "$n map 0"; read -r _ _ _ path || exit
+        echo "$n add bytes $(wc -c < "$path")"
+    fi
+    [ "$left" = 0 ] || echo "$n spawn hop tables=0 key=$left : $((left - 1))"
+    echo "$n done"
+done
+"#;
+
+#[test]
+fn a_provers_task_that_seldom_reads_goes_to_its_table() {
+    let turn = Turn::take();
+    let (up, asked) = (Up::new(&turn, "--banks 1 --workers 3"), turn.path("asked"));
+    let _provers = [0, 1, 2, 3].map(|n| {
+        let cache = format!("ALLBACK_CACHE_NAME=prover{n}");
+        let mut worker = up.command(&format!("{cache} worker --slots 1"));
+        Process::start(worker.args(["--", "sh", "-c", SELDOM_READS, "sh"]).arg(&asked))
+    });
+    let (client, mut names) = (up.client(), 0..);
+    // On a busy machine a run may have taken so long that the fetch is the cheaper.
+    eventually("a task has asked again elsewhere", || {
+        std::fs::write(&asked, "").unwrap();
+        let job = client.submit_json(&names.next().unwrap().to_string(), "hop", "300").unwrap();
+        assert_eq!(done(&job).counters["bytes"], 10 * 40_000_000);
+        std::fs::read_to_string(&asked).unwrap().lines().count() > 10
+    });
+}

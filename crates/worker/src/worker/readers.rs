@@ -41,13 +41,16 @@ impl Readers<'_> {
 
     /// `run` wants to map a table that this machine lacks. Says whether it was abandoned for that, and its
     /// task sent to where the table's other readers go. A short run costs far less than a large fetch.
-    pub fn follow_table(&mut self, run: &Run, access: Access, now: Time) -> bool {
+    /// To `restart` its prover, if it has one, costs so much more.
+    pub fn follow_table(&mut self, run: &Run, access: Access, restart: Time, now: Time) -> bool {
         let task = &self.worker.tasks[run.0];
         let (State::Running { since }, Some(me)) = (task.state, self.worker.session.id()) else {
             return false;
         };
-        let (label, cost) =
-            (task.call.label, now.saturating_sub(since) + self.worker.bank_stats.detour());
+        let (label, cost) = (
+            task.call.label,
+            now.saturating_sub(since) + restart + self.worker.bank_stats.detour(),
+        );
         let home = self.worker.fleet.worker_for(Spread::key_of(access.table), me, false);
         let is_far = home.is_some_and(|home| match home {
             Addressee::Worker(it) => it != me && !self.worker.spread.neighbours.contains(&it),
