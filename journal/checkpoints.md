@@ -31,6 +31,21 @@ The depth stays, and a checkpoint is no finished task, because when a worker dra
 - A checkpoint between a `spawn` and its `flush` would count children that an earlier run has flushed. A delivery says whether any run has flushed, and the call refuses.
 - A run that was told to stop, has read a damaged cache file, or in Python has used a value that did not travel, cannot finish. It cannot take a checkpoint either.
 
+## What it costs
+
+`bench/checkpoints.py` has one task take 500 checkpoints in a row, with one bank of three replicas and four workers on four cores, over TLS, in a test build. These are three runs on a machine whose other cores were busy, in ms for each:
+
+| its state | Rust | Python | a prover |
+|---|---|---|---|
+| in its arguments | 0.5 to 0.7 | 0.6 to 1.6 | 0.5 to 1.6 |
+| a new table of 1 kB | 2.1 to 2.6 | 2.1 to 3.8 | 1.8 to 3.4 |
+| a new table of 1 MB | 6.5 to 8.4 | 7.1 to 9.2 | 6.9 to 9.5 |
+
+A task of 600 steps of a second, each with a table and a checkpoint, had its worker stopped at 180 s and the next killed at 360 s. Its job took 611.5 s in Rust, 611.9 in Python and 613.1 as a prover, with exact sums. To start over each time would take 960 s.
+A build at the lowest priority shared those cores. With several test suites on them instead, it took 653 to 658 s.
+
 ## Tests
 
 In a fifth of the simulator's seeds any run may take a checkpoint between any two steps: 6,030 in 600 seeds, from which 436 runs began. Each splits the task's checksum at random, so the sum is right only if the rest that counts belongs to the effects that count.
+
+One planted bug, which drops results that are yet to be staged, was missed at first. A job's large results go ahead while the run works, so that story had none left at its checkpoint. Another now emits them in a scope.

@@ -71,6 +71,19 @@ fn megabytes_of_children_and_results_count_with_their_checkpoint_whenever_the_wo
     }
 }
 
+#[test]
+fn large_results_for_a_scope_count_with_their_checkpoint() {
+    let mut world = two_banks(0);
+    // Unlike those for a job, they cannot go ahead while the run works.
+    let large = Step::Emit { tables: 1, padding: 90_000 };
+    let member = world.task([Step::Put, large, large, Step::Checkpoint, Step::Err(1), EMIT]);
+    let scope = Step::scope(world.task([]), 1);
+    let root = world.task([scope, Step::spawn_at(Place::Away(0), member)]);
+    world.submit(Mission::new(root));
+    let report = world.settle();
+    assert_eq!((report.done, report.scopes, report.resumed_runs), (1, 1, 1));
+}
+
 /// Ten times it works for a second, makes a table, a child and a result, and saves.
 fn long_task(world: &mut World) -> TaskNo {
     let rounds = Vec::from_iter((0..10).flat_map(|_| {
