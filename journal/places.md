@@ -38,7 +38,10 @@ The library is `object_store`, with `ring`, so that there is no second library f
 | resume, which writes three copies | 22.3 s | 20.9 to 22.5 |
 | a second copy, which checks the first in the page cache | 1.0 s | |
 
-The aim allows 15.4 s. With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many machines, and S3 over a real network, were not measured.
+The aim allows 15.4 s. The full 20 GB fit with two workers, and so two copies: one run on another machine took 34.1 s, against 35.4 s for the plain copy.
+That was the first run on its disk, in which the plain copy above was also at its slowest, so trust the table more. A job with long tasks adds its grace of 3 s.
+
+With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many machines, and S3 over a real network, were not measured.
 
 ## Mistakes and leftovers
 
