@@ -83,7 +83,7 @@ fn resume(
     let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
     while let Some(page) = next_page(client, saved).or_else(|it| load.abandon().and(Err(it)))? {
         // A program that the job was given earlier is among its results, and would replace this one if it came
-        // later. But tasks run as they are loaded, so this one cannot wait for the end.
+        // later. But tasks start as soon as the load is finished, so it must come before that.
         if let Some(program) = unsent.take_if(|_| !matches!(page, Page::Results(_))) {
             job.retry_with(program)?;
         }
