@@ -19,7 +19,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
-from . import _modules, _native, _output, _pickling, _shipping, _unshipped
+from . import _modules, _native, _pickling, _shipping, _unshipped
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
@@ -365,11 +365,11 @@ class Job:
         if status.verdict is None and not is_stalled:
             raise TimeoutError(f"job {self.name} is still running")
         if check and status.verdict == "failed":
-            raise JobFailed(_output.indented(status.reason or ""))
+            raise JobFailed(_native.indented(status.reason or ""))
         if check and status.verdict == "cancelled":
             raise JobCancelled(f"job {self.name} was cancelled")
         if check and status.verdict == "suspended":
-            raise JobSuspended(_output.indented(f"job {self.name} was suspended to {status.place}"))
+            raise JobSuspended(_native.indented(f"job {self.name} was suspended to {status.place}"))
         return status
 
     def results(self, *, check: bool = True) -> Iterator[Any]:
@@ -392,11 +392,11 @@ class Job:
 
     def logs(self) -> list[str]:
         """What its tasks have printed lately, and their errors, each with its type and worker."""
-        return [*map(_output.indented, self._client.logs(self._job))]
+        return [*map(_native.indented, self._client.logs(self._job))]
 
     def explain(self) -> str:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
-        return _output.printable(self._client.explain(self._job))
+        return _native.printable(self._client.explain(self._job))
 
     def retry(self, program: Task[...] | None = None) -> None:
         """Has its parked tasks run again, with all of their tries.
@@ -474,7 +474,7 @@ class _Results(Iterator[Any]):
 
 def _stall(status: JobStatus) -> JobStalled:
     text = f"job {status.name} has only {status.parked_count} parked tasks left: retry or cancel it"
-    return JobStalled(_output.indented("\n".join([text, *status.parked[:1]])))
+    return JobStalled(_native.indented("\n".join([text, *status.parked[:1]])))
 
 
 @dataclass(frozen=True)

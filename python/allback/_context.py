@@ -51,30 +51,17 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = (
-        "_has_had_scopes",
-        "_misuse",
-        "_own_native",
-        "_process",
-        "_proof",
-        "_scopes",
-        "_thread",
-    )
+    __slots__ = ("_has_had_scopes", "_misuse", "_native", "_proof", "_scopes", "_thread")
 
     def __init__(self, native: _native.Context, proof: bytes) -> None:
         self._proof = proof
-        self._own_native, self._process, self._thread = native, process, threading.get_ident()
+        self._native: _native.Context = native
+        self._thread = threading.get_ident()
         # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
         self._scopes: list[_Scope] = []
         self._has_had_scopes = False
         # Why the run must fail. What was raised in another thread may never have been seen.
         self._misuse: str | None = None
-
-    @property
-    def _native(self) -> _native.Context:  # type: ignore[override]
-        if self._process is not process:
-            raise AllbackError("a forked process cannot use its task's context: return to the task")
-        return self._own_native
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
@@ -85,7 +72,7 @@ class Context(Tables):
             except UncountedReference:
                 pass
             else:
-                spawn = self._own_native.spawn_plain
+                spawn = self._native.spawn_plain
                 return spawn(task._type, arguments, task._priority, task._key, task._slots)
         self._spawn((call(task, args, kwargs, self._proof), None, None))
 
@@ -288,14 +275,15 @@ class Context(Tables):
         return call(task, args, kwargs, self._proof)
 
     def _spawn(self, child: Child) -> None:
-        native = self._native
         with _lock:
             if scope := self._scope_of_caller():
+                # This raises in a forked child, whose copy of the scope would never be spawned.
+                self._native.is_cancelled()
                 # Its members are spawned at its end, which is too late for the task to make a table.
                 _pickling.check_size(len(child[0][1]))
                 scope.members.append(child)
             else:
-                native.spawn(child)
+                self._native.spawn(child)
 
     @contextmanager
     def _scope(self, then: Call) -> Iterator[None]:

@@ -12,6 +12,7 @@ from pathlib import Path
 from types import FunctionType
 from typing import Any
 
+from ._parts import attributes_of
 from .errors import AllbackError
 
 LIBRARY = Path(__file__).parent / "bin" / "libhashes.so"
@@ -52,7 +53,9 @@ class KeptHashes:
         if not self._names_beside_hash(type(it)) or self._hashes_alike(it):
             return
         with suppress(TypeError):
-            if kept := [k for k, v in _attributes(it).items() if type(v) is int and v == hash(it)]:
+            if kept := [
+                k for k, v in attributes_of(it).items() if type(v) is int and v == hash(it)
+            ]:
                 cure = "" if str in self._alike else ", or start Python with PYTHONHASHSEED=0"
                 raise AllbackError(
                     f"`{type(it).__qualname__}.{kept[0]}` keeps a hash that is another in each "
@@ -92,7 +95,7 @@ class KeptHashes:
             return all(map(self._hashes_alike, it.items() if issubclass(cls, dict) else it))
         if cls.__hash__ is object.__hash__ or issubclass(cls, str | bytes):
             return False
-        values = [*_attributes(it).values()]
+        values = [*attributes_of(it).values()]
         alike = [*filter(self._hashes_alike, values)]
         of_addresses = {
             "type",
@@ -114,8 +117,3 @@ class KeptHashes:
                 if hash(hashed) == own:
                     return True
         return False
-
-
-def _attributes(it: object) -> dict[str, Any]:
-    state: Any = object.__getstate__(it) or {}
-    return {**(state[0] or {}), **state[1]} if type(state) is tuple else dict(state)

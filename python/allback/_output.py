@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import io
 import os
-import re
 import select
 import stat
 import sys
@@ -20,20 +19,9 @@ STDOUT, STDERR = "ALLBACK_PYTHON_STDOUT", "ALLBACK_PYTHON_STDERR"
 LONGEST_LINE = 1 << 16
 # How long a line waits for whoever reads a `LocalCluster`'s output.
 PATIENCE_MS = 1000
-CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 # Each thread's start of a line. Only whole ones are written, so that those of two tasks do not mix.
 unfinished: dict[tuple[_Lines, int], bytes] = {}
-
-
-def printable(text: str) -> str:
-    """Spells out what a terminal would obey, as the command line does, but for newlines and tabs."""
-    return CONTROL.sub(lambda found: f"\\u{ord(found[0]):04x}", text)
-
-
-def indented(text: str) -> str:
-    """The same for an error or a task's output, of which only the first line may be at the margin."""
-    return printable(text).replace("\n  ", "\n").replace("\n", "\n  ")
 
 
 def capture() -> None:

@@ -135,7 +135,7 @@ class Parts:
         # The containers of `collections` have no attributes of their own.
         if cls.__module__ == "collections" or any(it.__module__ in self.own for it in cls.__mro__):
             kept = _kept_hashes(it)
-            return {k: v for k, v in _attributes(it).items() if k not in kept}
+            return {k: v for k, v in attributes_of(it).items() if k not in kept}
         is_whole = all(getattr(cls, name) is getattr(object, name) for name in OWN_WAYS)
         if is_whole or not cls.__dictoffset__ or issubclass(cls, logging.Logger | type):
             return {}
@@ -346,14 +346,14 @@ def _space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:
     return object.__getattribute__(it, "__dict__") if cls.__dictoffset__ else None, slots
 
 
-def _attributes(it: object) -> dict[str, Any]:
+def attributes_of(it: object) -> dict[str, Any]:
     space, slots = _space_and_slots(it)
     return {**(space or {}), **slots}
 
 
 def _kept_hashes(it: object) -> list[str]:
     """The attributes that have its hash. A small number that is its own hash is not made of an address."""
-    large = {k: v for k, v in _attributes(it).items() if type(v) is int and abs(v) >> 32}
+    large = {k: v for k, v in attributes_of(it).items() if type(v) is int and abs(v) >> 32}
     with suppress(Exception):
         return [name for name, value in large.items() if hash(it) in (value, hash(value))]
     return []

@@ -26,4 +26,14 @@ mod _native {
 
     #[pymodule_export]
     const GREETING: &str = allback_prover::python::wire::GREETING;
+
+    #[pyo3::pyfunction]
+    fn printable(text: &str) -> String {
+        allback_protocol::text::printable(text)
+    }
+
+    #[pyo3::pyfunction]
+    fn indented(text: &str) -> String {
+        allback_protocol::text::indented(text)
+    }
 }
