@@ -28,6 +28,8 @@ The first row's times were measured on ext4. The other rows were ruled out by re
 - **A placeholder can be read, as zeros.** inotify reports no opening that is refused, and root would not be refused. Each file has a watch of its own, since that of its folder would miss an opening through a hard link.
 - **The kernel does not say who looked,** and a process may remember what it saw. So a use fails all runs in that copy, and its processes end. Each try of a guilty task would then cost its neighbours one too, until they were given up with it.
   So after the first use each run on that worker gets a copy to itself. To excuse the first use instead could keep a job from ever failing: a worker forgets a program after 15 s, and each try goes to another.
+- **Every ordinary name of the project is outlined, or `submit` refuses.** At first the outline ended after 2,200 names wherever that was. `find data/many` follows no link, so it found nothing, and nobody noticed.
+  The cure is a file and no option, since it serves the command and Python alike. It lies beside the folder and not in it, since data may be read-only.
 - **A scanner of viruses, or an operator's `du`,** counts as a use too. That is why a use costs a try, and does not fail the job outright.
 
 ## What it costs
@@ -43,7 +45,7 @@ The two system calls of a check take 0.5 µs together. In jobs of 100,000 tiny t
 
 ## What is left
 
-- A look that follows no link finds one at the edge of the outline. `find data/many`, for a folder with over 2,000 names that is two levels down, lists only that link. It is the counterpart of `type` on poison, and the docs state it.
-  With a real folder there, `test -f data/many/a.cnf` would be wrong instead, and so would every search of a path for an include file. We found nothing without privileges that sees both.
+- In what is no part of the job, a look that follows no link can still find one. `find ../data`, for a folder outside the project with over 2,000 names, lists only that link.
+  With a real folder there, `test -f ../data/a.cnf` would be wrong instead, and so would every search of a path for an include file. We found nothing without privileges that sees both.
 - A folder above the code that the user may enter but not list has only what travels.
-- A folder directly beside the code has all of its names listed, so one with a million files costs each job about 20 s. One level further down it costs nothing.
+- Each job makes its placeholders anew. With 49,000 names a job of one task took 2.2 s, in an unoptimised build on a busy machine. Jobs could share them.

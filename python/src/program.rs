@@ -34,8 +34,8 @@ impl Program {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
     }
 
-    fn outline_around(&self, py: Python, start: PathBuf) {
-        exit::detach(py, || self.0.lock().outline_around(&start));
+    fn outline_around(&self, py: Python, start: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().outline_around(&start)).map_err(refuse)
     }
 
     fn digest(&self, with_surroundings: bool) -> String {

@@ -19,10 +19,10 @@ def sh(command):
 
 @pytest.fixture(autouse=True)
 def project(away_from_the_source):
-    """A folder `src` that is too large to travel, with more names around it than an outline has."""
+    """A folder `src` that is too large to travel, and in it one that is ignored and so only a link."""
     put({"src/rules.py": "", "src/small.txt": "abc", "src/data/deep/a.cnf": "p", "notes": "abc"})
     put({"src/.git/refs/heads/main": "0", "src/venv/pyvenv.cfg": "", "src/venv/bin/z3": "z"})
-    put({"axioms/b.ax": "a", "src/data/many/a.cnf": "p"})
+    put({"axioms/b.ax": "a", "src/data/many/a.cnf": "p", "src/data/.allback-ignore": "many"})
     for n in range(2001):
         os.link("src/data/many/a.cnf", f"src/data/many/{n}")
     with open("src/large.txt", "wb") as file:
@@ -72,6 +72,25 @@ def test_nothing_counts_that_a_task_does_after_such_a_look(bare, then):
         print(job.wait(check=False).verdict, job.status().tasks)
     """
     assert client(bare, code, cwd="src") == "failed 0"
+
+
+@pytest.mark.parametrize("cwd", ["src", "tools/new"])
+def test_no_ordinary_folder_of_the_project_is_a_link_that_find_passes_over(bare, tmp_path, cwd):
+    put({"pyproject.toml": "", "tools/new/rules.py": "", "src/data/.allback-ignore": ""})
+    os.symlink("..", "src/data/circle")
+    many = os.path.relpath("src/data/many", cwd)
+    assert ask(bare, f"sh('stat -c %s {many}/2000')", SHELL, cwd=cwd) == str((0, b"1\n"))
+    said = ask(bare, f"sh('find {many} -name a.cnf')", SHELL, cwd=cwd)
+    assert f"{tmp_path}/src/data/many has not travelled" in said
+
+
+def test_too_many_names_are_refused_until_their_folder_is_ignored(bare, tmp_path):
+    for n in range(50_000):
+        os.link("notes", f"src/data/deep/{n}")
+    cure = f"{tmp_path}/src/data, add a line with its name to {tmp_path}/src/.allback-ignore"
+    assert cure in ask(bare, 7, cwd="src")
+    put({"src/.allback-ignore": "data"})
+    assert ask(bare, 7, cwd="src") == "7"
 
 
 def test_a_task_is_not_given_up_for_the_looks_of_others(tmp_path):

@@ -140,7 +140,7 @@ pub(crate) fn list(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<
 }
 
 /// Whether it goes along with the folder that it is in.
-fn may_travel(path: &Path) -> bool {
+pub(crate) fn may_travel(path: &Path) -> bool {
     let is_clutter = || match path.is_dir() {
         true => CACHE_SIGNS.iter().any(|sign| path.join(sign).exists()) || is_cluster(path),
         false => !path.is_file(),

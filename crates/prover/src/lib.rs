@@ -221,6 +221,12 @@ pub enum Error {
     /// A program's files are too large, as was found at this one.
     #[error("with {}, the program is over {} MiB: put its data in tables", .0.display(), program::MAX_PROGRAM_BYTES >> 20)]
     TooLarge(PathBuf),
+    /// Too many files would stay behind, the most of them in this folder.
+    #[error(
+        "over {} files would stay behind, and each needs a placeholder. If no task looks into {}, add a line with its name to {}",
+        outline::MAX_NAMES, .0.display(), .0.with_file_name(outline::IGNORE).display()
+    )]
+    TooManyNames(PathBuf),
     /// A shipped task, or another of its job that ran at the same time, has used this placeholder.
     #[error(
         "{0} has not travelled with the job, and a task has looked there. Name it in `Client(data=[...])`, \

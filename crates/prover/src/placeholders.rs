@@ -21,6 +21,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, fstat, utimen
 use rustix::io::ioctl_fionread;
 
 use crate::Error;
+use crate::outline::IGNORE;
 use crate::scratch::Scratch;
 
 /// Where wires are. A program's own folder may be on a disk that is mounted with `noatime`, or on NFS.
@@ -56,7 +57,9 @@ impl Placeholders {
         let watch = Watcher::get().and_then(|it| it.add(&self.copy.join(name), note));
         self.watches.push(watch.map_err(|error| {
             let limits = "the limits fs.inotify.max_user_watches and max_user_instances";
-            io::Error::other(format!("inotify says \"{error}\": raise {limits}"))
+            io::Error::other(format!(
+                "inotify says \"{error}\": raise {limits}, or name large folders in {IGNORE}"
+            ))
         })?);
         Ok(())
     }

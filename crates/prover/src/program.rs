@@ -115,7 +115,7 @@ impl Program {
             program.start = Start::Python(vec![name.into()]);
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
             program.add_surroundings(folder, Path::new(""))?;
-            program.outline();
+            program.outline()?;
             program.note_origin(folder)?;
         } else {
             program.start = Start::Command(vec![format!("./{name}")]);
@@ -140,7 +140,7 @@ impl Program {
 
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
     pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
-        self.add(&folder.join(""), Path::new("")).map(|()| self.outline())
+        self.add(&folder.join(""), Path::new("")).and_then(|()| self.outline())
     }
 
     /// A digest of its files. Without their surroundings, it stays the same while a log beside them grows.
