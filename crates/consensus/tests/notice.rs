@@ -21,7 +21,11 @@ fn a_bank_has_all_its_slack_the_moment_that_those_with_notice_are_released() {
         let mut holders = holders(&cluster);
         assert_eq!(holders.len(), seats, "seed {seed}");
         holders.sort_by_key(|&n| Some(n) != cluster.leader());
-        holders[..seats / 2].iter().for_each(|&n| cluster.power_off(n));
+        for &n in &holders[..seats / 2] {
+            // What it has just sent is lost with it.
+            cluster.isolate(n);
+            cluster.power_off(n);
+        }
         cluster.expect_progress(ms(3000));
     }
 }

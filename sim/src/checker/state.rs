@@ -57,8 +57,13 @@ impl Copy {
 /// The snapshot and the blobs with which a bank starts after a stop.
 pub(crate) fn through_portable_form(bank: &Bank) -> (Bytes, Vec<Blob>) {
     let mut bytes = Vec::new();
-    portable::write_state(&mut bytes, bank).expect("it is written to memory");
-    let state = portable::read_state(&mut &bytes[..], portable::FORMAT, &mut |_| Ok(()));
+    portable::write_bank(&mut bytes, bank).expect("it is written to memory");
+    let convert =
+        |blob: portable::Unwritten| portable::Converted::decode(&blob.encode()?, portable::FORMAT);
+    let blobs: Result<_, _> =
+        portable::Unwritten::of(bank).into_iter().rev().map(convert).collect();
+    let state = portable::Unfinished::read(&mut &bytes[..], portable::FORMAT, |_| Ok(()))
+        .and_then(|it| it.finish(blobs?));
     state.expect("P7: a portable state cannot be read")
 }
 

@@ -115,25 +115,25 @@ pub(super) struct PortableRun {
 pub(super) type MovedRuns = BTreeMap<(BlobId, usize), (Blob, Range<usize>)>;
 
 impl PortableRun {
-    /// Reads the runs of `spills`, one blob at a time.
-    pub fn of<'a>(
+    /// The blobs of `spills`, each with where its runs are.
+    pub fn places<'a>(
         spills: impl Iterator<Item = &'a Spill>,
-    ) -> impl Iterator<Item = (BlobId, Vec<PortableRun>)> {
-        let mut by_blob = BTreeMap::<_, BTreeMap<_, _>>::new();
+    ) -> impl Iterator<Item = (Blob, Vec<Range<usize>>)> {
+        let mut by_blob = BTreeMap::new();
         for spill in spills {
             for run in spill.runs.values() {
-                let blob = spill.blobs.consult(run.blob);
-                by_blob.entry(run.blob).or_default().insert(run.offset, (blob, run));
+                let new = || (spill.blobs.consult(run.blob).clone(), BTreeMap::new());
+                let (_, runs) = by_blob.entry(run.blob).or_insert_with(new);
+                runs.insert(run.offset, run.offset..run.offset + run.unread_bytes as usize);
             }
         }
-        let read = |(blob, run): (&Blob, &TaskRun)| {
-            let part = run.offset..run.offset + run.unread_bytes as usize;
-            blob.read_ahead(part.clone());
-            let tasks: Result<_, _> = codec::decode_each(&blob.read(part)).collect();
-            let tasks = tasks.expect("it was encoded here");
-            PortableRun { offset: run.offset, tasks }
-        };
-        by_blob.into_iter().map(move |(id, runs)| (id, runs.into_values().map(read).collect()))
+        by_blob.into_values().map(|(blob, runs)| (blob, runs.into_values().collect()))
+    }
+
+    pub fn read(blob: &Blob, place: Range<usize>) -> PortableRun {
+        blob.read_ahead(place.clone());
+        let tasks: Result<_, _> = codec::decode_each(&blob.read(place.clone())).collect();
+        PortableRun { offset: place.start, tasks: tasks.expect("it was encoded here") }
     }
 
     /// Adds it to the bytes of a new blob, and says where its tasks are.

@@ -106,9 +106,11 @@ fn unpack(archive: &Path, turn: &Turn) -> PathBuf {
         let file = node.join("portable-state");
         let Ok(bytes) = fs::read(&file) else { continue };
         let (line, frame) = bytes.split_at(bytes.iter().position(|&it| it == b'\n').unwrap() + 1);
+        let (frame, blobs) =
+            frame.split_at(zstd::zstd_safe::find_frame_compressed_size(frame).unwrap());
         let mut state = zstd::decode_all(frame).unwrap();
         move_ports(&mut state, "127.0.0.1:");
-        fs::write(file, [line, &zstd::encode_all(&state[..], 1).unwrap()].concat()).unwrap();
+        fs::write(file, [line, &zstd::encode_all(&state[..], 1).unwrap(), blobs].concat()).unwrap();
     }
     cluster
 }

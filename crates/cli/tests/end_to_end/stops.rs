@@ -59,6 +59,29 @@ fn jobs_go_on_exactly_after_a_stop_an_interrupt_and_a_restore() {
 }
 
 #[test]
+fn damage_to_the_last_blob_of_a_saved_state_is_found_and_costs_no_result() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, &format!("{FLAGS} {}=1", estate::HOLD));
+    annex::fill(&up.client());
+    expect_voters(&up.client(), 6);
+    up.run("stop --json").json();
+    assert_eq!(up.process.finish().code, Some(0));
+    let harms: [fn(&mut Vec<u8>); 2] = [|it| _ = it.pop(), |it| *it.last_mut().unwrap() ^= 1];
+    let harmed = [0, 1].map(|bank| {
+        let mut seats = (0..3).map(|seat| up.dir.join(format!("bank-{bank}-{seat}")));
+        let replica = seats.find(|it| is_saved(it)).unwrap();
+        let mut state = fs::read(replica.join("portable-state")).unwrap();
+        harms[bank](&mut state);
+        fs::write(replica.join("portable-state"), state).unwrap();
+        replica
+    });
+
+    let up = Up::with_test_tasks(&turn, FLAGS);
+    annex::check(&up.client());
+    assert!(harmed.iter().all(|it| it.join("damaged-000000000001/portable-state").exists()));
+}
+
+#[test]
 fn replicas_that_are_killed_around_the_barrier_cost_no_task() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);

@@ -1,18 +1,22 @@
 //! The file that a replica leaves at a barrier, and how the next start makes a log of it.
 //!
-//! It is a line of text with the number of its format, and then one Zstandard frame with a checksum. In
-//! that are a [`Head`] and the [state](allback_bank::portable). Only the line is the same in every release.
+//! It is a line of text with the number of its format, and then Zstandard frames with checksums. The first has a
+//! [`Head`] and the [bank](allback_bank::portable). Each of the others follows its length, and has one blob,
+//! so that every core can work on those. Only the line is the same in every release.
 //!
 //! As long as the file exists, it counts and the log beside it does not.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write as _};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::{panic, thread};
 
 use allback_bank::Bank;
-use allback_bank::portable::{self, FORMAT};
+use allback_bank::portable::{self, Converted, FORMAT, Unfinished, Unwritten};
 use allback_consensus::{Append, Barrier, Saved, Write};
 use allback_protocol::BankId;
+use allback_protocol::blob::Blob;
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, PORTABLE, RESUMING, ReadError, sync_dir};
@@ -23,6 +27,8 @@ const FIRST_WORDS: &str = "allback portable state ";
 /// Field names take three quarters of a small task, and the quickest level removes them all.
 const LEVEL: i32 = 1;
 const BUFFER_BYTES: usize = 256 << 10;
+/// Each has a blob in memory, in several forms.
+const MAX_THREADS: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -30,24 +36,39 @@ struct Head {
     format: u32,
     bank: BankId,
     barrier: Barrier,
+    /// How many frames follow this one.
+    #[serde(default)]
+    blobs: usize,
 }
 
 /// Writes the state at a barrier. The file appears whole or not at all, and is durable on return.
 pub fn save(dir: &Path, id: BankId, barrier: Barrier, bank: &Bank) -> Result<(), Error> {
-    let new = unfinished(dir);
-    let write = || -> io::Result<()> {
+    let (new, blobs) = (unfinished(dir), Unwritten::of(bank));
+    let head = Head { format: FORMAT, bank: id, barrier, blobs: blobs.len() };
+    let write_bank = || -> io::Result<File> {
         let mut file = File::create(&new)?;
         writeln!(file, "{FIRST_WORDS}{FORMAT}")?;
-        let mut frame = zstd::Encoder::new(file, LEVEL)?;
-        frame.include_checksum(true)?;
-        let mut sink = BufWriter::with_capacity(BUFFER_BYTES, frame);
-        portable::write(&mut sink, &Head { format: FORMAT, bank: id, barrier })?;
-        portable::write_state(&mut sink, bank)?;
-        sink.into_inner()?.finish()?.sync_all()?;
-        fs::rename(&new, dir.join(PORTABLE))
+        let mut sink = BufWriter::with_capacity(BUFFER_BYTES, compress(file)?);
+        portable::write(&mut sink, &head)?;
+        portable::write_bank(&mut sink, bank)?;
+        sink.into_inner()?.finish()
     };
-    reading_blobs(dir, || write().at(&new))?;
+    let file = Mutex::new(reading_blobs(dir, || write_bank().at(&new))?);
+    let lock = || file.lock().expect("no thread panics while it writes");
+    let write_blob = |blob: Unwritten| -> io::Result<()> {
+        let mut frame = compress(Vec::new())?;
+        frame.write_all(&blob.encode()?)?;
+        let frame = frame.finish()?;
+        lock().write_all(&[&(frame.len() as u64).to_le_bytes(), &frame[..]].concat())
+    };
+    on_every_core(blobs.into_iter(), |blob| reading_blobs(dir, || write_blob(blob).at(&new)))?;
+    lock().sync_all().and_then(|()| fs::rename(&new, dir.join(PORTABLE))).at(&new)?;
     sync_dir(dir)
+}
+
+fn compress<W: io::Write>(sink: W) -> io::Result<zstd::Encoder<'static, W>> {
+    let mut frame = zstd::Encoder::new(sink, LEVEL)?;
+    frame.include_checksum(true).map(|()| frame)
 }
 
 /// Replaces the log by one that begins with the portable state, if there is any.
@@ -62,11 +83,6 @@ pub fn resume(dir: &Path) -> Result<(), ReadError> {
         return Ok(());
     }
     tracing::info!("going on from the state at which the bank was stopped");
-    // Only once the checksum is known to be right does an error say that another release wrote it.
-    match io::copy(&mut open(&path)?, &mut io::sink()) {
-        Err(error) if error.raw_os_error().is_none() => return Err(ReadError::Damaged(path)),
-        outcome => outcome.at(&path)?,
-    };
     stage(&path, &staging).inspect_err(|_| _ = fs::remove_dir_all(&staging))?;
     files::of_log(dir)?.iter().try_for_each(|old| fs::remove_file(old).at(old))?;
     files::move_log(&staging, dir)?;
@@ -76,36 +92,93 @@ pub fn resume(dir: &Path) -> Result<(), ReadError> {
 }
 
 fn stage(path: &Path, staging: &Path) -> Result<(), ReadError> {
-    let mut source = open(path)?;
+    // Only once a frame's checksum is known to be right does an error say that another release wrote it.
+    let blame_disk = |cause: io::Error| match cause.raw_os_error() {
+        None => ReadError::Damaged(path.into()),
+        Some(_) => Error::Disk { path: path.into(), cause }.into(),
+    };
     let explain = |cause: io::Error| match cause.downcast::<Error>() {
         Ok(of_a_blob) => of_a_blob,
         Err(cause) => Error::LaterRelease { path: path.into(), cause: cause.to_string() },
     };
-    let Head { format, bank, barrier } = portable::read(&mut source).map_err(explain)?;
+    let mut rest = open(path)?;
+    first_frame(&mut rest)
+        .and_then(|mut it| io::copy(&mut it, &mut io::sink()))
+        .map_err(blame_disk)?;
+    let mut source = first_frame(open(path)?).at(path)?;
+    let Head { format, bank, barrier, blobs } = portable::read(&mut source).map_err(explain)?;
     let (mut folder, _) = Folder::open(staging, bank)?;
-    let mut keep = |blob: &_| blobs::write(staging, blob).map_err(io::Error::other);
-    let (state, blobs) = portable::read_state(&mut source, format, &mut keep).map_err(explain)?;
+
+    let frames = (0..blobs).map(move |_| next_frame(&mut rest));
+    let convert = |frame: io::Result<Vec<u8>>| -> Result<Converted, ReadError> {
+        let bytes = frame.and_then(|it| zstd::decode_all(&it[..])).map_err(blame_disk)?;
+        let converted = Converted::decode(&bytes, format).map_err(explain)?;
+        // The snapshot would otherwise wait for the syncs of all its blobs, one after another.
+        blobs::save(staging, std::slice::from_ref(&converted.blob), &Default::default())?;
+        Ok(converted)
+    };
+    let keep = |blob: &Blob| blobs::write(staging, blob).map_err(io::Error::other);
+    let (unfinished, converted) = thread::scope(|scope| {
+        let converting = scope.spawn(|| on_every_core(frames, convert));
+        (Unfinished::read(&mut source, format, keep), join(converting))
+    });
+    let (state, blobs) = unfinished.map_err(explain)?.finish(converted?).map_err(explain)?;
     let Saved { term, commit, snapshot, entries } = barrier.resume(state, blobs);
     let append = Write::Append(Append { term, commit, entries });
     Ok(folder.write(snapshot.map(Write::Install).into_iter().chain([append]))?)
 }
 
 /// Gives what follows the first line, unless that names a later format.
-fn open(path: &Path) -> Result<impl Read + use<>, ReadError> {
+fn open(path: &Path) -> Result<BufReader<File>, ReadError> {
     let (mut file, mut line) = (BufReader::new(File::open(path).at(path)?), Vec::new());
     file.by_ref().take(64).read_until(b'\n', &mut line).at(path)?;
     let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(FIRST_WORDS));
     match number.and_then(|number| number.trim_end().parse().ok()) {
         None | Some(0) => Err(ReadError::Damaged(path.into())),
-        Some(..=FORMAT) => {
-            let frame = zstd::Decoder::with_buffer(file).at(path)?;
-            Ok(BufReader::with_capacity(BUFFER_BYTES, frame))
-        }
+        Some(..=FORMAT) => Ok(file),
         Some(format) => {
             let cause = format!("its format is {format}, and this release reads up to {FORMAT}");
             Err(Error::LaterRelease { path: path.into(), cause }.into())
         }
     }
+}
+
+fn first_frame(file: impl BufRead) -> io::Result<impl Read> {
+    Ok(BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::with_buffer(file)?.single_frame()))
+}
+
+fn next_frame(file: &mut impl Read) -> io::Result<Vec<u8>> {
+    let (mut length, mut frame) = ([0; 8], Vec::new());
+    file.read_exact(&mut length)?;
+    let length = u64::from_le_bytes(length);
+    match file.take(length).read_to_end(&mut frame)? {
+        read @ 1.. if read as u64 == length => Ok(frame),
+        _ => Err(io::ErrorKind::UnexpectedEof.into()),
+    }
+}
+
+/// Gives the outcomes in any order. After an error, no more items are begun.
+fn on_every_core<T, R: Send, E: Send>(
+    items: impl Iterator<Item = T> + Send,
+    work: impl Fn(T) -> Result<R, E> + Sync,
+) -> Result<Vec<R>, E> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads = cores.min(MAX_THREADS).min(items.size_hint().1.unwrap_or(usize::MAX));
+    let items = Mutex::new(Some(items));
+    let lock = || items.lock().expect("taking an item does not panic");
+    let take_turns = || {
+        let outcomes = std::iter::from_fn(|| lock().as_mut()?.next()).map(&work);
+        outcomes.collect::<Result<Vec<R>, E>>().inspect_err(|_| *lock() = None)
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(take_turns)));
+        let outcomes: Result<Vec<_>, E> = threads.into_iter().map(join).collect();
+        Ok(outcomes?.into_iter().flatten().collect())
+    })
+}
+
+fn join<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause))
 }
 
 fn unfinished(dir: &Path) -> PathBuf {

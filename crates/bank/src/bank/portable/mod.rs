@@ -2,7 +2,7 @@
 //!
 //! A snapshot has its fields in order and without names, so only the code that wrote it can read it.
 //! This form is MessagePack, with the name of every field and variant. It is the [`Bank`], and then
-//! one value for each blob, so that a frontier on disk never has to fit in memory.
+//! one value for each blob, so that a frontier on disk never has to fit in memory, and threads can share the work.
 //!
 //! # To change the state
 //!
@@ -19,6 +19,7 @@ mod migration;
 mod strict;
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::codec;
@@ -28,13 +29,14 @@ use serde::{Deserialize, Serialize};
 
 use self::strict::Strict;
 use super::Bank;
+use super::blobs::Blobs;
 use super::spill::{MovedRuns, PortableRun};
 
 /// The format that this release writes. It reads every earlier one too.
 pub const FORMAT: u32 = migration::STEPS.len() as u32 + 1;
 
 /// The three things that stay bytes. A test holds each to its number, so to change one, raise that and
-/// convert the bytes of lower numbers in [`read_state`].
+/// convert the bytes of lower numbers in [`Converted`].
 ///
 /// Keys and lemmas are found by their offsets from all over the state. A continuation's results are part
 /// of its payload, which a bank does not open again.
@@ -80,71 +82,143 @@ pub fn read<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
     T::deserialize(Strict(&mut deserializer)).map_err(invalid)
 }
 
-/// Writes all of a bank's state, with what is in its blobs.
-pub fn write_state(sink: &mut impl Write, bank: &Bank) -> io::Result<()> {
-    write(sink, &FROZEN)?;
-    write(sink, bank)?;
-    let tasks = PortableRun::of(bank.parts.spills().map(|(_, spill)| spill));
-    let tasks = tasks.map(|(blob, runs)| Part::Tasks { blob, runs });
-    let keys = bank.goals.blobs().all().into_iter().map(|blob| Part::Keys(blob.read_all()));
-    let lemmas = bank.lemmas.blobs().all().into_iter().map(|blob| Part::Lemmas(blob.read_all()));
-    let results = bank.jobs.files.blobs().all().into_iter().map(|it| Part::Results(it.read_all()));
-    tasks
-        .chain(keys)
-        .chain(lemmas)
-        .chain(results)
-        .chain([Part::End])
-        .try_for_each(|part| write(sink, &part))
+/// The same of bytes in memory, which is quicker, since no name of a field is copied.
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes).with_human_readable();
+    T::deserialize(Strict(&mut deserializer)).map_err(invalid)
 }
 
-/// Turns what [`write_state`] wrote, in `format`, into a snapshot and its blobs for this release.
-///
-/// `keep` is shown each blob as soon as it is made, and should move it out of memory.
-pub fn read_state(
-    source: &mut impl Read,
-    format: u32,
-    keep: &mut dyn FnMut(&Blob) -> io::Result<()>,
-) -> io::Result<(Bytes, Vec<Blob>)> {
-    if !(1..=FORMAT).contains(&format) {
-        return Err(invalid(format!("unknown format {format}")));
+/// Writes a bank's state, without what is in its blobs.
+pub fn write_bank(sink: &mut impl Write, bank: &Bank) -> io::Result<()> {
+    write(sink, &FROZEN)?;
+    write(sink, bank)?;
+    write(sink, &Part::End)
+}
+
+/// A blob that is yet to be written.
+pub struct Unwritten(Blob, Contents);
+
+enum Contents {
+    Runs(Vec<Range<usize>>),
+    Frozen(fn(Bytes) -> Part),
+}
+
+impl Unwritten {
+    /// All that [`write_bank`] leaves out.
+    pub fn of(bank: &Bank) -> Vec<Unwritten> {
+        let tasks = PortableRun::places(bank.parts.spills().map(|(_, spill)| spill));
+        let frozen = |blobs: &Blobs, part: fn(Bytes) -> Part| {
+            blobs.all().into_iter().map(move |blob| Unwritten(blob, Contents::Frozen(part)))
+        };
+        tasks
+            .map(|(blob, runs)| Unwritten(blob, Contents::Runs(runs)))
+            .chain(frozen(bank.goals.blobs(), Part::Keys))
+            .chain(frozen(bank.lemmas.blobs(), Part::Lemmas))
+            .chain(frozen(bank.jobs.files.blobs(), Part::Results))
+            .collect()
     }
-    let frozen: Frozen = read(source)?;
-    if frozen != FROZEN {
-        return Err(invalid(format!("unknown formats: {frozen:?}")));
+
+    /// Gives it in portable form.
+    pub fn encode(self) -> io::Result<Vec<u8>> {
+        let (Unwritten(blob, contents), mut bytes) = (self, Vec::new());
+        let part = match contents {
+            Contents::Runs(places) => {
+                let runs = places.into_iter().map(|it| PortableRun::read(&blob, it)).collect();
+                Part::Tasks { blob: blob.id(), runs }
+            }
+            Contents::Frozen(part) => part(blob.read_all()),
+        };
+        write(&mut bytes, &part).map(|()| bytes)
     }
-    let mut bank = migration::read_bank(source, format)?;
-    let (mut moved, mut unchanged) = (MovedRuns::new(), Vec::new());
-    loop {
-        match migration::read_part(source, format)? {
+}
+
+/// A blob that has been made anew for this release.
+pub struct Converted {
+    /// Whoever has made it should move it out of memory.
+    pub blob: Blob,
+    /// If it has tasks: where they were, and where they are now.
+    moved: Option<MovedRuns>,
+}
+
+impl Converted {
+    /// Reads what [`Unwritten::encode`] gave in `format`.
+    pub fn decode(bytes: &[u8], format: u32) -> io::Result<Converted> {
+        let part = migration::parse_part(bytes, check(format)?)?;
+        Converted::of(part).ok_or_else(|| invalid("a blob has no contents"))
+    }
+
+    fn of(part: Part) -> Option<Converted> {
+        match part {
             Part::Tasks { blob: old, runs } => {
                 let mut bytes = Vec::new();
-                let parts = Vec::from_iter(runs.iter().map(|run| run.append_to(&mut bytes)));
-                let new = Blob::new(bytes.into());
-                keep(&new)?;
-                for (run, part) in runs.iter().zip(parts) {
-                    moved.insert((old, run.offset), (new.clone(), part));
-                }
+                let places =
+                    Vec::from_iter(runs.iter().map(|it| (it.offset, it.append_to(&mut bytes))));
+                let blob = Blob::new(bytes.into());
+                let moved = places
+                    .into_iter()
+                    .map(|(offset, place)| ((old, offset), (blob.clone(), place)));
+                Some(Converted { moved: Some(moved.collect()), blob })
             }
             Part::Keys(bytes) | Part::Lemmas(bytes) | Part::Results(bytes) => {
-                let blob = Blob::new(bytes);
-                keep(&blob)?;
-                unchanged.push(blob);
+                Some(Converted { blob: Blob::new(bytes), moved: None })
             }
-            Part::End => break,
+            Part::End => None,
         }
     }
-    let mut missing = None;
-    bank.parts.visit_spills(|spill| missing = missing.or(spill.follow(&moved).err()));
-    if let Some(id) = missing {
-        return Err(invalid(format!("it lacks the tasks of blob {id}")));
+}
+
+/// A bank that has been read, and waits for its blobs.
+pub struct Unfinished(Bank, Vec<Converted>);
+
+impl Unfinished {
+    /// Reads what [`write_bank`] wrote in `format`.
+    ///
+    /// Up to format 2, the blobs follow in `source`. `keep` is shown each, and should move it out of memory.
+    pub fn read(
+        source: &mut impl Read,
+        format: u32,
+        keep: impl Fn(&Blob) -> io::Result<()>,
+    ) -> io::Result<Unfinished> {
+        let frozen: Frozen = read(source)?;
+        if frozen != FROZEN {
+            return Err(invalid(format!("unknown formats: {frozen:?}")));
+        }
+        let (bank, mut blobs) = (migration::read_bank(source, check(format)?)?, Vec::new());
+        while let Some(converted) = Converted::of(migration::read_part(source, format)?) {
+            keep(&converted.blob)?;
+            blobs.push(converted);
+        }
+        Ok(Unfinished(bank, blobs))
     }
-    bank.goals.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
-    bank.jobs.files.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
-    bank.jobs.make_room_for_all(&bank.rules);
-    bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
-    bank.channels.measure();
-    bank.suspensions.lose_pages();
-    Ok((codec::encode(&bank), bank.all_blobs()))
+
+    /// Gives a snapshot and its blobs for this release. The order of `blobs` does not matter.
+    pub fn finish(self, blobs: Vec<Converted>) -> io::Result<(Bytes, Vec<Blob>)> {
+        let Unfinished(mut bank, inline) = self;
+        let (mut moved, mut unchanged) = (MovedRuns::new(), Vec::new());
+        for converted in inline.into_iter().chain(blobs) {
+            match converted.moved {
+                Some(runs) => moved.extend(runs),
+                None => unchanged.push(converted.blob),
+            }
+        }
+        let mut missing = None;
+        bank.parts.visit_spills(|spill| missing = missing.or(spill.follow(&moved).err()));
+        if let Some(id) = missing {
+            return Err(invalid(format!("it lacks the tasks of blob {id}")));
+        }
+        bank.goals.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
+        bank.jobs.files.blobs_mut().attach(unchanged.clone()).map_err(invalid)?;
+        bank.jobs.make_room_for_all(&bank.rules);
+        bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
+        bank.channels.measure();
+        bank.suspensions.lose_pages();
+        Ok((codec::encode(&bank), bank.all_blobs()))
+    }
+}
+
+fn check(format: u32) -> io::Result<u32> {
+    let is_known = (1..=FORMAT).contains(&format);
+    if is_known { Ok(format) } else { Err(invalid(format!("unknown format {format}"))) }
 }
 
 fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {

@@ -15,7 +15,7 @@ use std::io::{self, Read};
 use serde::de::DeserializeOwned;
 
 use self::tree::Tree;
-use super::{Part, invalid, read};
+use super::{Part, invalid, parse, read};
 use crate::Bank;
 
 type Step = fn(&mut Tree) -> io::Result<()>;
@@ -44,8 +44,13 @@ pub(super) fn read_part(source: &mut impl Read, format: u32) -> io::Result<Part>
     read_after(&STEPS_OF_PARTS[format as usize - 1..], source)
 }
 
+pub(super) fn parse_part(mut bytes: &[u8], format: u32) -> io::Result<Part> {
+    let due = &STEPS_OF_PARTS[format as usize - 1..];
+    if due.concat().is_empty() { parse(bytes) } else { read_after(due, &mut bytes) }
+}
+
 fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut impl Read) -> io::Result<T> {
-    if due.is_empty() {
+    if due.concat().is_empty() {
         return read(source);
     }
     let mut tree = Tree::read(source)?;

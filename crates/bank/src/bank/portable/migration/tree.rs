@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
-use super::super::{invalid, read, write};
+use super::super::{invalid, parse, write};
 
 /// A struct is a map from the names of its fields. A variant is its name, or a map from that to its contents.
 pub(in crate::bank) enum Tree {
@@ -35,11 +35,11 @@ impl Tree {
 
     pub fn parse<T: DeserializeOwned>(&self) -> io::Result<T> {
         if let Tree::Closed(bytes) = self {
-            return read(&mut &bytes[..]);
+            return parse(bytes);
         }
         let mut bytes = Vec::new();
         self.append_to(&mut bytes)?;
-        read(&mut &bytes[..])
+        parse(&bytes)
     }
 
     /// Whether it is `None`.
@@ -153,7 +153,7 @@ fn an_edit_changes_one_place_and_reading_stops_after_one_value() -> io::Result<(
 
     let mut source = &bytes[..];
     let mut tree = Tree::read(&mut source)?;
-    assert_eq!(read::<u8>(&mut source)?, 7);
+    assert_eq!(parse::<u8>(source)?, 7);
     tree.at("a.old")?.items()?.pop();
     let list = tree.at("a")?.take("old")?;
     tree.at("a")?.set("new", list)?;
