@@ -135,7 +135,7 @@ fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
         command,
         env: Vec::new(),
         log: None,
-        is_replica: false,
+        replica: None,
         niceness: 0,
         shield: None,
     })

@@ -158,7 +158,7 @@ impl Node {
             command,
             env,
             log: Some(log),
-            is_replica: self.role == Role::Bank,
+            replica: (self.role == Role::Bank).then(|| self.dir.clone()),
             niceness: if self.role == Role::Worker { niceness(workers, cores()) } else { 0 },
             shield,
         }

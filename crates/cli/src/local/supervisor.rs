@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -39,8 +40,8 @@ pub struct Program {
     pub env: Vec<(&'static str, Option<OsString>)>,
     /// Where its output is appended. Without it, the output is this process's.
     pub log: Option<PathBuf>,
-    /// Whether it is a replica. From a user's program, the exit code of a stop means nothing.
-    pub is_replica: bool,
+    /// Its data folder, if it is a replica. From a user's program, the exit code of a stop means nothing.
+    pub replica: Option<PathBuf>,
     /// By how much its nice value is to be above this process's.
     pub niceness: i32,
     /// What hides the cluster's secrets from it.
@@ -90,6 +91,7 @@ impl Processes {
             failures: 0,
             lives: Vec::new(),
             cpu,
+            folder: None,
         });
         let number = state.all.len() - 1;
         state.start(number)
@@ -206,6 +208,8 @@ struct Process {
     lives: Vec<Duration>,
     /// Of its earlier lives.
     cpu: Duration,
+    /// A replica's folder, as it was at the last start.
+    folder: Option<File>,
 }
 
 impl State {
@@ -255,7 +259,8 @@ impl State {
         let process = &mut self.all[number];
         process.pid = None;
         self.version += 1;
-        let is_stopped = status.code() == Some(Exit::Stopped as i32) && process.program.is_replica;
+        let is_stopped =
+            status.code() == Some(Exit::Stopped as i32) && process.program.replica.is_some();
         self.has_stopped |= is_stopped;
         if is_stopped || status.code() == Some(Exit::Removed as i32) {
             return;
@@ -279,7 +284,23 @@ impl State {
         self.due.push((Instant::now() + pause, number));
     }
 
+    /// A shield covers only the folders that were there when its process started. So if a replica's has been
+    /// deleted, those processes are killed before the new one has any secret, and start again with it covered.
+    fn hide_folder(&mut self, number: usize) -> Result<()> {
+        let process = &mut self.all[number];
+        let is_there = |it: &File| it.metadata().is_ok_and(|it| it.nlink() > 0);
+        let Some(path) = &process.program.replica else { return Ok(()) };
+        if !process.folder.as_ref().is_some_and(is_there) {
+            let new = allback_net::make_private(path).and_then(|()| File::open(path));
+            process.folder = Some(new.with_context(|| format!("cannot use {}", path.display()))?);
+            let shielded = self.all.iter().filter(|it| it.program.shield.is_some());
+            shielded.filter_map(|it| it.pid).for_each(|pid| os::signal(pid, libc::SIGKILL));
+        }
+        Ok(())
+    }
+
     fn start(&mut self, number: usize) -> Result<()> {
+        self.hide_folder(number)?;
         let process = &mut self.all[number];
         let program = &process.program;
         let pid = program

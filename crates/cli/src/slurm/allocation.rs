@@ -97,7 +97,7 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
         command: program.clone(),
         env: env.clone(),
         log: None,
-        is_replica: false,
+        replica: None,
         niceness: 0,
         shield: shield.clone(),
     };

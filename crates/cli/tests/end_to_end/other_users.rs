@@ -177,6 +177,32 @@ fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_sec
 }
 
 #[test]
+fn a_replicas_folder_that_is_deleted_and_made_anew_is_hidden_from_tasks_too() {
+    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+        return;
+    }
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 3 --tls --allow-programs");
+    let (replica, folder, program) =
+        (up.pids("bank")[2], up.dir.join("bank-0-2"), turn.path("program"));
+    signal(replica, libc::SIGSTOP);
+    eventually("the folder is deleted", || fs::remove_dir_all(&folder).is_ok());
+    signal(replica, libc::SIGKILL);
+    eventually("the replica has started again", || folder.join("lock").exists());
+
+    fs::create_dir(&program).unwrap();
+    let look = "echo allback 2 look; while read -r _ id _; do echo $id add entries $(find $1 | wc -l); echo $id done; done";
+    fs::write(program.join("run.sh"), look).unwrap();
+    let mut submit = up.command("submit job look --wait --json");
+    submit
+        .arg("--program")
+        .arg(program)
+        .env("ALLBACK_CREDENTIALS", up.dir.join("credentials/client"));
+    let said = run(submit.args(["--", "sh", "run.sh"]).arg(folder)).json();
+    assert_eq!(said["counters"]["entries"], 1, "it sees more than the folder itself");
+}
+
+#[test]
 fn no_credential_that_tasks_could_read_is_for_a_client_or_outlasts_the_first_tls() {
     let turn = Turn::take();
     let path = |name| turn.path("cluster/credentials").join(name);
