@@ -71,7 +71,8 @@ fn judge(consensus: &Consensus, leaver: &Presence) -> Leaving {
 /// Puts out how far this replica has come, if that has changed.
 pub(super) fn report(consensus: &mut Consensus) {
     let Some(mut notice) = consensus.notice.take() else { return };
-    let leaving = match consensus.peers.leader() {
+    // A leader that has been succeeded may take this replica for a spare, though it has a seat by now.
+    let leaving = match consensus.peers.leader().filter(|it| it.term >= consensus.term()) {
         _ if consensus.hand_over.is_some() => {
             notice.hand_over_at = consensus.clock.now + HAND_OVER_EVERY;
             Leaving::HandingOver
