@@ -342,6 +342,8 @@ Each says what happened, what found it, and what fixed it.
 - [Runs that waited in their slots stopped every job, and starved the tasks that they waited for](bugs/waits-in-slots.md).
 - [Callers got around their limits by having many of a thing](bugs/callers-filled-a-bank.md).
 - [A revoked credential still got in, or learned a new secret](bugs/revocation-came-late.md).
+- [A task could read a replica's folder that was made anew](bugs/new-folder-uncovered.md).
+- [A bank could halt without anybody learning why](bugs/halt-told-to-nobody.md).
 - [A bank that was added while another was down made keyed jobs hang](bugs/work-for-a-bank-in-doubt.md).
 - [Results that came after a cancellation failed the job](bugs/late-results-failed-a-job.md).
 - [Answers that overtook a cancellation failed the job](bugs/answers-overtook-a-cancellation.md).

@@ -26,6 +26,9 @@ const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
 const LEADERS_NAP: Duration = Duration::from_millis(2);
 /// Waiting tasks go to disk beyond this, whatever memory there is: a start must read those that do not.
 const MAX_WAITING_BYTES: usize = 64 << 20;
+/// A replica that has halted tells its callers why for this long. The other banks may be between two dials, and
+/// only they can tell an operator once it has exited.
+const LAST_WORDS: Duration = Duration::from_secs(1);
 /// A dial that keeps being turned away must not fill the log.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -70,7 +73,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
     if notice.is_given() {
         replication.request(Request::Notice);
     }
-    let mut revoked = 0;
+    let (mut revoked, mut halted_at) = (0, None);
     // A barrier that is only replayed, from a stop that was given up long ago, must hold nothing up.
     let mut held_until = started;
     loop {
@@ -177,10 +180,13 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             tracing::error!("{refusal}");
         }
         if let Some(halt) = server.halted() {
-            // The frames that say so should leave before the process ends.
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            let is_out = server.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out);
-            return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
+            if server.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out) {
+                // The frames that say so should leave before the process ends.
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                return Err(Error::Removed(halt.clone()));
+            } else if now >= *halted_at.get_or_insert(now) + LAST_WORDS {
+                return Err(halt.clone().into());
+            }
         }
         if let Some(halt) = straggler.poll(&server, &finder.join, now) {
             return Err(Error::Removed(halt));

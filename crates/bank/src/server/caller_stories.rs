@@ -114,6 +114,19 @@ fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret
 }
 
 #[test]
+fn a_caller_that_comes_just_after_a_halt_is_told_of_it() {
+    let mut story = Story::new();
+    story.server.apply(&codec::encode(&Command::Halt("it forgot".into())), story.now);
+    let hello = Hello { cluster: None, bank: BankId::FIRST, position: 0, caller: Caller::Reader };
+    story.send(1, Role::Watcher, &ToBank::Hello(hello));
+    let sent = story.run(1);
+    assert!(
+        matches!(sent.last(), Some((1, FromBank::Leaderless(Need::SoundDisks(_))))),
+        "{sent:?}"
+    );
+}
+
+#[test]
 fn a_bank_passes_on_no_secret_of_another_banks_worker_before_a_revocation_or_after() {
     let apply = |bank: &mut Bank, command| _ = bank.apply(&codec::encode(&command));
     let mut banks = [1, 2].map(|id| Bank::new(BankId(id)));

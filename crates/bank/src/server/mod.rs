@@ -256,10 +256,9 @@ impl Server {
     pub fn apply(&mut self, entry: &[u8], now: Time) {
         let had_halted = self.halted().is_some();
         let effects = self.state.bank.apply(entry);
-        if let Some(Halt(reason)) = &self.state.bank.halt {
-            let is_out = self.state.bank.removal(self.state.bank.id).is_some_and(Removal::is_out);
-            if !had_halted && !is_out {
-                self.state.links.broadcast(&FromBank::Leaderless(Need::SoundDisks(reason.clone())));
+        if self.halted().is_some() {
+            if let Some(word) = self.state.last_word().filter(|_| !had_halted) {
+                self.state.links.broadcast(&word);
             }
             self.step_down();
         }
@@ -465,6 +464,7 @@ impl Server {
                 state.guide(link, &hello.caller);
                 state.links.open(link, hello, role, now);
                 state.links.send(link, &FromBank::Replicas(state.addresses()));
+                state.last_word().iter().for_each(|word| _ = state.links.send(link, word));
                 if let Some(leader) = leader {
                     leader.consider(state, link, now);
                 }
@@ -574,6 +574,13 @@ impl ServerState {
         if let (Some(cluster), Caller::Reader) = (self.bank.cluster, caller) {
             self.links.send(link, &FromBank::Guides(cluster, self.bank.directory.guides()));
         }
+    }
+
+    /// What callers are told if the bank has halted for any other reason than its removal.
+    fn last_word(&self) -> Option<FromBank<'static>> {
+        let Halt(reason) = self.bank.halt.as_ref()?;
+        let is_out = self.bank.removal(self.bank.id).is_some_and(Removal::is_out);
+        (!is_out).then(|| FromBank::Leaderless(Need::SoundDisks(reason.clone())))
     }
 
     fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {
