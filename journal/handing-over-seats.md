@@ -17,12 +17,16 @@ The notice is one flag in what a replica says of itself. Nothing of it is in the
 
 **When may it go?** Not when it sees itself without a seat. Configurations take effect when they are applied, so a seat that has not heard of the last commit still counts by the joint one.
 If the two that left are gone and the leader dies, the two new seats have all the data and can elect nobody. And a spare that sees itself without a seat may be about to get one. So the leader releases a replica,
-once it has heard the notice and every seat that answers has the change. [The planted bug](../sim/planted/released-too-soon.patch) leaves that wait out. Nobody is released behind a barrier, since the next log forgets those changes.
+once it has heard the notice and every seat that answers, and a majority, has the change on its disk. [The planted bug](../sim/planted/released-too-soon.patch) leaves that wait out. Nobody is released behind a barrier, since the next log forgets those changes.
+
+At first it was enough that they had heard of it. 150 seeds of random faults passed, and seed 513 did not: the power failed before a slow disk had the commit, and the roll call then wanted the disk that had gone.
 
 A dead seat takes any spare that has the log, since a slow vote is better than none. A live one waits until the spare keeps up, and comes second if spares are scarce.
 
 **SIGTERM cannot say whether the disk goes too.** To wait for a spare is right on a spot machine, and would make every restart of a bank without spares take 30 s. To wait only if the bank would lose its majority
 would do that to every shutdown of a whole cluster. So it is a flag, `--wait-for-spare`. `allback drain` is unambiguous, and always waits. SIGINT is the quick restart, which systemd can send by `RestartKillSignal`.
+
+With a small state, TLS and a search running, all three seats of a bank changed hands in 46, 63 and 262 ms, from SIGTERM to the last exit.
 
 ## Finding the cluster
 

@@ -422,6 +422,7 @@ mod tests {
             blank: false,
             last: Default::default(),
             committed: Default::default(),
+            seats_saved_at: 0,
             founding: None,
             gone: BTreeSet::new(),
             is_short_of_room: false,

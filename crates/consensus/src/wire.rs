@@ -90,6 +90,8 @@ pub struct Presence {
     pub blank: bool,
     pub last: Position,
     pub committed: Position,
+    /// Even after a power loss, it would count by the seats as of this entry.
+    pub seats_saved_at: u64,
     /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
     pub founding: Option<Configuration>,
     /// The seats whose disks it has been told are gone.

@@ -31,6 +31,19 @@ fn a_bank_has_all_its_slack_the_moment_that_those_with_notice_are_released() {
 }
 
 #[test]
+fn a_power_loss_the_moment_after_a_release_does_not_wait_for_those_that_left() {
+    for seed in 0..40 {
+        let seats = [1, 3][seed as usize % 2];
+        let mut cluster = healthy(seed, seats, seats);
+        cluster.machines[seats..].iter_mut().for_each(|machine| machine.sync_time = ms(300));
+        dismiss(&mut cluster, &Vec::from_iter(0..seats), ms(10_000));
+        (seats..2 * seats).for_each(|n| cluster.power_off(n));
+        (seats..2 * seats).for_each(|n| cluster.start(n));
+        cluster.expect_progress(ms(5000));
+    }
+}
+
+#[test]
 fn the_only_seat_is_handed_over_too() {
     for seed in 0..50 {
         let mut cluster = healthy(seed, 1, 1);

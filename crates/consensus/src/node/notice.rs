@@ -52,16 +52,15 @@ pub(super) fn leavers(consensus: &Consensus) -> BTreeMap<Id, Leaving> {
 fn judge(consensus: &Consensus, leaver: &Presence) -> Leaving {
     let Consensus { peers, configuration, seats, .. } = consensus;
     let is_leavers = |seat: &Replica| seat.address == leaver.name.address;
-    // One that has not seen the change committed still counts by the old seats. If this leader died, it
-    // would wait for the leaver's vote.
-    let is_unaware = |seat: &Replica| {
-        peers.at(&seat.address).is_some_and(|it| it.committed.index < seats.changed_at)
-    };
+    // Until a replica has saved that the change is committed, it may count by the old seats again. After
+    // this leader's death or a power loss, it would wait for the leaver's vote.
+    let knows =
+        |seat: &Replica| peers.at(&seat.address).map(|it| it.seats_saved_at >= seats.changed_at);
+    let is_known = configuration.has_quorum(|seat| knows(seat) == Some(true))
+        && configuration.voters.iter().all(|seat| knows(seat) != Some(false));
     if consensus.next_configuration().1.iter().any(is_leavers) && !configuration.is_joint() {
         Leaving::NoSpare
-    } else if consensus.roll().all_voters().any(is_leavers)
-        || configuration.voters.iter().any(is_unaware)
-    {
+    } else if consensus.roll().all_voters().any(is_leavers) || !is_known {
         Leaving::HandingOver
     } else {
         Leaving::Released

@@ -42,6 +42,9 @@ impl Consensus {
                 self.disk.term = term;
                 self.disk.write(Write::Append(Append { term, commit: commit.index, entries }));
             }
+            if configuration_changed {
+                self.disk.hold(Held::Seats);
+            }
             self.disk.hold(Held::Ready(ready.number()));
             for message in ready.take_persisted_messages() {
                 // This one vouches for nothing, and a slow disk should not depose a leader.
@@ -92,6 +95,7 @@ impl Consensus {
             match held {
                 Held::Ready(number) => self.node.on_persist_ready(number),
                 Held::Last(last) | Held::Installed(last) => self.disk.last = last,
+                Held::Seats => {}
                 Held::Message(to, message) => _ = self.peers.send(to, message),
             }
         }

@@ -33,6 +33,8 @@ pub enum Held {
     Last(Position),
     /// It is now only this snapshot.
     Installed(Position),
+    /// A start would now apply the last change of configuration.
+    Seats,
     Message(Id, Message),
 }
 
@@ -69,6 +71,11 @@ impl Disk {
             Held::Installed(position) => Some(*position),
             _ => None,
         })
+    }
+
+    /// Whether a power loss would take the replica back to an earlier configuration.
+    pub fn has_unsaved_seats(&self) -> bool {
+        self.held.iter().any(|(_, held)| matches!(held, Held::Seats | Held::Installed(_)))
     }
 
     /// Holds something back until every write so far is durable.
