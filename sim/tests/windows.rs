@@ -114,3 +114,23 @@ fn a_verdict_follows_large_results_at_once_though_two_other_jobs_emit() {
         expect_prompt_verdict(&mut world);
     }
 }
+
+#[test]
+fn a_flood_keeps_its_channel_busy_though_disks_are_slow() {
+    let shape = Shape { banks: vec![3, 3], workers: vec![Some(1); 4], ..shape(4) };
+    let mut world = World::new(Shape { sync_time: ms(100), ..shape });
+    let line = |_| {
+        (0..60).fold(world.task([]), |next, _| {
+            let result = Step::Emit { tables: 0, padding: 256 << 10 };
+            world.task([Step::Work(ms(50)), result, Step::spawn(next)])
+        })
+    };
+    let lines = (0..8).map(line).collect();
+    submit(&mut world, lines);
+    world.run_until(|world| world.report().runs > 0);
+    let began = world.now();
+    world.run_until(|world| world.report().done > 0);
+    // With no window at all, the channel needs 9.7 s for these.
+    assert!(world.now() - began < ms(14_500), "it took {:?}", world.now() - began);
+    expect_prompt_verdict(&mut world);
+}

@@ -62,17 +62,6 @@ impl Windows {
         self.news.shut.len() + self.news.full.len() + self.said.len()
     }
 
-    /// The jobs that have too much in a pile. A window opens only at half, since each shutting has the workers
-    /// hand back the job's tasks.
-    fn too_much(&self, pile: BTreeMap<JobId, usize>, limit: usize) -> impl Iterator<Item = JobId> {
-        let (total, jobs) = (pile.values().sum::<usize>(), pile.len());
-        let has_too_much = move |&(job, bytes): &(JobId, usize)| {
-            let limit = if self.is_shut(job) { limit / 2 } else { limit };
-            total > limit && bytes > limit / jobs
-        };
-        pile.into_iter().filter(has_too_much).map(|(job, _)| job)
-    }
-
     /// Works out the news for the workers of bank `own`, at which some windows are `shut` in any case.
     fn conclude(
         &mut self,
@@ -86,10 +75,11 @@ impl Windows {
             // To hand a few megabytes of tasks to an idle bank must not stop their job. Nor must any
             // number that wait for a bank which is down: the next ones go elsewhere.
             let free_tasks = if is_in_reach(bank) { channels.window_bytes() } else { usize::MAX };
+            // The limit is also the most that is on the link. A window that opened only at half would leave that half empty.
             // A fixed limit would be many seconds' worth on a slow link.
             let limit =
                 channels.carried(bank).max(LEAST_CHANNEL_BYTES).min(channels.window_bytes());
-            shut.extend(self.too_much(outbox.pile(free_tasks), limit));
+            shut.extend(too_much(outbox.pile(free_tasks), |_| limit));
         }
         let mut full = BTreeSet::new();
         for (&bank, news) in &self.said {
@@ -102,13 +92,26 @@ impl Windows {
     }
 }
 
+/// The jobs that have too much in a pile.
+fn too_much(
+    pile: BTreeMap<JobId, usize>,
+    limit: impl Fn(JobId) -> usize,
+) -> impl Iterator<Item = JobId> {
+    let (total, jobs) = (pile.values().sum::<usize>(), pile.len());
+    let is_over =
+        move |&(job, bytes): &(JobId, usize)| total > limit(job) && bytes > limit(job) / jobs;
+    pile.into_iter().filter(is_over).map(|(job, _)| job)
+}
+
 /// Looks at every pile, at the end of an entry.
 pub(super) fn review(bank: &mut Bank) {
     let arrived = bank.parts.with(Has::Pile).map(|(job, part)| (job, part.pile())).collect();
     let limit = ARRIVED_ENTRIES * BYTES_PER_UNIT * bank.rules.work_per_entry as usize;
+    // These windows open only at half, since every bank must hear of each change.
+    let limit = |job| if bank.windows.news.is_shut(job) { limit / 2 } else { limit };
     let news = WindowNews {
         // No scope of a job closes while that is being resumed, so the results of all tasks that ran would pile up here.
-        shut: bank.windows.too_much(arrived, limit).chain(bank.loads.unfinished()).collect(),
+        shut: too_much(arrived, limit).chain(bank.loads.unfinished()).collect(),
         full: bank.parts.full_jobs(&bank.rules),
         paused: Vec::new(),
         crowded: Vec::new(),
