@@ -267,3 +267,13 @@ mod tests {
         assert_eq!(values.len(), 3);
     }
 }
+
+#[test]
+fn a_pile_can_be_read_from_any_value_on() {
+    let mut pile = Pile::default();
+    (0..100_usize).for_each(|value| pile.push(value, 16));
+    assert!(pile.packs().len() > 1);
+    for skipped in 0..=101 {
+        assert!(pile.read_from(skipped, |&value| value).eq(skipped..100), "from {skipped}");
+    }
+}

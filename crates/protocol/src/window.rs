@@ -43,7 +43,7 @@ impl WindowNews {
     /// How `job` is paused, if it is.
     #[inline]
     pub fn pause(&self, job: JobId) -> Option<Pause> {
-        self.paused.iter().find(|(paused, _)| *paused == job).map(|&(_, pause)| pause)
+        Some(self.paused[self.paused.binary_search_by_key(&job, |it| it.0).ok()?].1)
     }
 
     /// Whether the tasks of `job` are to wait at their bank.

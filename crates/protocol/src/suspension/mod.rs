@@ -75,9 +75,9 @@ pub enum Mode {
 /// How far a suspension has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// It has not begun, since another call has the job, that is still being resumed, or a bank is being removed. Ask again.
+    /// It has not begun, since other calls are in the way, the job is still being resumed, or a bank is being removed. Ask again.
     Waiting,
-    /// The job is paused, and these banks have yet to copy their parts. Ask again.
+    /// These banks have yet to copy their parts. The job is paused, unless they are down. Ask again.
     Cutting(Vec<BankId>),
     /// The cut can be read.
     Whole(Cut),

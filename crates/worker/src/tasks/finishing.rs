@@ -141,9 +141,9 @@ impl Finishing<'_> {
         }
     }
 
-    /// Takes an offer of the run in `held[at]`, or gives it back while the next commit is full.
+    /// Takes an offer of the run in `held[at]`, or gives it back while the next commit is full or its job is frozen.
     pub fn offer(&mut self, at: usize, offer: Emitted, now: Time) -> Result<(), Emitted> {
-        if !self.tasks.has_room_at(at) {
+        if !self.tasks.has_room_at(at) || self.tasks.is_frozen(at) {
             return Err(offer);
         }
         if offer.tables.iter().all(Handle::is_settled) {

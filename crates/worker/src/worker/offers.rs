@@ -33,7 +33,7 @@ impl Worker {
 impl Sending<'_> {
     /// Sends a result that names a bound to the job of `run`, whichever scope that is in.
     ///
-    /// While the next commit is full, it gives the offer back: try again soon.
+    /// While the next commit is full or the job is being copied, it gives the offer back: try again soon.
     pub fn offer(&mut self, run: &Run, offer: Emitted, now: Time) -> Result<(), Emitted> {
         if !self.worker.is_abandoned(run) {
             self.worker.tasks.finishing().offer(run.0, offer, now)?;

@@ -16,6 +16,8 @@ use crate::Bank;
 use crate::bank::homes;
 use crate::bank::jobs::Job;
 
+/// Every entry of every bank looks at each call, so any more wait for their turn.
+pub(super) const MOST_CALLS: usize = 32;
 /// After so many [flawed](Spoiled::Flawed) cuts, a call fails.
 const MOST_FLAWS: u32 = 5;
 /// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
@@ -50,6 +52,8 @@ enum Stage {
 pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result<Reply, Refusal> {
     let ends_ms = bank.clock.now_ms() + LEASE.as_millis() as u64;
     let fate = bank.jobs.get(job).map(Job::fate);
+    // One that is being resumed does not have all of its tasks yet.
+    let may_begin = bank.suspensions.calls.len() < MOST_CALLS && !bank.loads.contains(job);
     let known = bank.suspensions.calls.get_mut(&job);
     let is_whole = |call: &Call, cut| call.cut == cut && call.stage == Stage::Whole;
     let progress = match (order, fate) {
@@ -81,8 +85,10 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
                 known.ends_ms = ends_ms;
                 known.progress()
             }
-            // One that is being resumed does not have all of its tasks yet.
-            (None, Some(terms)) if !bank.loads.contains(job) => {
+            (None, _) if !bank.directory.away.is_empty() => {
+                Progress::Cutting(bank.directory.away.clone())
+            }
+            (None, Some(terms)) if may_begin => {
                 let new = Call::begin(bank, job, call, ends_ms, terms);
                 bank.suspensions.calls.entry(job).or_insert(new).progress()
             }
@@ -108,9 +114,11 @@ pub(super) fn tend(bank: &mut Bank) {
         let is_backup = terms.mode == Mode::KeepRunning && *stage == Stage::Whole;
         let has_ended = bank.jobs.get(job).is_none_or(|job| job.fate().is_some());
         let is_cutting = matches!(stage, Stage::Resting | Stage::Copying);
+        // Otherwise a backup would keep the job from running at the other banks for as long as one is down.
+        let is_stuck = is_cutting && !bank.directory.away.is_empty();
         if terms.are_overtaken(&bank.directory) {
             bank.suspensions.calls.remove(&job);
-        } else if bank.clock.now_ms() >= ends_ms || has_ended && !is_backup {
+        } else if bank.clock.now_ms() >= ends_ms || is_stuck || has_ended && !is_backup {
             let_go(bank, job);
         } else if is_cutting && bank.directory.ids().ne(terms.banks.iter().copied()) {
             handle(bank, bank.id, cut, Message::Spoiled(Spoiled::Stirred));

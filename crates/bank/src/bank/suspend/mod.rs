@@ -16,6 +16,8 @@ mod calls;
 mod credit;
 mod part;
 mod reading;
+#[cfg(test)]
+mod stories;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -215,8 +217,12 @@ pub(super) fn tend(bank: &mut Bank) {
         calls::tend(bank);
         part::drop_overtaken(bank);
         for_each_part(bank, Part::tend);
-        let Some((cut, message)) = bank.suspensions.own.pop_front() else { return };
-        handle(bank, bank.id, cut, message);
+        if bank.suspensions.own.is_empty() {
+            return;
+        }
+        while let Some((cut, message)) = bank.suspensions.own.pop_front() {
+            handle(bank, bank.id, cut, message);
+        }
     }
 }
 

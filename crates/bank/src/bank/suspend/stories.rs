@@ -1,0 +1,152 @@
+//! Why a home refuses a cut or gives one up. The simulator has the cuts that succeed.
+
+use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::message::BankInfo;
+use allback_protocol::status::Verdict;
+use allback_protocol::suspension::{CutId, Mode, Order, Progress};
+use allback_protocol::task::Kind;
+use allback_protocol::{BankId, JobId, codec};
+
+use super::calls::MOST_CALLS;
+use crate::Bank;
+use crate::bank::Effect;
+use crate::command::Command;
+
+const STOP: Mode = Mode::Stop { grace_ms: 0 };
+
+/// A cluster of one bank, without workers.
+struct Home(Bank);
+
+impl Home {
+    fn new() -> Home {
+        let mut home = Home(Bank::new(BankId::FIRST));
+        home.learn(BankId::FIRST);
+        home
+    }
+
+    fn learn(&mut self, id: BankId) {
+        self.apply(Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
+    }
+
+    fn apply(&mut self, command: Command) -> Vec<Effect> {
+        self.0.apply(&codec::encode(&command))
+    }
+
+    fn ask(&mut self, request: Request) -> Reply {
+        match self.apply(Command::Request(request)).remove(0) {
+            Effect::Replied(reply) => reply,
+            _ => panic!("there is no reply"),
+        }
+    }
+
+    fn submit(&mut self, name: impl ToString) -> JobId {
+        let (type_name, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots) =
+            Default::default();
+        let (name, kind) = (name.to_string(), Kind(8));
+        #[rustfmt::skip]
+        let request = Request::Submit {
+            name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots,
+        };
+        let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
+        job
+    }
+
+    /// Says how far a call has come after a second.
+    fn cut(&mut self, job: JobId, call: u64, mode: Mode) -> Progress {
+        let request = Request::Suspend(job, Order::Cut { call, mode });
+        self.ask(request.clone());
+        for _ in 0..50 {
+            self.apply(Command::Clock { unix_ms: self.0.events.unix_ms + 20 });
+        }
+        let Reply::Suspension(progress) = self.ask(request) else { panic!("it was refused") };
+        progress
+    }
+
+    fn whole_cut(&mut self, job: JobId, call: u64, mode: Mode) -> CutId {
+        let Progress::Whole(cut) = self.cut(job, call, mode) else { panic!("it is not whole") };
+        cut.id
+    }
+
+    fn end(&mut self, cut: CutId) -> Reply {
+        self.ask(Request::Suspend(cut.job, Order::End { cut, place: "there".into() }))
+    }
+
+    fn goes_on(&self, job: JobId) -> bool {
+        self.0.jobs.is_open(job) && !self.0.windows.is_shut(job)
+    }
+}
+
+#[test]
+fn only_the_cut_that_a_job_still_stands_at_can_end_it() {
+    let (mut home, gone) = (Home::new(), Reply::Refused(Refusal::CutGone));
+    let job = home.submit("job");
+    let backup = home.whole_cut(job, 1, Mode::KeepRunning);
+    assert_eq!((home.end(backup), home.cut(job, 2, STOP)), (gone.clone(), Progress::Waiting));
+    home.ask(Request::Suspend(job, Order::LetGo { call: 1 }));
+    // An order that was held up begins its call anew.
+    let dropped = home.whole_cut(job, 2, STOP);
+    home.ask(Request::Suspend(job, Order::LetGo { call: 2 }));
+    assert!(home.goes_on(job));
+    let last = home.whole_cut(job, 2, STOP);
+    assert!(home.end(dropped) == gone && home.0.suspensions.page(dropped, 0).is_err());
+
+    let verdict = Verdict::Suspended { place: "there".into() };
+    for _ in 0..2 {
+        assert_eq!(home.end(last), Reply::Suspension(Progress::Ended(verdict.clone())));
+        assert_eq!((home.0.jobs.verdict(job), home.0.blob_bytes()), (Some(&verdict), 0));
+    }
+}
+
+#[test]
+fn a_job_that_is_cancelled_while_it_is_copied_ends_as_cancelled() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    let cut = home.whole_cut(job, 1, STOP);
+    home.ask(Request::Cancel(job));
+    assert_eq!(home.end(cut), Reply::Suspension(Progress::Ended(Verdict::Cancelled)));
+    assert_eq!(home.0.suspensions.remembered(), 0);
+}
+
+#[test]
+fn credit_in_a_place_that_is_not_copied_fails_the_call_and_not_the_job() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    let _elsewhere = home.0.ledger.issue(job);
+    let progress = home.cut(job, 1, STOP);
+    assert!(matches!(progress, Progress::Failed(why) if why.contains("not all of its tasks")));
+    assert!(home.goes_on(job));
+}
+
+#[test]
+fn so_does_a_disk_that_is_short_of_room() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    home.whole_cut(job, 1, STOP);
+    home.apply(Command::DropCuts);
+    assert!(matches!(home.cut(job, 1, STOP), Progress::Failed(why) if why.contains("no room")));
+    assert!(home.goes_on(job) && home.0.blob_bytes() == 0);
+}
+
+#[test]
+fn no_job_stands_for_a_cut_that_waits_for_a_bank_which_is_down() {
+    let (mut home, other) = (Home::new(), BankId(1));
+    home.learn(other);
+    let job = home.submit("job");
+    for away in [vec![], vec![other], vec![]] {
+        home.apply(Command::Away(away.clone()));
+        assert_eq!(home.cut(job, 1, Mode::KeepRunning), Progress::Cutting(vec![other]));
+        assert_eq!(home.goes_on(job), !away.is_empty());
+    }
+}
+
+#[test]
+fn calls_beyond_the_limit_wait_for_their_turn() {
+    let mut home = Home::new();
+    let jobs = Vec::from_iter((0..MOST_CALLS).map(|name| home.submit(name)));
+    jobs.iter()
+        .for_each(|&it| _ = home.ask(Request::Suspend(it, Order::Cut { call: 1, mode: STOP })));
+    let job = home.submit("one more");
+    assert!(home.cut(job, 1, STOP) == Progress::Waiting && home.goes_on(job));
+    home.ask(Request::Cancel(jobs[0]));
+    home.whole_cut(job, 1, STOP);
+}
