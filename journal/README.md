@@ -21,6 +21,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A replica that only lost its process](resuming.md): a mark in shared memory, and a disk that is declared gone.
 - [Data that always opens](portable-state.md): a barrier in each log, and a state with field names.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
+- [A cut of a running job](cuts.md): copied where it stands, and begun anew if anything stirs it.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Handing over seats](handing-over-seats.md) at a notice, and finding a cluster whose machines are all new.
 - [Containers](containers.md), and a gauge of waiting tasks by type.

@@ -20,6 +20,9 @@ use crate::bank::jobs::Job;
 pub(super) const MOST_CALLS: usize = 32;
 /// After so many [flawed](Spoiled::Flawed) cuts, a call fails.
 const MOST_FLAWS: u32 = 5;
+/// A call fails if its job is still being stirred after this long, as by workers that die more often than a copy
+/// takes. Otherwise a backup could keep it paused for good.
+pub(super) const PATIENCE_MS: u64 = 300_000;
 /// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
 const TICK_MS: u64 = 1000;
 
@@ -37,6 +40,8 @@ pub(super) struct Call {
     parts: Vec<CutPart>,
     credit: Recount,
     flaws: u32,
+    /// When the grace of its first cut ended.
+    frozen_ms: u64,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -138,7 +143,9 @@ impl Call {
         let (awaited, (parts, credit, flaws)) =
             (terms.banks.iter().copied().collect(), Default::default());
         let stage = Stage::Resting;
-        let call = Call { call, ends_ms, cut, terms, stage, awaited, parts, credit, flaws };
+        let frozen_ms = bank.clock.now_ms() + terms.grace_ms();
+        let call =
+            Call { call, ends_ms, cut, terms, stage, awaited, parts, credit, flaws, frozen_ms };
         call.tell_all(bank, || Message::Begin(call.terms.clone()));
         call
     }
@@ -188,16 +195,33 @@ impl Call {
         self.terms.banks.iter().for_each(|&to| send(bank, to, Lane::Credit, self.cut, message()));
     }
 
+    fn fail(&mut self, bank: &mut Bank, reason: String) {
+        self.stage = Stage::Failed(reason);
+        self.tell_all(bank, || Message::Drop);
+    }
+
     fn try_again(&mut self, bank: &mut Bank, why: Spoiled) {
         let flaws = match why {
-            Spoiled::Stirred => self.flaws,
-            Spoiled::Flawed(_) if self.flaws + 1 < MOST_FLAWS => self.flaws + 1,
-            Spoiled::Flawed(reason) | Spoiled::Hopeless(reason) => {
-                self.stage = Stage::Failed(reason);
-                return self.tell_all(bank, || Message::Drop);
+            Spoiled::Stirred
+                if self.stage == Stage::Whole
+                    || bank.clock.now_ms() < self.frozen_ms + PATIENCE_MS =>
+            {
+                self.flaws
             }
+            Spoiled::Stirred => {
+                return self.fail(
+                    bank,
+                    "it has kept changing while it was copied, as when workers keep dying".into(),
+                );
+            }
+            Spoiled::Flawed(_) if self.flaws + 1 < MOST_FLAWS => self.flaws + 1,
+            Spoiled::Flawed(reason) | Spoiled::Hopeless(reason) => return self.fail(bank, reason),
         };
         let terms = Terms { banks: bank.directory.ids().collect(), ..self.terms };
-        *self = Call { flaws, ..Call::begin(bank, self.cut.job, self.call, self.ends_ms, terms) };
+        *self = Call {
+            flaws,
+            frozen_ms: self.frozen_ms,
+            ..Call::begin(bank, self.cut.job, self.call, self.ends_ms, terms)
+        };
     }
 }

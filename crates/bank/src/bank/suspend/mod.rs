@@ -106,6 +106,10 @@ impl Terms {
         directory.admits_banks().then(terms)
     }
 
+    fn grace_ms(&self) -> u64 {
+        if let Mode::Stop { grace_ms } = self.mode { grace_ms.into() } else { 0 }
+    }
+
     /// Whether a removal has begun since. Every bank then drops the cut by itself, since its home may be gone.
     fn are_overtaken(&self, directory: &Directory) -> bool {
         removals(directory) > self.removals

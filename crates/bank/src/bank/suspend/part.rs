@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_credit::Share;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
-use allback_protocol::suspension::{CutId, CutPart, Mode};
+use allback_protocol::suspension::{CutId, CutPart};
 use allback_protocol::window::Pause;
 use allback_protocol::{AccountId, BankId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
@@ -76,11 +76,10 @@ pub(super) fn drop_overtaken(bank: &mut Bank) {
 
 impl Part {
     fn begin(bank: &mut Bank, cut: CutId, terms: Terms, old: Option<Part>) -> Part {
-        let grace_ms = if let Mode::Stop { grace_ms } = terms.mode { grace_ms } else { 0 };
         let (now_ms, begun) = (bank.clock.now_ms(), old.as_ref().and_then(|it| it.grace_ends_ms));
         old.into_iter().for_each(|old| old.end(bank));
         let (witness, markers, pages, tables) = Default::default();
-        let grace_ends_ms = begun.or(Some(now_ms + u64::from(grace_ms)));
+        let grace_ends_ms = begun.or(Some(now_ms + terms.grace_ms()));
         let stage = Stage::Settling(now_ms);
         Part { cut, terms, grace_ends_ms, stage, witness, markers, pages, tables }
     }

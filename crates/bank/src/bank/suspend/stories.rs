@@ -1,15 +1,17 @@
 //! Why a home refuses a cut or gives one up. The simulator has the cuts that succeed.
 
 use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::mark::Mark;
 use allback_protocol::message::BankInfo;
 use allback_protocol::status::Verdict;
-use allback_protocol::suspension::{CutId, Mode, Order, Progress};
+use allback_protocol::suspension::{Audit, CutId, Mode, Order, Progress};
 use allback_protocol::task::Kind;
-use allback_protocol::{BankId, JobId, codec};
+use allback_protocol::{BankId, JobId, WorkerId, codec};
 
-use super::calls::MOST_CALLS;
+use super::calls::{MOST_CALLS, PATIENCE_MS};
 use crate::Bank;
 use crate::bank::Effect;
+use crate::bank::task::Task;
 use crate::command::Command;
 
 const STOP: Mode = Mode::Stop { grace_ms: 0 };
@@ -49,6 +51,16 @@ impl Home {
         };
         let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
         job
+    }
+
+    /// Gives a job ten more.
+    fn add_tasks(&mut self, job: JobId) {
+        let (bank, born) = (&mut self.0, WorkerId::reader(BankId::FIRST));
+        for mark in (0..10).map(|bit| Mark(1 << bit)) {
+            let task = Task::first(bank.ledger.issue(job).unwrap(), Kind(8), Vec::new(), &[], born);
+            bank.queues.push(&mut bank.parts, Task { mark, ..task });
+            bank.jobs.add_marks(job, mark);
+        }
     }
 
     /// Says how far a call has come after a second.
@@ -149,4 +161,42 @@ fn calls_beyond_the_limit_wait_for_their_turn() {
     assert!(home.cut(job, 1, STOP) == Progress::Waiting && home.goes_on(job));
     home.ask(Request::Cancel(jobs[0]));
     home.whole_cut(job, 1, STOP);
+}
+
+#[test]
+fn a_job_that_is_never_still_for_long_enough_goes_on_in_the_end() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    home.0.rules.work_per_entry = 1;
+    home.add_tasks(job);
+    let cut = Request::Suspend(job, Order::Cut { call: 1, mode: Mode::KeepRunning });
+    while let Reply::Suspension(Progress::Cutting(_)) = home.ask(cut.clone()) {
+        assert!(home.0.events.unix_ms < 2 * PATIENCE_MS);
+        if home.0.suspensions.is_copying() {
+            home.0.parts.stir(job);
+        }
+        home.apply(Command::Clock { unix_ms: home.0.events.unix_ms + 1000 });
+    }
+    assert!(home.0.events.unix_ms >= PATIENCE_MS && home.goes_on(job));
+}
+
+/// Neither the credit nor the number of tasks would show this.
+#[test]
+fn tasks_that_change_places_while_they_are_copied_are_copied_anew() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    home.0.rules.work_per_entry = 1;
+    home.add_tasks(job);
+    home.ask(Request::Suspend(job, Order::Cut { call: 1, mode: STOP }));
+    while home.0.suspensions.blobs().count() < 4 {
+        home.apply(Command::Clock { unix_ms: home.0.events.unix_ms + 20 });
+    }
+    let (queue, parts) = (home.0.queues.common(), &mut home.0.parts);
+    let tasks = Vec::from_iter(std::iter::from_fn(|| queue.pop_next(parts)));
+    tasks.into_iter().for_each(|task| queue.push(parts, task));
+
+    let Progress::Whole(cut) = home.cut(job, 1, STOP) else { panic!("it is not whole") };
+    let mut audit = Audit::default();
+    (0..cut.parts[0].pages).for_each(|it| audit.add(&home.0.suspensions.page(cut.id, it).unwrap()));
+    assert_eq!(audit.conclude(), Ok(11));
 }
