@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::suspension::{LEASE, Mode};
+use allback_protocol::task::Place;
 use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
 
 const STOP: Mode = Mode::Stop { grace_ms: 0 };
@@ -51,6 +52,25 @@ fn a_large_frontier_on_disk_is_cut_while_runs_keep_ending() {
     assert!(world.now() < began + ms(11_000), "the cut came after {:?}", world.now() - began);
     let report = world.settle();
     assert!(report.cut_tasks > 2500 && report.resumed == 1, "{report:#?}");
+}
+
+#[test]
+fn a_job_is_cut_while_its_runs_keep_offering() {
+    let shape = Shape { work_per_entry: 1, ..two_banks(0, ms(5000), Mode::KeepRunning) };
+    let mut world = world(Shape { note_units: u32::MAX, snapshot_after_bytes: 1 << 20, ..shape });
+    let offer =
+        |n: i64| [Step::Offer { is_max: false, cost: -100 * n, tables: 0 }, Step::Work(ms(100))];
+    let (seeker, began) = (world.task((0..200).flat_map(offer)), world.now());
+    let seeker =
+        Step::Spawn { child: seeker, place: Place::Anywhere, priority: 1, tables: 0, padding: 0 };
+    let others = (0..200).map(|_| Step::spawn(world.task([Step::Work(ms(2000))])));
+    let steps = Vec::from_iter(others.chain([seeker]));
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().whole_cuts == 1);
+    assert!(world.report().offers > 10);
+    assert!(world.now() < began + ms(9000), "the cut came after {:?}", world.now() - began);
+    assert_eq!(world.settle().resumed, 1);
 }
 
 #[test]
