@@ -119,6 +119,7 @@ impl Task for Goal {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         meter::count_run();
+        crate::weather::find_solver()?;
         if self.plan.work_us == 0 {
             return self.expand(cx, Duration::ZERO);
         }

@@ -15,7 +15,7 @@ use self::fleet::Storm;
 pub use self::fleet::{Fleet, Machine, MachineSpec, Successor};
 use self::forecast::Forecast;
 use self::tasks::Tree;
-pub use self::tasks::{Goal, Hog};
+pub use self::tasks::{Goal, Hog, find_solver};
 use crate::{Bench, BenchError, ByteRange};
 
 /// A run is given up after so many times the seconds of a healthy fleet.

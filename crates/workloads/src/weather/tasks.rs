@@ -30,6 +30,11 @@ static HEALTH: LazyLock<Health> = LazyLock::new(|| {
     given.and_then(|word| Health::from_str(&word, true).ok()).unwrap_or(Health::Sound)
 });
 
+/// Fails on a machine that is said to be broken.
+pub fn find_solver() -> Result<(), TaskError> {
+    if *HEALTH == Health::Broken { Err("this machine has no solver".into()) } else { Ok(()) }
+}
+
 /// What every task is told.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Tree {
@@ -127,9 +132,7 @@ impl Task for Goal {
 
     fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        if *HEALTH == Health::Broken {
-            return Err("this machine has no solver".into());
-        }
+        find_solver()?;
         if self.tree.outage.is_some_and(|(start, end)| (start..end).contains(&SystemTime::now())) {
             return Err("the service that all tasks call is down".into());
         }
