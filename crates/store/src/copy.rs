@@ -58,8 +58,9 @@ pub(crate) struct Partner {
 /// A smaller table has been sent twice by the time that partners have connected to each other.
 const PARTNERS_FROM_BYTES: u64 = 4 << 20;
 /// One TCP stream may carry much less than a link does, but each costs a handshake and a slow start.
-const BYTES_PER_STREAM: usize = 32 << 20;
-const MAX_STREAMS: usize = 3;
+/// Between idle VMs a save took a third longer with 3, and no less with 12 (journal/slice-on-a-fleet.md).
+const BYTES_PER_STREAM: usize = 8 << 20;
+const MAX_STREAMS: usize = 6;
 
 impl Original {
     pub fn manifest(&self) -> &Arc<Manifest> {
