@@ -75,6 +75,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
+- [The slice on 118 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

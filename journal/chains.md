@@ -64,7 +64,7 @@ million did. Probably the bank of the hottest key had passed the 262,144 at whic
 **A put** was two rounds of Raft, with the copies between them. The second only recorded the copies, and a task's reference can leave its
 worker only in a commit. So the record now travels in that commit. It had taken 9 ms of about 50 (medians); we did not time this change alone.
 
-**On 4,000 workers** all of it together took a search from 761 to 982 thousand tasks a second, [on the same machines](../docs/performance-fleet.md), one run
+**On 4,000 workers** all of it together took a search from 761 to 982 thousand tasks a second, [on the same machines](earlier-fleets.md), one run
 each. Side work waits longer and keeps its tables, which is probably why, in an hour of steady load, workers had 35 MB on disk where they had had 16.
 
 ## Wrong guesses

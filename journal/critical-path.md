@@ -68,5 +68,5 @@ Now up to 16 tasks are a short queue, however few the slots. The chain waits its
 | 160 workers on one overloaded machine, chains 1.4 times as long: time on first runs, two seeds | 77, 75% | 80, 82% | 81, 81% | 83, 82% |
 | 400 workers on ten VMs, real sizes, two banks: slots busy in the last five steps of 10 s | 95, 98, 93, 93, 93% | | 99, 94, 98, 97, 99% | |
 
-On 80 machines the job went from 93.4% to [96.6%](../docs/performance-fleet.md#saving-and-repair). The two runs of the second row were on different VMs, the later one on the slower. Feeding earlier was within the noise, and is not in. `uts` took 13% more CPU with the longer queue, in three runs of three, so tiny tasks keep the old rule.
+On 80 machines the job went from 93.4% to [96.6%](earlier-fleets.md#saving-and-repair). The two runs of the second row were on different VMs, the later one on the slower. Feeding earlier was within the noise, and is not in. `uts` took 13% more CPU with the longer queue, in three runs of three, so tiny tasks keep the old rule.
 A `search` of 0.1 ms tasks on two slots did not change.

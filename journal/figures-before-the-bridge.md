@@ -6,7 +6,7 @@ They are of many commits, and are kept here with the targets that they missed.
 
 These figures are from before the [latest fixes](cost-of-fixes.md), some of which cost speed.
 All with three replicas and fsync, and every answer checked. The details and the worse runs are in
-[performance on one machine](../docs/performance.md) and [on a fleet](../docs/performance-fleet.md).
+[performance on one machine](../docs/performance.md) and [on a fleet](earlier-fleets.md).
 
 | | | on |
 |---|---|---|

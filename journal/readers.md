@@ -37,7 +37,7 @@ On a quiet machine of 32 cores, three runs in turns, against the code before the
 Looking for the cause of the 6.3 GB, we found that readers beyond `--waiting-tasks` wait in their slots, and their wait was counted as running time. One such run
 made the whole queue look far longer than it was. In 15 runs each, in turns, it fetched 1.5 to 4.2 GB before that was fixed, and 1.2 to 1.6 GB after.
 
-On 4,000 workers it fetched 0.96 and 0.97 times what was needed: see [the figures](../docs/performance-fleet.md#a-library-of-large-tables).
+On 4,000 workers it fetched 0.96 and 0.97 times what was needed: see [the figures](earlier-fleets.md#a-library-of-large-tables).
 
 **Left as it is.** Tasks that are not keyed go where they did, whatever they map. A bank still asks the worker with the longest queue first, even if that one is going
 to keep its readers, so other work may spread more slowly meanwhile.

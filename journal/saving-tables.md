@@ -50,7 +50,7 @@ the whole store multi-threaded is one line, but would give three more threads to
 | 40 GB, one run each in this order; plain TCP carried 510 MB/s a machine | 2.41 | 2.60 | 2.88 (with the whole store on three threads) |
 | 25 GB on other VMs, two seeds in turns; plain TCP carried 369 MB/s | 1.92, 1.96 | | 2.28, 2.23 |
 
-On 50 machines that raised the part of plain TCP's rate that we carry from 52% to 62%, but the VMs were slower, and 9.0 tables a second [misses the target](../docs/performance-fleet.md#saving-and-repair).
+On 50 machines that raised the part of plain TCP's rate that we carry from 52% to 62%, but the VMs were slower, and 9.0 tables a second [misses the target](earlier-fleets.md#saving-and-repair).
 The middle of that run carried 80%. The rest is the tail: each lane has five or six tables of random sizes, and the unluckiest goes on alone. A table costs 12 core-seconds there, tunnels included, so 14 a second
 would need over four fifths of every core.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/images/NAME.png from NAME.csv. Needs matplotlib.
+"""Draws journal/images/NAME.png from NAME.csv. Needs matplotlib.
 
     plot.py main-job | main-job-final
 """
@@ -29,4 +29,4 @@ for axis, column, label in zip(axes[1:], ["max_depth", "workers", "tables_live"]
 axes[3].set(yscale="log", xlabel="minutes since submit")
 for axis in axes:
     axis.grid(alpha=0.3)
-figure.savefig(here / f"../../docs/images/{run}.png", dpi=100)
+figure.savefig(here / f"../../journal/images/{run}.png", dpi=100)

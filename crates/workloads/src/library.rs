@@ -31,7 +31,7 @@ pub struct Library {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub homes: u64,
     // Gains: 10,000 tasks fetched 2.6 GB of the 132 that they would have mapped
-    // (docs/performance-fleet.md). Off, since `library` measures caches of whole tables. Turn it on
+    // (journal/earlier-fleets.md). Off, since `library` measures caches of whole tables. Turn it on
     // for tasks that look at little of a table. See journal/machine-cache.md for those caches.
     /// Read only the bytes that are looked up, instead of mapping the table
     #[arg(long)]
