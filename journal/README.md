@@ -23,6 +23,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
 - [A cut of a running job](cuts.md): copied where it stands, and begun anew if anything stirs it.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
+- [The pause of an upgrade](upgrade-pause.md), and of a restart with many scopes.
 - [Handing over seats](handing-over-seats.md) at a notice, and finding a cluster whose machines are all new.
 - [Containers](containers.md), and a gauge of waiting tasks by type.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.

@@ -33,7 +33,7 @@ Serde drops fields that it does not know, and a dropped field could be a job's l
 would catch those. It fails on any map whose keys are structs, so 120 lines of forwarding do it.
 
 A bank with 3.2 million tasks in memory wrote 86 MB and stopped in 6.0 s, and its cluster was ready again in 8.3 s. That was one run, in the test
-profile, on four cores beside a build. Gigabytes have not been tried.
+profile, on four cores beside a build. [Later figures](upgrade-pause.md) go further.
 
 ## Migrations
 
