@@ -107,9 +107,10 @@ impl World {
         checker.job_of(root).and_then(status).map_or(0, |status| status.parked.tasks)
     }
 
-    /// How many tasks wait on disk at the first bank.
+    /// How many tasks wait on disk, at all banks together.
     pub fn spilled(&self) -> usize {
-        self.shared.checker().state.bank(BankId::FIRST).spilled_tasks()
+        let (banks, checker) = (0..self.shape.banks.len() as u16, self.shared.checker());
+        banks.map(|id| checker.state.bank(BankId(id)).spilled_tasks()).sum()
     }
 
     /// Whether the banks say that only those are left.

@@ -47,7 +47,7 @@ fn a_large_frontier_on_disk_is_cut_while_runs_keep_ending() {
         world(Shape { spill_above, snapshot_after_bytes, note_units: u32::MAX, ..shape });
     let began = world.now();
     fan_out(&mut world, 3000, |n| vec![Step::Work(ms(n * 7919 % 12_000))]);
-    world.run_until(|world| world.spilled() > 1000);
+    world.run_until(|world| world.spilled() > 2000);
     world.run_until(|world| world.report().whole_cuts == 1);
     assert!(world.now() < began + ms(11_000), "the cut came after {:?}", world.now() - began);
     let report = world.settle();
