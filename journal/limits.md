@@ -59,3 +59,18 @@ references also showed that a bank searched a task's tables once for each table 
 
 - The tables of cancelled tasks are now [split over commits](bugs/cancel-fenced-its-worker.md). So are [those that a worker holds back](bugs/hold-outgrew-a-commit.md) for the work that it drops.
 - Limits of the whole cluster are shared: eight full jobs that nobody deletes, or 10,000 that run, have `submit` refused for all.
+
+## What one node may send another
+
+A frame has at most 32 MiB, and a worker's commit or a batch between banks 14 MiB. No program can reach these, since the sender splits
+what is larger. If a node is sent something that it cannot take all the same, it closes the link and logs why; a worker that sends too
+large a commit is fenced, with an event that says so.
+
+A hello may have 1 MiB, and a host's name, an address or a failure domain in it 512 bytes. Beyond that the worker is turned away, and told why. A caller that
+says no hello for five seconds is hung up on, a watcher's frames have at most 64 KiB, and a client's 2 MiB unless they are commits. A commit has at most 1,024 requests. While 64 MiB of clients' commits wait for the log, a client with one of over 64 KiB must call again, which it does by itself. A bank answers one reader
+at most 4,096 times or 16 MiB in 50 ms, all readers of one role four times that, and spends only a part of its time on explanations. The other questions wait their turn.
+
+The links of one watcher's, client's or operator's credential may take 512 MiB at a replica. Each counts 64 KiB, what waits to be sent on it, and what has arrived of its next frame. Beyond that
+the replica closes those that are furthest behind, or else the newest, and logs why. A worker keeps half of its 1,024 connections for tables for other workers.
+
+All the numbers are in [one module](../crates/protocol/src/limits.rs).

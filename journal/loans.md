@@ -135,3 +135,73 @@ On 96 workers of 8 slots, with tasks of 10 ms and every slot busy, twice each in
 That is 46 levels a second against 68 and 75. With tasks of 0.5 ms the extra loans cost 13%, so they are made only for tasks of 2 ms or more. On 32 workers a whole job gained 1%, which is
 within the noise. **This has not run on 4,000 workers,** where the line needed 15 s just to get that far ahead. The rule that would help from the first step is to give each of the top few branches of a job a turn of its own, as
 jobs have. It needs a tag in every task, and we did not build it.
+
+## The protocol as it was built
+
+A worker **lends** the task, and keeps it in its own state. So the shares at its bank still cover the task, and if anything goes
+wrong it can be run again. That worker is the loan's **owner**.
+
+The **borrower** runs the task and its descendants. It may lend some of them on, in the owner's name. When none is left, or the loan's
+**term** is over, it sends the owner a **return**: the counts and results, the loans that it has made, and the tasks that are still alive. The
+owner treats all of that as the work of one of its own tasks, and its next commit tells the bank. A step that began and ended within
+a term is never logged, wherever it ran.
+
+A task that is still alive at the end of the term is **claimed** by its borrower. The owner's commit passes it there through the bank, with
+its shares. The borrower does not wait for that. It goes on running the task and its descendants, and lending them as their new owner. When the delivery
+comes, all that it has done since becomes its own, and goes into its next commit.
+
+So the log follows a fast chain in strides of many hops. A term is twice as long as such a stride takes: between 4 and 250 ms.
+
+Two bounds keep this safe and cheap:
+
+- **Lead.** No line runs more than a second ahead of the log, which bounds the work that a loss wastes. An owner whose own task has been
+  logged **renews** the claims below it, so a chain that the log keeps up with never has to stop. Claims that wait for a slow save are kept until it ends.
+- **Breadth.** A chain passes one owner on for a whole term. A tree that spreads uses up its loan's breadth and finds new owners, so that no
+  worker gets thousands of returns at once.
+
+## What is lent, and why
+
+- A child stays at home unless its wait there, times the chance of finding an idle slot in three tries, is more than a loan costs. A borrower judges it the same way, and may pass it on.
+- A keyed child goes to the worker that its key maps to, and will wait half a task's time longer there. If that worker has much more waiting, it tells the lender how long to
+  leave it alone. So a hot key gets its worker's slots, and does not drown it.
+- While every slot in the cluster is busy, a worker that has more of the job waiting lends nothing. Nobody is in a hurry then, and
+  the banks' batches are cheaper. It also commits less often, the more work it has waiting.
+- Nor does a worker lend while it has more than about 6,700 tasks a second to send away. Lending only some of them costs much and gains little.
+- A worker whose tasks mostly last half a second or more lends none. The head start would be a small part of that.
+- The exception to the first of these is [a line that is far deeper](../docs/scheduling.md) than what fills the slots, if tasks take 2 ms or more. It is lent as if those slots were idle.
+
+These go through the log instead: tasks whose key maps to a worker of another bank, tasks of over 16 KiB or with over 136 [unsaved tables](../docs/tables.md#unsaved-tables), the members of a new scope, flushed children, a task with thousands of children,
+and any task that is run again. A borrowed task that flushes or errs is claimed at once, and waits until it has been passed.
+So a line of very short keyed tasks is quickest with one bank: with two, [a hop takes](../docs/performance.md#hops) ten times as long or more.
+
+## Each loss, and its answer
+
+| | what happens |
+|---|---|
+| A loan or its return is lost | The owner sends the loan again, 50 ms after the term. A borrower runs each loan once, and repeats its return. |
+| The borrower dies or hangs | The owner takes the task back, at most a second after the term, and has a bank place it. |
+| The borrower has passed the loan on to a worker that has gone | It says so when it is asked again, and the owner takes the task back at once. |
+| The borrower answers, but waits for a bank | The same, but the owner does not avoid it afterwards. |
+| The borrower is out of reach when its claim comes | The bank places the task elsewhere, which counts as taking it back. |
+| The claimed task does not reach the borrower in 4 s | The borrower drops its run, which counts as taken back from one that had `gone`. The task runs anew. |
+| The return comes after its epoch is cleared | The owner takes the task back at once. |
+| The owner dies | Its bank fences it and runs its tasks again, as ever. What it had lent is never returned to anyone, and so never counts. |
+| Workers reach their banks but not each other | A worker lends only after a ping of its own has been answered, and avoids one that has let it down. |
+
+`allback status` and the metrics count the loans that were taken back, by cause: the borrower had `gone`, was `silent` or was `unready`, or the return had `expired`. Many silent ones without a fault mean that datagrams are being dropped.
+
+Runs that descend from something lost are **orphans**. They never count, just as a fenced worker's runs do not, and a job does not wait for them: an orphan may
+still be running on a live worker after the verdict. A worker abandons an orphan within 5 s, so that
+`is_cancelled` is true.
+
+**No table is freed under an orphan,** for as long as it holds a reference. It cannot read a table whose putter died before [saving it](../docs/tables.md#unsaved-tables). After any loss the bank holds a share of each table concerned, and begins a new **epoch**. Each of its workers
+then refuses loans from earlier epochs, waits until it has no such work left, and fetches shares of its own for any references that it still
+holds. When all have done so, the bank lets the tables go. That takes 2 to 7 s, and counts toward the 30 s of P5.
+`allback explain` shows such shares as held back.
+
+**While a bank is down,** the others free their tables as usual, with one exception. A worker that keeps a borrowed table of that bank can get no share of it. Until it can, or drops the
+reference, its own bank goes on holding back the tables that might contain that one: those of other banks, and those with references inside.
+The disks of a bank that is down could not be told of a free, so they get new copies only if no other disk will do.
+
+A task that crashes its borrower is claimed at once, and the dying process waits until it has been passed before it reports the crash. So that
+crash [counts](../docs/cli.md#a-task-that-crashes-its-worker) like any other.

@@ -54,3 +54,17 @@ So 150,000 take 25 s there. To compact instead would copy 5.5 GB, and we know no
 - A pack is opened anew for each batch, and its length checked. With a descriptor kept open, copies would have been confirmed into a pack that somebody had deleted.
 
 The price is that `ls` no longer shows which small tables a disk has. The black-box check reads packs with [code of its own](../check/src/copies.rs), and counts every block that is not a hole.
+
+## The layout of a worker's folder 2
+
+```text
+DIR/lock                  held while a worker runs
+DIR/disk-ID.v2, cluster-ID   empty; a worker refuses a folder of another version; to move a disk to another cluster, delete the whole folder
+DIR/tables/2.17           a saved copy of 1 MiB or more; 2.17.draft-N until it is synced
+DIR/tables/pack-N         smaller copies
+```
+
+A saved copy is the table's bytes, the hash of each 256 KiB, the checksum (32 bytes) and the length (8, little-endian). In a [**pack**](packs.md), each begins at a multiple of 4 KiB,
+after five 8-byte words: the table's home and serial, the copy's size, the offset of its batch, and a hash of those and its own offset.
+
+A file system [without a journal](bugs/no-journal.md) must be checked by `fsck` after a power loss, before it is mounted.

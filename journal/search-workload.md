@@ -31,3 +31,23 @@ had never been logged.
 **The demo's chain.** With 30% keyed spawns, a chain 50,000 deep makes 15,000 durable hops in a row, and the demo took 35 s
 on two cores. A slower disk would have broken the minute, so the demo keys 12%, and took 16 s. Those are single
 runs on a shared machine. With its 32 cores oversubscribed two to six times, the 12% demo took 28 to 43 s.
+
+## What a seed draws
+
+    allback bench search --tasks N --depth D --task-ms M --tables K --table-bytes MIN..MAX [--needle]
+
+- **Shape.** Exactly N tasks, the deepest at exactly D. The root starts up to four chains that are D deep, as many as
+  take at most a quarter of the tasks. All else is irregular bushes with one to five children a task: a quarter grows from
+  the root, and the rest all along the chains. No job can be faster than D tasks in a row.
+  The report's `chains` has the seconds that each spent `working`, `making`, `saving` and `reading` tables, and `queueing`, which is all the rest.
+- **Time.** Each task sleeps. The times are Pareto with shape 1.5 and mean M, from 0.36 M to 91 M. M may be a fraction or 0.
+  It waits with `Context::after_delay`, which holds a slot but no thread; with `--blocking` it sleeps on a thread.
+  With `--spin` it computes instead, until its thread has had a core for that long.
+- **Placement.** 30% of spawns (`--keyed-percent`) are keyed to another node. The keys follow Zipf's law: of a million, the hottest is drawn
+  one time in 20. Tasks have no priorities. A chain's next task is spawned last, which the runtime
+  [makes use of](../docs/scheduling.md); `--shuffle` spawns children in a random order instead.
+- **Tables.** Tasks create exactly K, throughout the job, with sizes uniform in MIN..MAX. Each task carries two references,
+  and passes them to its children; a new table replaces one of the two. So a table is as popular as its creator's subtree
+  is large: a few serve much of the job, and most serve a few tasks. One task in 1,000 reads a table and checks every byte.
+- **Answer.** The count, the depth, the tables created and read, and a checksum to which each task adds a hash of its
+  number, its depth and its two tables. With `--needle`, one deepest task emits the proof, and without it none does.

@@ -116,3 +116,45 @@ Every program that finished had the right answer.
 | **it goes there** | stopped; 22 | 4.7; 5.4 | 18.3; 22 | 1.3; 0.2 | 7.0; 8.8 | 12.1; 5.4 | 3.8; 1.3 | 7.9; 3.0 | 1.6; 1.2 | 57; 69 |
 
 It saves three tenths of the bytes, and no time that we can tell from the noise. It stays, because on the slice the links are what is short.
+
+## What a seed draws, and its bound
+
+    allback bench shapes --count N [--seed S] [--seconds T] [--list]
+
+Each of the seeds from S upwards draws one program. Its tasks block while they work, have no priorities, and spawn in a random
+order. It has some long **lines**, whose steps shed **bushes** and put tables. `bench` prints each program's time over its
+**bound**, then the median, the worst, and the command that repeats the worst. A program that takes 20 times its bound is
+cancelled, and counts as 20. **Tune on seeds under 1,000, and judge on others.**
+
+Each trait is drawn on its own, and sizes evenly in their logarithm.
+
+| trait | range |
+|---|---|
+| a task's mean time; its spread | 0.1 to 100 ms; constant, or Pareto as in `search` |
+| lines; a line's next step | 1 to 64, each at least half as long as the longest; anywhere, or on another worker |
+| the bushes' work | 0.02 to 2 times what the slots can do while the longest line runs |
+| keyed bush tasks; their keys | none, 30% or all; even, or Zipf |
+| who puts a table | every step to one in 100; in a quarter of the shapes, bush tasks as often |
+| a table's size; what it contains | 100 B to 500 MB; up to three tables that its task holds, or in half the shapes also took out of another |
+| who reads 64 bytes of a table | steps or not; none, 1 in 64 or 1 in 4 of the others; by `map` or by `read` |
+| a library that the root puts, and that half of all reads go to | in half the shapes: 12.5 to 800 MB in 1 to 16 tables |
+| scopes | in half the shapes one for each bush, and in half of those a task of each bush cancels it |
+
+**The cluster** should have a memory budget of 200 MB a machine, which a library can outgrow. A temporary one has that, and 8 slots a worker. A table that is too large to be mapped there is read.
+
+**Scaling.** The lines are made as long as takes about T seconds, by default 2. The library and the luck of a heavy tail come on top. If lines of
+eight steps are already too much, or over 256 MB of tables for each core would be in the making at once, the bushes put less often, and then the
+lines are halved. Scaling uses only the numbers of workers, machines, slots and cores, so on the same cluster a seed always gives the same program.
+
+**The answer** is the counts of tasks, tables and reads, and a checksum of every task's id, the bytes that it read, and how its scope ended. A plain walk gives
+it. Work that a cancel may drop is no part of the answer or of the bound. **The bound** is the greatest of:
+
+| | |
+|---|---|
+| `path` | The longest path: sleeps as plain ones measure, the making of tables' bytes, and half a round trip for each keyed task. If workers share no cache, also moving what a step reads of the table that the step before put on another worker: all of it for `map`. |
+| `slots`, `cores` | All task time over the slots; 20 µs a task over the cores. |
+| `disks`, `links` | The bytes that would outlive their save if no task ever waited: three times over what all disks sync; twice over what all links carry, or one task's over one link. |
+
+`bench` measures the round trip, the link and the disk with plain sockets and files, **on its own machine.** For a fleet, measure them
+with `ping`, `iperf3` and `dd`, and pass `--round-trip-ms`, `--link-rate`, `--disk-rate` and `--total-cores`. The report has them under `hardware`,
+each program under `shapes`, and `median_ratio`, `worst_ratio`, `worst_seed`, `shapes_stopped` and `repeat_worst`.

@@ -74,3 +74,30 @@ Against 83d1aa16, which lacks other changes too, two such series had `scatter` t
 - About 70 bytes of each wait or tag still travel after its run.
 - While a home is full, a run's results travel after its end.
 - No window is under 32 KiB, and each run may keep 4 KiB, or 32 KiB of plain children. With 200 workers of 16 slots at one bank, that is more than 2 MB/s carries in 5 s.
+
+## The numbers
+
+A worker starts no more tasks while it has made 4 MiB of children, results, counters and errors, or 24,576 children, that its bank has not been
+sent. Larger effects are handed over in parts, and while 16 tasks of one job are at that, the worker starts only other jobs' tasks.
+So a job cannot produce faster than its banks can save.
+
+Each job has a **window** of bytes on each worker. Its results, offers, unique tasks and waits take from that, and the bytes return once the banks have taken them.
+A window is half of what has returned in the last second. Those of one bank's workers come to between **512 KiB** and **4 MiB**, though each has at least 32 KiB and may grow to 256 KiB.
+Other children have one window for all jobs, which grows without that bound.
+
+| when | then |
+|---|---|
+| A run has made more than fits in the window, or 512 KiB. The first 4 KiB always fit, or 32 KiB of plain children. | `spawn`, `wait_for` or `emit` sends it ahead, and waits for the bank and for the save of its tables, out of its slot if that takes long. It still counts only if the run does. |
+| The window is used up. | The worker starts no task of the job. A run waits after each 4 KiB of offers. |
+| More waits for another bank than its link has carried in the last second: at least 1 MiB, and at most 4 MiB. Plain tasks count only beyond 4 MiB, and not while that bank is down. | This bank **shuts** the windows of each job that has more than an equal part, until no more than that is left. No bytes return, and none of the job's tasks start. Other jobs keep their pace. |
+| 64 MB of unique tasks and waits have arrived at a bank and are not dealt with, as while the home of an outer scope is down. | Every bank does the same, until half is left. |
+| Over 512 MiB of a job's results wait at its home for their runs to end, or 2 GiB of all jobs'. | Runs keep their results on their workers meanwhile. The verdict waits for those that are left when a run ends. |
+| The children that unfinished runs have sent ahead take half of `--frontier-mb`, beside the frontier. | The runs of the jobs that have the most keep their children meanwhile. They still send the rest of a scope that they have sent in part, and 1 GiB of that makes all these children count toward the frontier. |
+
+Some bytes still travel after their run: its results for a scope, and about 70 for each unique task or wait. A payload of over 256 bytes goes ahead, up to 262,144 of them at a time, and 1 GiB divided by the number of banks.
+That does not help a wait in a scope that was opened at a third bank.
+
+A scope that has been sent in part waits once more as it ends. In Rust and Python, members beyond the first 32 MiB of a run wait for that, so an undone scope costs the bank little.
+
+At each commit a worker keeps at most 16,384 waiting tasks, or more if it has thousands of slots. It hands the rest to its bank: those of the
+lowest priority, from the job that has the most.
