@@ -95,8 +95,8 @@ Without that it was 74,800, though other changes to the banks lie between the tw
 The simulator's story of a slow worker was given a first job of one type, when one more frame at each hello changed which tasks that worker drew. With its two types, the worker is
 named by now, but the line that follows takes 26.15 s where 26 are allowed. That miss is not explained.
 
-A bank that drains keeps its shelves that are not empty, and takes new jobs on them. If those wait for shared goals and overlap, it [never retires](../known/banks/retirement_never_ends.sh).
-Holding such submits back would make them wait for as long as the longest job. A shelf should instead move with its finished jobs, as soon as none on it runs.
+At first a bank that drained kept its shelves that were not empty, and took new jobs on them. If those waited for shared goals and overlapped, it never retired.
+Holding such submits back would make them wait for as long as the longest job. So it now gives back all of its shelves.
 
 ## Two faults of a home that goes
 

@@ -66,4 +66,4 @@ seed 17), a roll call that ignores logs (seed 1), and an ack before the sync (no
 
 **The price.** A bank of three with one replica down stops if another one restarts, until the first is back or
 replaced. Plain Raft would carry on, at the risk above. A spare shortens that window to 10 s. Since then, a replica whose
-machine stayed up [keeps its vote](resuming.md).
+machine stayed up [keeps its vote](keeping-the-vote.md).

@@ -1,0 +1,269 @@
+# Bugs
+
+Each says what happened, what found it, and what fixed it.
+
+- [`Place::Away` tasks ran on their parent's worker](away-tasks-fed-back-to-their-parent.md).
+- [A borrowed table was freed when the bank with all its credit was written off](borrowed-from-a-lost-bank.md).
+- [Verdicts waited for the saves of many puts](late-verdict-after-puts.md).
+- [A task crashed four workers, not three, if it was on loan](crash-on-loan.md).
+- [A time limit ran out while its worker was crashing](limit-ran-out-during-a-crash.md).
+- [Loans waited for names to be looked up](loans-waited-for-names.md).
+- [A halt looked like a divergence](halt-looked-like-divergence.md).
+- [A prover that was always killed was retried for ever, unseen](killed-prover-retried-unseen.md).
+- [The newest job lost every tie for a slot](newest-job-lost-every-tie.md).
+- [A chain of tables across banks was freed a round trip at a time](chain-freed-a-round-trip-at-a-time.md).
+- [Callers could not find a leader that had been a spare](followers-kept-the-leader-secret.md).
+- [A monitor halted a cluster that was restored from a backup](monitor-halted-a-restored-cluster.md).
+- [A worker with one slot started two provers](one-prover-too-many.md).
+- [Two workers with copies of one data folder fenced each other for ever](twins.md).
+- [Every `submit --wait` ended as a fence](clients-never-said-goodbye.md).
+- [Cancelling a job with millions of tables fenced its worker](cancel-fenced-its-worker.md).
+- [A task that crashed other tasks' threads was never suspected](culprit-never-suspected.md).
+- [A full log disk failed a job](full-log-failed-the-job.md).
+- [One good task waited in a bank's surplus while every worker ran poor ones](good-task-starved-in-the-surplus.md).
+- [A machine of 16 GB reported 29.7 GB of tables in memory](empty-index-passed-the-budget.md).
+- [One hung disk blocked every put that met it](hung-disk-blocked-puts.md).
+- [A table was lost before its repair began](lost-before-repair-began.md).
+- [Each new leader restarted the grace before a repair](grace-restarted-by-each-leader.md).
+- [Running out of threads failed a job](no-thread-failed-the-job.md).
+- [A pause made a task's context forget two things](pause-forgot-what-the-task-had-met.md).
+- [A bank that was rolled back could return the same credit twice](second-history.md).
+- [It could still close a job by way of a third bank](third-bank.md).
+- [It could count a task as finished that nobody had run](renumbered-deliveries.md).
+- [A table was freed because the home of the draft around it had been written off](draft-of-a-lost-bank.md).
+- [A new job did not start while another kept the workers busy](new-job-never-started.md).
+- [A commit or a batch that was too large was sent again for ever](refused-in-silence.md).
+- [Tasks that each fitted in memory never finished](readers-livelocked.md).
+- [A second job never started on a busy cluster](second-job-starved.md).
+- [A leader crashed if it was deposed just as it would send a snapshot](snapshot-from-a-deposed-leader.md).
+- [Nothing ran for seconds while a large ring of shared goals was told](no-task-while-a-ring-was-told.md).
+- [A huge ring still took over 5 s on a busy machine](rings-waited-for-memory.md).
+- [Nothing ran while one task's repeated waits crossed a link](repeated-waits.md).
+- [A graph of goals was walked again for each ring in it](goals-walked-again-for-each-ring.md).
+- [Each goal of a line copied the result that it passed on](each-goal-copied-its-result.md).
+- [The search for rings stalled a leader by reading ahead](ring-search-read-too-far-ahead.md).
+- [An offer waited behind its job's other work](offer-waited-behind-work.md).
+- [A verdict waited for megabytes of results on a slow link between banks](results-on-a-slow-link.md).
+- [A put asked for more workers when its table was saved already](no-copies-of-none.md).
+- [A replica read all of its blobs before it served](start-read-every-blob.md).
+- [A dead worker's tasks waited for late frames, a slow election and a whole lease](late-fences.md).
+- [A bank without workers handed out its tasks at a trickle](trickle.md).
+- [A split vote left a bank without a leader for over a second](split-vote.md).
+- [Tasks ran twice in a new cluster, without any fault](strays-in-a-new-cluster.md).
+- [A borrowed task ran anew, though nothing had failed](claim-to-a-bank-without-workers.md).
+- [Tasks waited for ever on a worker that was cut off from other workers](tasks-waited-on-a-half-cut-worker.md).
+- [A worker that was short of cores started a thread for every slot](threads-for-want-of-cores.md).
+- [A line of nested tables crawled when the banks' disks were slow](ids-ran-out-on-slow-disks.md).
+- [A table inside a kept stub was freed](unlisted-stub.md).
+- [A replica that was restored from a snapshot diverged](restored-replica-diverged.md).
+- [An explanation crashed the first bank's leaders in turn](explain-crashed-the-leader.md).
+- [A table was freed under a live task, and stubs of unknown contents stopped all frees](stubs-of-unknown-contents.md).
+- [A job was done, and a table in its results had no bytes anywhere](unsaved-taken-for-saved.md).
+- [A flipped bit in `volumes` gave a wrong answer](damaged-blob.md).
+- [A log that had lost its end was taken for whole](lost-end-of-the-log.md).
+- [Damage to a record of the last 100 ms before a power loss was taken for a torn write](damage-before-a-power-loss.md).
+- [Failed starts and failed snapshots filled a replica's disk](folder-grew-without-end.md).
+- [A hold outgrew a commit, and wedged its worker](hold-outgrew-a-commit.md).
+- [A healthy worker was shunned for a loan that it had passed on](forwarder-was-blamed.md).
+- [Beside 32 long jobs, a new one never started](no-start-beside-32-jobs.md).
+- [Turns began with the oldest job at each restart of a worker](turns-began-anew.md).
+- [A task that changed the working directory made workers delete pinned tables](working-directory.md).
+- [A client could overwrite any table, and one table could have two contents](other-bytes.md).
+- [One read error deleted a sound copy, and a dead disk was never repaired](passing-read-errors.md).
+- [A save waited behind a repair, and its spares made it worse](starved-by-a-repair.md).
+- [Tasks in memory filled a replica's disk](log-filled-the-disk.md).
+- [Three waits that the rule for seated runs left out](waits-left-out.md).
+- [A worker kept the memory of a million freed tables](memory-of-freed-tables.md).
+- [A slow repair began again for ever, and slow disks served nobody](slow-repair.md).
+- [A job was taken for a repeat of one that had other tables](same-name-other-table.md).
+- [Many small jobs that kept their lemmas crashed the first bank for good](a-mapping-for-each-small-job.md).
+- [A rolled-back first bank took credit that came from a bank it had forgotten](forgotten-newcomer.md).
+- [The tests of Ctrl-C failed in the background of a script](ignored-sigint-failed-tests.md).
+- [Two tests failed now and then because of the tests beside them](tests-raced-each-other.md).
+- [A test put its table before the bank knew of the third disk](test-put-before-the-third-disk.md).
+- [The check ended its record before its census had seen the last files go](census-was-cut-off.md).
+- [A folder that had just been closed was still in use](fork-kept-a-folders-lock.md).
+- [A Python job ran old code, or another function of the same name](python-ran-other-code.md).
+- [A Python job waited in silence for a worker that could not come](python-waited-for-no-worker.md).
+- [Scopes that overlapped in a task's threads lost tasks](scopes-in-threads.md).
+- [After a caught alarm, a shipped task was given another table's bytes](alarm-left-an-answer-unread.md).
+- [Some calls ended otherwise in a shipped task](shipped-calls-differed.md).
+- [Tags collided, results ended early, and a folder was left out](python-changed-values.md).
+- [A prover's JSON ran code in whoever read it from Python](json-ran-code-in-its-reader.md).
+- [Keys travelled with a shipped folder](keys-travelled-with-a-program.md).
+- [A task's own processes hung its job](forked-children-of-a-task.md).
+- [Python's `job.wait(1)` blocked while the first bank was away](wait-ignored-its-timeout.md).
+- [A run that stopped because its put said so counted as finished](stopped-run-counted.md).
+- [A suspended allocation held up its job](suspended-allocation.md).
+- [Three allocations that Slurm ended failed a job whose task had child processes](signal-to-a-tasks-children.md).
+- [A shipped Python job failed on a result of 300 KB](shipped-values-under-the-limit.md).
+- [A worker that could not start a process for a moment failed a shipped job](shipped-prover-could-not-start.md).
+- [A shipped Python task that had returned in time was replaced](shipped-run-in-time-was-replaced.md).
+- [A Python worker restarted itself into an edited file](python-restarted-into-an-edit.md).
+- [A Python task put other bytes than it had given](python-put-other-bytes.md).
+- [A task's `multiprocessing` child ran a later edit](spawned-child-ran-an-edit.md).
+- [Python's `run` deleted a job whose tables it had lost](run-deleted-what-it-had-lost.md).
+- [Some results of a job that was done could not be read](results-that-could-not-be-read.md).
+- [A script that ran again was refused its own job, if an argument was a set](repeated-submit-with-a-set.md).
+- [An edited Python task ran its old code, in four more ways](edit-that-no-digest-showed.md).
+- [Ctrl-C during `run`'s submission left the job running](ctrl-c-during-a-submission.md).
+- [A caught panic in a scope swallowed other jobs' tasks](caught-panic-in-scope.md).
+- [A resumed Slurm cluster did not find its allocations](slurm-folder-spelling.md).
+- [Tasks and results arrived as other values](misread-values.md).
+- [A task got its list in another order](reordered-lists.md).
+- [A counter wrapped in silence](counter-overflow.md).
+- [A worker ran the old build of a library](rebuilt-library.md).
+- [A notebook's task got other values than the notebook had](notebook-values.md).
+- [A module's state was taken for a cache, and stayed behind](notebook-state-stayed-behind.md).
+- [A notebook's seed stayed behind](notebook-seeds.md).
+- [What a notebook had changed before `import allback` stayed behind](changed-before-the-import.md).
+- [Python's `results()` gave references that were void](results-read-ahead.md).
+- [`explain` said that a running job had closed](explain-said-closed.md).
+- [A task that killed its process group ended the restarts](guard-killed-with-its-group.md).
+- [`revoke` cut off a healthy bank, or revoked nothing](revoke-took-the-wrong-credential.md).
+- [Small ones in the commands](small-ones-in-the-commands.md).
+- [`events` left out a bank without a word](events-left-out-a-bank.md).
+- [Small ones in Python and provers](small-ones-in-python.md).
+- [A prover's late line was credited to its next task](prover-late-line.md).
+- [A prover that said `done` within its limit was replaced all the same](limit-ran-on-after-done.md).
+- [Calls from async code hung for ever](calls-from-async-code.md).
+- [A result with a long text could not be read by the type that emitted it](long-text-in-a-result.md).
+- [A task that waited while it filled a scope left that scope empty](pause-left-its-scope.md).
+- [A renamed field under `tag` or `flatten` was read as `None`](renamed-field-under-a-tag.md).
+- [A client's made-up disks stopped the first bank for good](made-up-disks-stopped-a-bank.md).
+- [A client or a watcher could take gigabytes of a leader's memory](callers-with-many-links.md).
+- [A prover with an event loop lost most of its children](prover-output-did-not-block.md).
+- [A claim that lapsed was counted nowhere](lapsed-claim-not-counted.md).
+- [A stranger or a client could take what others need](callers-took-what-others-need.md).
+- [`events --follow` missed events without a word](follower-missed-events.md).
+- [A prover that died behind a filter hung its job](prover-died-behind-a-filter.md).
+- [A prover that asked on without reading hung its job](prover-asked-without-reading.md).
+- [A prover that was well within its memory was killed for it](prover-memory-counted-twice.md).
+- [Three small ones in provers](small-ones-in-provers.md).
+- [`submit --program` gave up at a fence](submit-gave-up-at-a-fence.md).
+- [What a prover had started outlived its worker](prover-children.md).
+- [Showing a task's arguments or error stopped its worker](user-code-beside-the-lease.md).
+- [A spare gave one zone a majority of the seats](spare-made-a-majority.md).
+- [`status` called an emptied replica healthy](emptied-replica-was-healthy.md).
+- [Two sound replicas of three never elected a leader](majority-without-a-leader.md).
+- [A replica that was stuck, replaying or without a disk looked well](useless-replica-looked-well.md).
+- [A replaced replica never caught up under load](never-caught-up.md).
+- [A bank whose disks were all slow elected no leader](no-leader-on-slow-disks.md).
+- [Slow disks kept a bank without a leader, or a replica without its vote](slow-disks-after-two-syncs.md).
+- [An entry never got through a slow link between replicas](slow-link-between-replicas.md).
+- [A replica that was catching up could lose its vote, its progress or the bank's time](catching-up-was-fragile.md).
+- [A worker that redialed while the log stood still was fenced](fenced-while-its-hello-waited.md).
+- [A cancellation was never forgotten after two removals](stale-list-of-cancellations.md).
+- [A cancel read a whole frontier from the disk](cancel-read-the-frontier.md).
+- [The files of seen keys outlasted their 30 s](seen-keys-stayed.md).
+- [Flushes, and the results that many jobs sent ahead, could fill a bank's memory](flushes-and-early-results-unbounded.md).
+- [A table that was cached on disk was not checked when it was paged in](paged-in-unchecked.md).
+- [A client kept 16 GiB of tables, whatever its container allowed](client-budget.md).
+- [Mapped tables took every file descriptor](mapped-tables-took-every-descriptor.md).
+- [The references inside tasks' tables had no limit](nested-without-limit.md).
+- [On ext4 without a journal, a power loss could take confirmed copies](no-journal.md).
+- [Jobs hung or failed for want of room that was there](room-for-tables.md).
+- [Other users of a machine could read the data folders](folders-open-to-other-users.md).
+- [A client's task could read the key that signs all credentials](task-read-the-authoritys-key.md).
+- [Any user of the machine could run code in a `LocalCluster`](local-cluster-without-credentials.md).
+- [One message from a client stopped a bank](one-message-stopped-a-bank.md).
+- [A watcher stalled a bank, or filled its memory](watcher-stalled-a-bank.md).
+- [A client kept a table from being freed, or a bank from retiring](client-blocked-a-free.md).
+- [A stranger at one replica's address failed clients and starting workers](stranger-at-one-address.md).
+- [A first task in JSON was rerun by another version after it had flushed](json-task-changes-version.md).
+- [A table that was written off stayed so after its copies were back](written-off-table-stays-lost.md).
+- [After a revocation, every worker needed the first bank](revocation-needs-the-first-bank.md).
+- [A new bank that the workers could not reach took them all away](new-bank-swallows-workers.md).
+- [With many tables, none was counted as short for 13 s after a worker had gone](short-count-is-stale.md).
+- [A retired bank's tables were not counted as short, and an operator who went by that lost them](inherited-tables-not-short.md).
+- [Just after a worker had left, none of its tables was counted as short](short-count-lagged-a-tick.md).
+- [Two waits whose cause `status` and `explain` did not give](unnamed-waits.md).
+- [A Python job that was submitted while its workers were away was shipped, and never ran](shipped-during-an-outage.md).
+- [A folder of an earlier build was taken for damaged](versions-not-raised.md).
+- [`up` never started again if it was killed while it made credentials](half-made-credentials.md).
+- [`revoke` took the credential of a running replica whose bank had no leader](revoked-a-running-replica.md).
+- [`status` counted no table as short though a failure domain was gone](short-tables-not-counted.md).
+- [A disk that came back stayed written off](written-off-for-good.md).
+- [`up` went on waiting for a bank that had been written off](up-waited-for-a-bank-that-was-written-off.md).
+- [One address in `--join` that had passed to another bank shut callers out](address-of-another-bank.md).
+- [While the first bank was down, healthy workers were sent away and arrived nowhere](evened-out-into-nothing.md).
+- [A worker that restarted in place needed the first bank](restart-needed-the-first-bank.md).
+- [Workers and clients never learnt that the first bank had moved](first-bank-moved.md).
+- [One `unpin` deleted a pin that was made after it](unpin-applied-twice.md).
+- [Idle connections shut the status page](idle-connections-shut-the-page.md).
+- [Other users' files in shared folders misled a worker](shared-folders.md).
+- [Names and logs could forge lines on an operator's terminal](terminal-escapes.md).
+- [`up` never returned if its worker was slow to fail](up-waited-for-a-slow-failure.md).
+- [Puts that waited for a stopped bank stopped every job](puts-kept-their-slots.md).
+- [More ways in which a Python job ran other code](python-ran-other-code-again.md).
+- [A `tmpfs` that was mounted for one node was refused as its folder](own-tmpfs-refused.md).
+- [Nothing ran while 50,000 nested scopes were lifted](deep-scopes-lifted-slowly.md).
+- [A draining worker left under a running task](drain-left-under-a-run.md).
+- [Nothing ran while the members of a huge scope went to the bank](huge-scope.md).
+- [Nothing that was held back was freed while two banks were apart](two-banks-apart.md).
+- [Cancellations piled up for a bank that was down](cancellations-piled-up.md).
+- [A job hung for ever on a slow or shared link](slow-link-hung-a-job.md).
+- [Wrong bytes of a cached table outlived the run that was voided for them](kept-wrong-bytes.md).
+- [Puts held room on the disks while they waited for more](puts-held-room.md).
+- [Runs that each put several tables crawled on disks with room for one run's](room-for-one-run.md).
+- [Answers waited behind the list of all of a disk's tables](sweep-came-at-once.md).
+- [Homes believed the last disk list of a bank that was down](disks-of-a-bank-that-is-down.md).
+- [Holding disks to home's checksum made them need home](vetting-needed-home.md).
+- [Tasks that asked a stopped bank for references stopped every job](references-kept-their-slots.md).
+- [Runs that waited in their slots stopped every job, and starved the tasks that they waited for](waits-in-slots.md).
+- [Callers got around their limits by having many of a thing](callers-filled-a-bank.md).
+- [A revoked credential still got in, or learned a new secret](revocation-came-late.md).
+- [A task could read a replica's folder that was made anew](new-folder-uncovered.md).
+- [A bank could halt without anybody learning why](halt-told-to-nobody.md).
+- [A bank that was added while another was down made keyed jobs hang](work-for-a-bank-in-doubt.md).
+- [Results that came after a cancellation failed the job](late-results-failed-a-job.md).
+- [Answers that overtook a cancellation failed the job](answers-overtook-a-cancellation.md).
+- [A goal kept the proofs of all the ways that ended together](goals-kept-every-proof.md).
+- [A premise that failed after a cancellation erased its results](cancellation-reached-the-graph-late.md).
+- [Offers piled up while the first bank was down, and failed their job](offers-piled-up.md).
+- [Waits piled up while the home of an outer scope was down, and failed their job](waits-piled-up.md).
+- [The results of runs that never counted failed a job](uncounted-results-failed-a-job.md).
+- [After a retirement, disks that had long been back counted as written off](disks-written-off-by-a-retirement.md).
+- [A retirement failed a job, or made jobs wait for a bank that they had never been at](hand-over-without-looking.md).
+- [Three things that misled an operator](misleading-figures.md).
+- [A replica that was down as its bank was retired ran for ever](retired-replica-ran-on.md).
+- [Clean-ups that were over a bank's limit were dropped](cleanups-were-dropped.md).
+- [A bank that failed during the hand-over of another kept its scopes open](hand-over-held-up.md).
+- [Tasks that moved to another queue filled a replica's memory](moved-tasks-stayed-in-memory.md).
+- [Tasks that only another bank could run all went there at once](strays-went-all-at-once.md).
+- [Tasks of many unknown types stopped a bank](many-unknown-kinds.md).
+- [Readers piled up on their table's worker](readers-piled-up.md).
+- [A restart of the workers failed a job that had tasks on disk](moving-tasks-counted-twice.md).
+- [Tables that were put long into an outage waited for the bank that was down](old-ids-in-a-circle.md).
+- [A bank that was down hid the disks of workers that had joined another](disk-hidden-by-a-down-bank.md).
+- [`write-off bank` took a bank that was at work](healthy-bank-written-off.md).
+- [Unique tasks of new jobs waited for a bank that was down and had never had a worker](keys-for-an-unused-bank.md).
+- [A waiting spare lost its bank](spare-lost-its-bank.md).
+- [A replica's new `--domain` was ignored](stale-seat-domain.md).
+- [A lost bank's workers never joined another, if the first bank had moved since](stranded-after-write-off.md).
+- [One SIGTERM to all of `worker --count` cut the drain short](echoed-signal.md).
+- [A firewall between two banks held jobs, and `status` showed a healthy cluster](silent-cut.md).
+- [A network that dropped IP fragments was far worse than one without UDP](fragments-dropped.md).
+- [A worker that had been slow stayed out](recovered-worker-stayed-out.md).
+- [The simulator excused any late run on a loan](orphans-excused.md).
+- [A cancelled scope's frontier was dropped one task at a time](cancelled-frontier.md).
+- [The members of many small scopes were read from disk only to be dropped](small-scopes-on-disk.md).
+- [Millions of open scopes delayed the verdict after a cancellation](many-scopes-delayed-a-cancel.md).
+- [A cancellation never caught up with a branch that went on opening scopes](cancel-never-caught-up.md).
+- [Among many banks, a cancellation never caught up with a branch that forks](cancel-lost-to-a-tree.md).
+- [One job's cancellations kept another job paused](pause-prolonged-by-another-job.md).
+- [A wide task's scopes were opened only to be dropped](scopes-opened-to-be-dropped.md).
+- [Nothing ran while a wide task's children were dropped](children-that-never-run.md).
+- [The waits of a cancelled scope still crossed a slow link](waits-of-a-cancelled-scope.md).
+- [Large tasks for a hungry bank were all copied in one entry](large-tasks-for-another-bank.md).
+- [Slurm was not asked for nodes while tasks waited, or kept idle ones](slurm-stood-still.md).
+- [A shipped task kept every table that it had put or mapped](shipped-task-never-let-go.md).
+- [`submit --program` ran the worker's files](program-on-the-path.md).
+- [A script with a dot in its name could not pass its own objects](scripts-odd-names.md).
+- [Python's writers lost bytes](writers-lost-bytes.md).
+- [A script's settings and command line did not reach its job](script-settings.md).
+- [A notebook's subclasses, cleared caches and changes to a database stayed behind](changes-that-no-digest-showed.md).
+- [A job ran old code, or a mix, depending on which workers were there](shipping-and-absent-workers.md).
+- [An installed task lost `getcontext().prec = 50`](installed-task-lost-its-context.md).
+- [A package on `PYTHONPATH` was taken for the user's own](package-on-pythonpath.md).
+- [A worker's second script could not pass its own objects](second-script.md).
