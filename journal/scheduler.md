@@ -92,3 +92,48 @@ changed it by no more than the runs differed (3.7 to 4.2 s for a million tasks).
 ## A bug on the way
 
 For an hour nothing paced the commits at all: a merge had dropped the two lines that record one, and every test passed. `sim/tests/pace.rs` now fails without them.
+
+## Its rules in full
+
+None of this is a promise: it decides how soon a task runs, never whether. A running task is never
+interrupted, so a job of hour-long tasks keeps its slots until they end.
+
+**Between jobs.** A free slot goes to the job that has the fewest of that worker's slots, and among
+equals to the one that has had the least time there. So jobs share time, not numbers of tasks. All
+jobs weigh the same, and a job's scopes get no turns of their own. A worker that has tasks of more
+than 32 jobs takes them in turn, a task each. The order among equals differs from one worker to the next, and with each restart.
+
+**Within a job.** The highest `Task::priority` runs first. `Task::float_priority` gives a float instead, and Python and provers take either. All are compared as 32-bit floats, so integers beyond 16,777,216 may tie, and NaN is 0. Children do not inherit a priority. Among equals it depends on how many wait
+on that worker. In a long queue the deepest goes first, which keeps the frontier small. In a short one, of up to two tasks for each slot, or up to 64 unless they take only microseconds, the shallowest does, since a job takes as
+long as its longest line, and that falls behind its own side branches as soon as it has had to wait once. Idle workers are given the
+shallowest tasks of the highest priority.
+
+**A deep line beside a wide part of its job.** Tasks that are at least 16 levels and a quarter of their depth shallower than a line do not count as its queue. So the line
+runs as if the cluster were idle, and the wide part fills the slots that it leaves. Until a line has got that far ahead, its **family** tells it from the rest: a job's
+first forks divide it into up to 16 of those, and they take turns on every worker. A family that has few tasks there spreads to other workers even if they are busy.
+
+**Moving.** A child that is keyed, or that would wait while slots elsewhere are idle, is [lent](../docs/loans.md) straight to another worker of its bank. One whose key maps to another bank goes through the log.
+One that is placed `Away` waits for another worker than its parent's, even while that one is idle, unless its bank has no other.
+
+**While every slot is busy, a long line still goes on,** at a third to a half of its best pace. Each step waits for a slot, and cannot be told from its own side branches.
+A line that begins deep inside a wide subtree has that subtree's family, and waits with it. If you know which child continues a line, give it a priority.
+
+**Tasks that map a large table.** A keyed task that carries a table of 3 MB or more goes to its key's worker unless that has [16,384 such tasks](../docs/limits.md)
+already, and stays if tasks of its job and type turn out to `map` such tables. Tasks that only pass the reference on, or `read` parts, are
+ordinary keyed tasks again after a few runs. When others are short of work, the key's worker deals its readers out:
+
+- not while it is only waiting for their bytes, and not if it starts more than 20,000 of them a second, which is more than moving them would;
+- first to the workers that share its [cache](../docs/tables.md#the-cache);
+- to one more worker elsewhere for each time that the waiting work would outlast a fetch. A fetch is taken to cost what it did there, and at
+  least a second for 150 MB. Everyone who deals out one table's readers picks the same workers, so each fetches it once.
+
+**Between workers.** Every 50 ms or so, or up to 400 ms while it runs slow tasks of one job and one priority, a busy worker tells its bank what waits on it. If it lacks tasks
+of a job of which another worker has plenty, or another has tasks of a higher priority, some are passed
+to it, even if they were keyed, unless they map a large table. With one job and one priority, nothing is ever passed.
+
+While tasks of different priorities wait on a worker, it commits as often as its bank allows, and is stocked for only two such intervals. A bank allows each worker
+a commit every 0.25 ms times their number, so a best-first search on many workers keeps its order better with more banks: give it one for every 32.
+
+So the order across the cluster is approximate: a good task may wait about 150 ms for its own worker
+while others run worse ones, and a new job or a batch of good tasks takes a few rounds to reach every
+worker. Each round reaches one other bank from each bank.

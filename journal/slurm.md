@@ -58,3 +58,27 @@ Stand-ins for other sites' commands, and a reading of the manuals, showed that w
 
 To find the cluster in the user's flags would mean knowing `-M`, its abbreviations, two variables and any wrapper. The answer covers all of those, but for one case: if the very first
 `sbatch` makes a job on another cluster and its answer is lost, that job is not counted. It ends by itself with our cluster. Several clusters at once would need ids with a cluster in them, and a list from each.
+
+## What it does in each case
+
+Each allocation is one batch job on one node. Its workers use the cores that Slurm gave, and cache tables in a quarter of the memory.
+`allback status --workers` shows their host as `NODE#JOB`, and their output is in `logs/slurm-JOB.log`.
+
+| when | |
+|---|---|
+| a task waits, and there is no allocation | It asks for one. That shows how many slots an allocation has. |
+| there have been more tasks than slots for 2 s | It asks for enough to give each a slot, up to `--max-allocations`. Tasks that wait beside a free slot, as for a [type that no worker knows](../docs/versions.md), keep one allocation and get no more. |
+| the tasks have fitted in fewer for `--idle-timeout` | It cancels those that are still queued, and then drains those that hold no task. |
+| `--drain-timeout` and 10 s are left of a time limit, or half of a shorter limit | It drains that allocation, and replaces it if tasks wait. A task that has not finished by then starts again elsewhere, so **a task must fit in one allocation, or take [checkpoints](../docs/checkpoints.md).** |
+| Slurm ends an allocation, or its node fails | Its tasks run again, as after any [fault](../docs/promises.md). Slurm signals a task's child processes too. The task must then raise an error, which is not charged, and not take their silence for an answer. |
+| one is suspended, or its workers hang | After 10 s without a worker it no longer counts, so another is asked for if `--max-allocations` allows. After 2 minutes it is cancelled. Until its first worker joins, it has twice the slowest start so far on top of both. If it is cancelled before then, the next is kept three times as long. |
+| one waits in Slurm's queue | It prints Slurm's reason whenever that changes. |
+| a command of Slurm's fails, or hangs for 30 s | It asks for no more until `squeue` answers again. If a stop cannot cancel them all, it says so and exits with 1. |
+| `--sbatch` names other `--clusters` of the site | They all go to the one that Slurm picks for the first, until none is left. `--array`, `--wait` and `hetjob` are refused. |
+| a bank is away | The other banks' tasks get allocations as usual. None is given back as idle, since it may be at work for that bank. Those with no worker in sight are cancelled only if tasks could get no other. |
+| one ends before any worker has joined | It shows the end of its log, and waits 10 s before the next, then twice as long each time, up to 10 minutes. |
+| the cluster has been killed | Each allocation ends by itself after `--idle-timeout`. A cluster that resumes before then takes them over. |
+
+It runs `squeue` once in 10 s, and not at all while it has no allocations. It touches only jobs named `allback:FOLDER`. Ports, credentials and caches
+are each cluster's own too, so several can share a login node, and Slurm's nodes. The status page takes any free port if 7480 is taken.
+Other users of the login node can read it, unless you give `--http-password-file`.
