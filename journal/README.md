@@ -8,7 +8,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 | we chose | instead of | because |
 |---|---|---|
 | [One mechanism](one-mechanism.md) for jobs and tables | a detector of ends beside a collector of garbage | A job is an object to which its tasks refer. |
-| [Pledges](unsplittable-credit.md) for credit that cannot be split | exact fractions, or asking for more | No split waits, and a share has one size at any depth. |
+| [Pledges](unsplittable-credit.md) for credit that cannot be split | exact fractions, or asking for more | No split waits, and no job can raise the bound on state and messages. |
 | [Credit only at banks](crashes.md) | credit at workers | Credit that died with a worker would never come back. |
 | [Marks](marks.md) as a second witness | trusting credit alone | A bug that finishes the wrong task still brings all credit back. |
 | [No vote for a replica that may have forgotten](replica-restart.md) | trusting its disk | That disk may be an old copy. |

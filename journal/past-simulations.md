@@ -166,3 +166,24 @@ No frame from a worker, reader or stranger may crash a server, and no frame or d
 them in whole runs, and `sim/src/garbage.rs` feeds one core some that decode but make no sense. The fuzz targets
 `server` and `worker` drive the same code: 400 s each, with datagrams, gave 0.7 and 3.8 million runs, and no finding. Nor did `frame`, `handshake`,
 `table` and `catalog` find anything in 2.7, 12, 100 and 3.0 million. No target feeds the code that opens a sealed datagram.
+
+## The checker's rules
+
+The checker keeps its own record of what tasks did and clients were told. From the banks it takes their verdicts, frees
+and fences, at the moment that the first replica applies them.
+
+| | |
+|---|---|
+| P1, P2 | At `done`, every task has completed, and none runs on a live worker afterwards. The one exception is an [orphan](../docs/loans.md#when-something-is-lost): it must have begun on a loan, within 10 s of the verdict or the last fault, and during its job an identity must have ended, a bank been written off or a loan been taken back. The count and the checksum of tasks are exact. |
+| P3 | No live worker, client, pin or outer table holds a freed table, or is handed one later. No copy is deleted before the free. Every read ends. |
+| P4 | No commit is refused. Nobody is fenced in a run without faults, or long after the last. |
+| P5 | Once healed: each verdict reaches its client within 5 s, and 5 s never pass without a task or a verdict. Within 30 s of the last reference's end, no bank, leader, worker or disk keeps anything for a job, table, task or dead identity. |
+| P6 | Results are exact. A verdict never changes, `cancelled` needs a cancel, and `failed` four errors of the task that it names, over a second or more, not counting those on sick machines. |
+| P7 | Confirmed jobs and pins stay. No bank halts. Replicas apply the same entries and have the same state, restored or not: in one run of 24, a copy of each bank is restored before every entry, and must lose no field. Beyond the model, a `done` is still true and nothing panics. |
+| credit | For each account and issuer, the credit out equals the credit held, over all banks and channels. |
+| marks | No job fails because its [marks](../docs/concepts.md#a-second-witness) do not cancel, even beyond the model. |
+| goals | At `done`, every unique task that can be reached has completed, and the counts, checksum and results have each exactly once. |
+| scopes | A continuation runs only with all of its scope's results, and a clean-up task only after its table's free. |
+| shared | Every continuation's conclusion agrees with the graph's least fixed point, unless it waited without roles and was told that it is provisional. Only a goal on a cycle is told of a ring, and no goal is expanded twice. |
+| queries | After one entry in 24, its leader is asked every query, and none may crash it. |
+| | No core keeps asking to be woken at once. |

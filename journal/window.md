@@ -22,7 +22,7 @@ more than it can pass on. Six rules saw to that, each added for one case, and se
 | **The worker counts, and its bank says only whether bytes return.** | Chosen. The bank measures piles that it has anyway, so there is no count to lose. |
 
 [The worker's half](../crates/worker/src/windows.rs) sizes a window by what has lately returned, as TCP does. [The bank's half](../crates/bank/src/bank/windows.rs) has one rule for every pile,
-and one message where there were three. [The limits](../docs/limits.md#what-slows-a-job-instead) have the numbers.
+and one message where there were three. The numbers are [below](#the-numbers).
 
 Three things did not fit.
 
