@@ -34,7 +34,25 @@ separate types would each have needed the others. So its fields are private to i
 Those types each kept a piece of every job, so a cancellation visited all of them, and a job had no place for anything of its own, such as a weight. Its queues and its graph are now in a `JobPart`. A ready queue is only a name, with a list of
 the jobs that take turns in it. No entry goes through all parts.
 
-Scopes stayed outside, by their ids: reports, closings and cancellations name only the scope, so the bank would have needed a second map of the same size. Seen keys and lemmas stayed too, since jobs share their files.
+Its scopes, its goals and their owners, its unplaced children and its early results followed. Each of those had kept its own sums by job, and its own list of the jobs with work. Now every change goes through
+`JobParts::change`, which compares the part before and after and keeps all such sums and lists. The part says what it counts toward the frontier and toward its window. Three things came of that:
+
+- **Jobs take turns to have their children placed.** There had been one line for all, so one child could wait behind millions of another job's.
+- A scope that nothing follows has no record. Its results go when its continuation does, and no method has a case for a missing continuation.
+- The queued tasks of a job whose home is lost are now found. The search for them had left out the queues.
+
+Reports, closings and cancellations name only the scope, so one map still leads from a scope to its job. We had feared that it would double the cost of a scope. It replaces the index of scopes by job, and the two designs were not timed against each other.
+Seen keys and lemmas stay outside, since jobs share their files. So does the list of shut windows, which also depends on the channels.
+
+## Fewer methods
+
+| | methods of `Bank` | of `Leader` |
+|---|---|---|
+| before | 248 | 73 |
+| with each method that needs only a few parts moved to the one whose state it changes | 199 | 58 |
+
+We wanted 60. Most of the rest call `place`, `drop_task`, `send_home` or `cancel`, which call each other and so reach every part. A view of the bank for each file would reach 60 and hide nothing, so we made none.
+The way on is for parts to return tasks and reports in a list that the bank works off. That changes the order of effects within an entry, on which lifting and late results rely. It was not tried.
 
 ## Chores
 

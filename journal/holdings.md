@@ -57,6 +57,19 @@ We guessed that `prove` would gain too, with no search of the levels. It did not
 The profile is flat, and about half of it is searches and changes of trees: by our count a scope meets some fifty of those between its opening and its end. One record for each scope, with its book, its holding and
 its levels, would save most of them. So would not logging a scope that opens and ends on one worker. Neither was tried.
 
+With call graphs, in the test profile, these are the parts of a bank's time in one run each:
+
+| percent | `prove` | `lemmas` |
+|---|---|---|
+| a queue's holdings | 13 | 5 |
+| its levels, and the index of members | 19 | 10 |
+| the records of scopes, and their indexes | 19 | 10 |
+| the graph | | 38 |
+
+`lemmas` had become 14 to 28% slower since fac8da89. Each of its goals is alone in its part, so it enters and leaves two trees more than it did, for a holding of one. That is at most 15% of the bank's time, so it may be half of the loss.
+A level has one scope, and could keep that holding itself. By this table that would save about an eighth for `prove`, where we want over two fifths.
+We tried keeping each level in a box, so that the tree moves fewer bytes. The bank took 9.6 and 9.0 µs for a goal of `lemmas`, against 10.0 and 9.2. The workers gained as much, so that is noise, and it was not kept.
+
 ## Who is told
 
 Every bank logged the cancellation and the end of every scope. Now only its [audience](../crates/bank/src/bank/audiences.rs) does.

@@ -40,7 +40,7 @@ A graph of waits does not move: it may be 2 GiB with a share in every node. The 
 
 One trap: once the first bank answers for a retired home, it could file its own early results and graph steps at once, and so overtake those that it had parked for that home. They still go through the parked channel.
 
-A write-off now loses jobs and pins, of which nobody else knew the names. Each bank therefore tells the first five times a second which names have come and gone, and a job that lives less long costs nothing.
+A write-off now loses jobs and pins, of which nobody else knew the names. Each bank therefore [tells the first](#a-name-that-was-lost-at-once) which names have come and gone.
 Copying verdicts and pins there too would have made the first bank a limit again. The lost jobs' tasks at other banks have no home to end them, so each leader looks for those.
 `--one-home` is for operators who would rather lose no job or pin.
 
@@ -50,7 +50,7 @@ The outside check's `beyond-one-witness` rolled a bank back on every seat. While
 The first bank had always answered while in doubt, but that scenario rolls back another, which used to be no home.
 
 A bank in doubt now points the caller to itself, and the caller asks again as it does while a shelf travels. Keeping the requests at the leader would have needed a limit on their bytes.
-A request with tables locates its home first, so it waits too, and `fresh_name` draws another name. The status, lists of jobs and a running job's status are still answered, since an operator needs them to find the missing witness.
+A request with tables locates its home first, so it waits too, and `fresh_name` draws another name. The status and a running job's status are still answered, since an operator needs them to find the missing witness. A list of jobs is not: it would pass for whole.
 The price is that after a power loss no verdict can be awaited until every bank is back or written off.
 
 ## Joining, and revocations
@@ -95,8 +95,33 @@ Without that it was 74,800, though other changes to the banks lie between the tw
 The simulator's story of a slow worker was given a first job of one type, when one more frame at each hello changed which tasks that worker drew. With its two types, the worker is
 named by now, but the line that follows takes 26.15 s where 26 are allowed. That miss is not explained.
 
-At first a bank that drained kept its shelves that were not empty, and took new jobs on them. If those waited for shared goals and overlapped, it never retired.
-Holding such submits back would make them wait for as long as the longest job. So it now gives back all of its shelves.
+## A retirement that never ended
+
+A bank that drained kept its shelves that were not empty, and took new jobs on them. If those waited for shared goals and overlapped, it never retired.
+
+| option | |
+|---|---|
+| Hold such submits back | They would wait for as long as the longest job. |
+| A shelf moves with its finished jobs once none on it runs | Results move while credit still does, and a busy shelf may never be free. |
+| **The bank gives back every shelf, and answers only for the names that it has** | Chosen. The first bank knows those names already, and they precede the shelves in the channel. No job moves. |
+
+A question now carries the name and not only its shelf. The first bank counts the names abroad as using their shelves, so it lends none on. That replaced the rule that a shelf with a lost name stays for good.
+
+## A name that was lost at once
+
+The first bank used to hear of names five times a second. A job that was confirmed just before its bank was lost was then unknown, and not lost.
+
+| option | |
+|---|---|
+| Call every unknown name on a lost bank's shelves "perhaps lost" | Always true, but a program that looks for a pin before it builds one would get an error for ever. |
+| The client tells the first bank too | That bank serves a request for each job again. |
+| **The home sends the name in the entry that takes it, and its leader keeps the reply until the first bank has acknowledged that** | Chosen. The job starts meanwhile, and the first bank gets one batch for all of an entry's names. |
+
+Nobody waits for a first bank that is out of reach, so names that are taken then still have no witness. With two banks, no design can have one. The cost in jobs a second was not measured.
+
+## A pin that came twice
+
+A write-off had every unanswered call between banks made again, also those to live banks. The client went on at the first answer, so the second `pin` could follow its `unpin`. Only calls to lost banks are now made again.
 
 ## Two faults of a home that goes
 

@@ -69,9 +69,32 @@ Against 83d1aa16, which lacks other changes too, two such series had `scatter` t
 - **A window was all that had returned in a second.** But the first megabyte only fills the bank's pile. After an outage a verdict took 5.6 s at 0.5 MB/s, so it is now half.
 - **Goals had counted only beyond 4 MiB,** like tasks, and tasks had counted for a bank that was down. Both are the other way round now: tasks start work where they arrive, and the next ones go elsewhere.
 
+## Floods on slow disks
+
+The outside check's `floods-cut` and `floods-outage-late` ran out of time on an overloaded machine: a step of 50 ms took 260. We first suspected the cores. But on four free ones the late flood took 8.1 s, where its sleeps need 8.0,
+and on half of one, twice as many took 20 s. The simulator gave 278 ms a step once syncs took up to 100 ms. These are its seconds for 8 lines of 60 such steps, each of 256 KiB:
+
+| change, each by itself | seconds | |
+|---|---|---|
+| none | 16.7 | |
+| what has returned to a worker's window fades half as fast | 15.7 | This was our second guess. |
+| a worker's window is 100 times as large | 14.8 | |
+| a shut window opens at three quarters of the channel's limit | 14.0 | |
+| **it opens at the limit** | **12.9** | Chosen. No more is ever under way. |
+| the limit is twice the channel's window | 11.4 | A link that fell to P5's floor would need 6 s for what is under way. |
+| no window at all | 9.7 | The verdict came 6.3 s after the last task. |
+
+The limit of a channel's pile is also the most that it has on its way, so to wait for half left it half empty for two commits. What remains is the channel's own 4 MiB in a round trip.
+
+## Children of runs that never count
+
+They counted toward `--frontier-mb`, so a run that was about to be cancelled could fail its job. They now have half as much again to themselves, and beyond that runs keep them, as they keep results while a home is full.
+To make the runs wait would deadlock in the same way. To undo the largest would starve it. The end of a scope that was sent in part must still follow, so 1 GiB of those counts after all.
+
 ## What is left
 
-- About 70 bytes of each wait or tag still travel after its run.
+- About 70 bytes of each wait or tag still travel after its run. A limit for each run would have to be near 100,000, would break programs, and would not hold for runs that end together.
+  Whole batches could go ahead without credit, and one item with a share follow. That would leave the lookups, and was not built.
 - While a home is full, a run's results travel after its end.
 - No window is under 32 KiB, and each run may keep 4 KiB, or 32 KiB of plain children. With 200 workers of 16 slots at one bank, that is more than 2 MB/s carries in 5 s.
 
