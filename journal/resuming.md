@@ -12,9 +12,11 @@ No log entry can take it all, so the job exists in part for a while, and clients
 | Pause the job at every bank until then | The pause travels in the lane for credit and the tasks in that for work, so each bank would have to confirm it first. |
 | **Hold shares** | Chosen. |
 
-The [load](../crates/bank/src/bank/resume/mod.rs) holds a share of the job and of each scope, as a task does that spawns for long and flushes. That is invariant 3, and no other part of a bank knows of it.
-Tasks are the last section, and run as they come. Cancelling, failing, write-offs and limits work on a partial job as on any other. The price is that a copy which turns out unsound late has run some tasks.
-Tasks may rerun anyway, and the client checks every checksum before the first page. None of the other options was built.
+The [load](../crates/bank/src/bank/resume/mod.rs) holds a share of the job and of each scope, as a task does that spawns for long and flushes. That is invariant 3, so cancelling, failing, write-offs and limits work on a partial job as on any other.
+None of the other options was built.
+
+**A wrong guess: that tasks might as well run as they come.** The answers were right, but no scope could close, so the results of the whole frontier piled up at the home. With 9.6 million tasks in 10,000 scopes that was 91 MB, and under `--frontier-mb 32`
+the job failed. Now the home keeps the job's [window](window.md) shut until the last page. That is one line, and no safety rests on it. The home then stays under 14 MB.
 
 Two things cannot be kept back by a share:
 
@@ -37,6 +39,11 @@ A test changes bytes of a copy at random, and demands that no bank panics and no
 
 Records are stored with the names of their fields. A new field needs a default, and none may go or change its meaning. Any other change raises the format in the manifest, and the client converts older pages before it sends them, so banks know only one form.
 Payloads stay bytes, and so their encoding, the kinds of tasks, keys of goals, and a continuation's results in its payload are frozen. Each release adds a copy to [those that CI finishes](../crates/cli/tests/end_to_end/resuming.rs).
+
+## Speed
+
+That job, with 10 million seen keys, is a copy of 1.1 GiB. In a test build, with three banks of three replicas and the client on four cores, it took 37 s: about 11 s for checksums and keys, and then 370,000 tasks a second. With the tasks running
+it had taken 54 s. The three banks each had a third on disk, to 1%. The client was busy for over a third of the time, since it decodes a page only once the last is confirmed. Nobody has tried to overlap those.
 
 ## Limits
 

@@ -23,3 +23,18 @@ Time over the bound, with seed 2, in a test build on a busy machine, one run eac
 | `pool` | no verdict in 240 s | [fewer domains](fewer-domains.md) |
 | `memory` | no verdict in 240 s, and 78 machines lost | [a limit for the tasks together](task-memory.md) |
 | `hog` | no verdict for it in 60 s, and 17 machines lost | the same |
+
+## Nothing lasts the search
+
+`--kinds churn,pool,replicas,move` in a test build, two runs at a time on four cores. Nothing was tuned. Each run lost 23 to 35 machines and all 6 replicas, was exact, and left no table.
+
+| seed | 9101 | 9102 | 9201 | 9202 | 9203 | 9204 | 9205 | 9206 |
+|---|---|---|---|---|---|---|---|---|
+| time over the bound | 1.18 | 1.19 | 1.27 | 1.17 | 1.26 | 1.28 | 1.20 | 1.18 |
+| seconds to suspend | 2.0 | 3.2 | 2.7 | 2.7 | 2.2 | 3.9 | 2.6 | 2.4 |
+| seconds to resume | 1.1 | 1.6 | 1.6 | 1.7 | 1.2 | 1.6 | 1.6 | 1.5 |
+
+The move is over half of the excess, since the bound counts the new machines from the notice on. A shorter grace should cut that, but would throw away runs that were about to finish or save their progress, so it stays.
+
+**All kinds together lost tables on those four cores,** in three of the four runs whose logs were kept, and another gave no verdict. Those that finished took 1.7 to 2.8. The move is not the cause: `churn,broken,slow,memory,hog` on 18 machines lost one in one of two runs.
+The tasks' page faults starve all else, workers restart for their memory up to once a second, and over half of the tables are short of a copy for most of the run. Which of those matters most is not known.
