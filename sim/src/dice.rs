@@ -44,7 +44,11 @@ impl Policy for Dice {
         pick(&mut self.rng, &[to_home, Route::Stay, Route::LendToAnyone, Route::Bank])
     }
 
-    fn record_loan(&mut self, _: Time) {}
+    fn stays_in_bank(&mut self, _: &Label, _: &Situation) -> bool {
+        self.rng.bool()
+    }
+
+    fn record_loan(&mut self, _: &Situation, _: Time) {}
 
     fn admit(&mut self, _: &Arrival, _: &Situation, _: Time) -> Admission {
         let hold = one_in(&mut self.rng, 4).then(|| self.up_to(ms(500)));

@@ -219,3 +219,20 @@ fn chain(world: &mut World, hops: u64) -> TaskNo {
     });
     world.task([WARM_UP, away(first)])
 }
+
+#[test]
+fn a_line_that_only_keeps_away_is_lent_within_a_bank_and_one_with_keys_follows_them() {
+    let loans = |place: fn(u64) -> Place| {
+        let workers = (0..8).map(|n| Some(n % 2)).collect();
+        let mut world = World::new(Shape { banks: vec![3, 3], workers, ..Shape::default() });
+        world.run(ms(3000));
+        let last = world.task([]);
+        let root = (0..500).fold(last, |next, key| {
+            world.task([Step::Work(ms(1)), Step::spawn_at(place(key), next)])
+        });
+        world.submit(Mission::new(root));
+        world.settle().loans
+    };
+    let [away, keyed] = [Place::Away, Place::Key].map(loans);
+    assert!(away > 450 && keyed < 275, "{away} and {keyed} of 500 hops were lent");
+}

@@ -177,7 +177,9 @@ fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
 fn no_task_is_lent_to_a_worker_of_another_bank() {
     let mut world = cluster();
     let last = world.task([]);
-    let root = (0..30).fold(last, |next, n| world.task([at(n % 3, n.into(), next)]));
+    let root = (0..30).fold(last, |next, n| {
+        world.task([Step::spawn_at(Place::Key(key_of(n % 3, n.into())), next)])
+    });
     world.submit(Mission::new(root));
     let report = world.settle();
     assert_eq!((report.done, report.loans), (1, 0));
@@ -229,10 +231,14 @@ fn cluster_of(shape: Shape) -> World {
 
 /// Spawns `child` away from its parent, under the `nth` of the keys that map to `bank`.
 fn at(bank: u16, nth: u64, child: TaskNo) -> Step {
+    Step::spawn_at(Place::Away(key_of(bank, nth)), child)
+}
+
+fn key_of(bank: u16, nth: u64) -> u64 {
     let banks = [0, 1, AWAY].map(|id| (BankId(id), true));
     let mut keys =
         (0..).filter(|&key| fleet::bank_for(key, banks.into_iter(), false) == Some(BankId(bank)));
-    Step::spawn_at(Place::Away(keys.nth(nth as usize).unwrap()), child)
+    keys.nth(nth as usize).unwrap()
 }
 
 /// Submits a chain whose every step is on another worker of the first bank, and hands the next a table of its own.

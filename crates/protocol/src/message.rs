@@ -159,8 +159,8 @@ pub enum FromBank<'a> {
         position: u64,
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
-        /// How many of every hundred slots in the cluster have no task. It is a hint.
-        idle_percent: u8,
+        /// How many slots have no task. It is a hint.
+        idle: Idleness,
         /// The size at which the worker's [windows](crate::window) begin.
         room: u32,
         /// One for each of the commit's requests.
@@ -180,8 +180,8 @@ pub enum FromBank<'a> {
     Shed {
         /// The worker should give up what waits there until it has so many tasks, running ones included.
         keep: u32,
-        /// How many of every hundred slots in the cluster have no task. It is a hint.
-        idle_percent: u8,
+        /// How many slots have no task. It is a hint.
+        idle: Idleness,
     },
     /// Another worker has room: give up the [large](crate::size) tasks that wait.
     ShedLarge,
@@ -387,6 +387,15 @@ pub struct Estate {
     pub lemma_bytes: u64,
     /// Whether it trades with every other bank, and has nothing that cannot move.
     pub reaches_all: bool,
+}
+
+/// How many of every hundred slots have no task.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Idleness {
+    /// Of all, which a commit can feed.
+    pub cluster: u8,
+    /// Of those of one bank, which are all that a loan can reach.
+    pub bank: u8,
 }
 
 /// How much work a bank has. It is a hint, and no promise rests on it.

@@ -93,7 +93,8 @@ pub enum Place {
     Anywhere,
     /// On the worker that the key maps to. Equal keys meet while the same workers are up.
     Key(u64),
-    /// Like `Key`, but on another worker if the key maps to the parent's.
+    /// On another worker than its parent's: that of the key, if it is another. Deep in a job it may be one of the
+    /// parent's bank instead, which is far quicker to reach. Use `Key` for tasks that should meet.
     Away(u64),
     /// The task is the continuation of a new scope, made of the children that follow it.
     #[doc(hidden)]

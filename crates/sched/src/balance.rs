@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
 use allback_protocol::commit::WorkerDemand;
-use allback_protocol::message::Load;
+use allback_protocol::message::{Idleness, Load};
 
 use crate::tuning::KEYED_QUEUE;
 
@@ -35,8 +35,8 @@ pub struct Excess {
 pub struct Survey {
     /// What to tell other banks.
     pub load: Load,
-    /// How many of every hundred slots in the cluster have no task.
-    pub idle_percent: u8,
+    /// How many slots have no task.
+    pub idle: Idleness,
     /// How many tasks those below their target lack.
     pub lack: u64,
     /// Those above it, the furthest first.
@@ -78,7 +78,8 @@ impl Survey {
         // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
         let all = other_banks.fold(load, Load::saturating_add);
         let per_slot = |count: u64| count as f64 / all.width.max(1) as f64;
-        let idle_percent = (100.0 * per_slot(all.idle)) as u8;
+        let percent_idle = |of: Load| (100.0 * of.idle as f64 / of.width.max(1) as f64) as u8;
+        let idle = Idleness { cluster: percent_idle(all), bank: percent_idle(load) };
         let level = per_slot(all.tasks).max(1.0);
 
         let (mut lack, mut above, mut excess) = (0, 0, Vec::new());
@@ -93,7 +94,7 @@ impl Survey {
         }
         excess.sort_unstable_by_key(|excess| (Reverse(excess.tasks), excess.worker));
         load.spare = (queued + above) as i64 - lack as i64;
-        Survey { load, idle_percent, lack, excess }
+        Survey { load, idle, lack, excess }
     }
 
     /// Which part of each other bank's lack this one should make up.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::message::Idleness;
 
 use crate::tuning::{TERMS, TRIPS};
 
@@ -14,8 +15,8 @@ pub struct BankStats {
     /// How long a commit has lately taken until its receipt, and the least that one ever took.
     pub(crate) round: Duration,
     least_round: Option<Duration>,
-    /// How many of every hundred slots in the cluster had no task when the bank last said.
-    pub(crate) idle_percent: u8,
+    /// How many slots had no task when the bank last said.
+    pub(crate) idle: Idleness,
 }
 
 impl Default for BankStats {
@@ -25,7 +26,7 @@ impl Default for BankStats {
             interval: Duration::ZERO,
             round: Duration::from_millis(2),
             least_round: None,
-            idle_percent: 100,
+            idle: Idleness { cluster: 100, bank: 100 },
         }
     }
 }
@@ -50,8 +51,8 @@ impl BankStats {
     }
 
     /// The bank has said how busy the cluster is.
-    pub fn record_idle(&mut self, idle_percent: u8) {
-        self.idle_percent = idle_percent;
+    pub fn record_idle(&mut self, idle: Idleness) {
+        self.idle = idle;
     }
 
     /// A guess at how long a task takes to reach another worker through the banks.

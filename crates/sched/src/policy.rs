@@ -20,8 +20,11 @@ pub trait Policy: Send {
     /// Where one of those children goes that did not simply join the queue.
     fn route(&mut self, task: &Label, home: Home, here: &Situation, now: Time) -> Route;
 
+    /// Whether such a child, which has only to leave this worker, should ignore that its key maps to another bank.
+    fn stays_in_bank(&mut self, task: &Label, here: &Situation) -> bool;
+
     /// A task has been lent.
-    fn record_loan(&mut self, now: Time);
+    fn record_loan(&mut self, here: &Situation, now: Time);
 
     /// What to do with a task that another worker has lent to this one.
     fn admit(&mut self, loan: &Arrival, here: &Situation, now: Time) -> Admission;

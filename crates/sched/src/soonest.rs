@@ -46,7 +46,7 @@ impl Outlook {
             (here.tasks.gap() >= FAMILY_TURN).then(|| order::rivals_if_narrow(queue, label, few))?
         };
         let ahead = || order::rivals_if_ahead(queue, label, few).or_else(narrow);
-        let idle = f64::from(here.bank.idle_percent.min(100)) / 100.0;
+        let idle = f64::from(here.bank.idle.cluster.min(100)) / 100.0;
         match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
             Some(rivals) => Outlook { rivals, idle: 1.0 },
             None => Outlook { rivals: here.queue.len(), idle },
@@ -97,7 +97,11 @@ impl Policy for Soonest {
             };
         }
         if self.loans.ready_at() < now + LOAN_SAVINGS {
-            self.loans.spend((LOAN_INTERVAL * keyed as u32).min(LOAN_SAVINGS), LOAN_SAVINGS, now);
+            self.loans.spend(
+                (loan_interval(here) * keyed as u32).min(LOAN_SAVINGS),
+                LOAN_SAVINGS,
+                now,
+            );
         }
         Outlets::NONE
     }
@@ -117,8 +121,14 @@ impl Policy for Soonest {
         }
     }
 
-    fn record_loan(&mut self, now: Time) {
-        self.loans.spend(LOAN_INTERVAL, LOAN_SAVINGS, now);
+    /// A job's first levels spread it over the banks. After that a crossing only costs its line two logs, unless the
+    /// other banks have more slots to offer.
+    fn stays_in_bank(&mut self, task: &Label, here: &Situation) -> bool {
+        task.depth > SPREADING_LEVELS && here.bank.idle.bank >= here.bank.idle.cluster / 2
+    }
+
+    fn record_loan(&mut self, here: &Situation, now: Time) {
+        self.loans.spend(loan_interval(here), LOAN_SAVINGS, now);
     }
 
     /// Holds a lender to its fair part of what this worker can run. A hot key's worker would
@@ -139,7 +149,7 @@ impl Policy for Soonest {
 
     /// Unless a slot is idle, the tasks would only wait elsewhere.
     fn sheds_at_once(&self, here: &Situation) -> bool {
-        here.bank.idle_percent > 0
+        here.bank.idle.cluster > 0
     }
 
     fn shed(&mut self, asked: usize, here: &Situation, now: Time) -> Shed {
@@ -196,6 +206,11 @@ fn move_cost(is_keyed: bool, here: &Situation) -> Duration {
     TRIPS_PER_LOAN * here.bank.trip() + locality
 }
 
+/// What one loan uses up of the pace.
+fn loan_interval(here: &Situation) -> Duration {
+    if here.running < MANY_RUNS { LOAN_INTERVAL } else { 2 * LOAN_INTERVAL }
+}
+
 /// A worker with more tasks waiting than this is not short of time, but of slots.
 fn long_queue(here: &Situation) -> usize {
     4 * here.tasks.slots() as usize
@@ -226,7 +241,7 @@ fn longest_interval(here: &Situation) -> Duration {
 /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
 fn slack(news: &News, here: &Situation) -> Duration {
     let least = here.tasks.run() / COMMITS_PER_RUN.1;
-    if here.bank.idle_percent == 0 && news.is_one_job {
+    if here.bank.idle.cluster == 0 && news.is_one_job {
         (here.tasks.gap() * here.spare() as u32).max(least)
     } else {
         least

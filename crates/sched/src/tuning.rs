@@ -32,6 +32,9 @@ pub const AHEAD_BY: u32 = 16;
 /// having more of them lends none. Its lines would wait for the banks at most of their hops anyway, and
 /// the banks' batches cost far less of the cores.
 pub const LOAN_INTERVAL: Duration = Duration::from_micros(150);
+/// Beside so many runs it uses up twice that, since it takes the cores from those. A wide search of 0.5 ms tasks was a
+/// tenth quicker so, and a deep one no slower (journal/lines-within-a-bank.md).
+pub const MANY_RUNS: usize = 8;
 /// How far the pace of loans may be in credit, or in debt.
 pub const LOAN_SAVINGS: Duration = Duration::from_millis(30);
 /// A loan costs as much as waiting for so many trips. In simulation, 2 gained 1% and 8 lost 2%.
@@ -47,6 +50,9 @@ pub const TOO_LONG_TO_LEND: Duration = Duration::from_millis(500);
 /// A worker takes its tasks for such once so many more of its last runs were than were not. One says nothing of its
 /// children: it may have loaded a problem.
 pub const LONG_RUNS: u32 = 4;
+/// Down to this depth, a task that is placed away always follows its key to another bank. So few crossings cost a line
+/// some tens of milliseconds.
+pub const SPREADING_LEVELS: u32 = 16;
 /// A worker that is busy is tried again by each lender at least this often.
 pub const MAX_HOLD: Duration = Duration::from_secs(10);
 /// The bounds on a loan's term.

@@ -23,6 +23,8 @@ const PING: Duration = Duration::from_millis(20);
 const MAX_PING: Duration = Duration::from_secs(2);
 /// How many workers are drawn in search of one that is not known to be busy.
 const DRAWS: usize = 4;
+/// Of so many keys for each bank, one is all but sure to map to this one.
+const KEYS_PER_BANK: usize = 16;
 /// A worker may run its first tasks before it has heard of the others, and one without an inbox never does.
 const UNHEARD_DOMAINS_PER_WORKER: f64 = 0.125;
 /// No bank has so many workers.
@@ -144,6 +146,15 @@ impl Fleet {
         let mut in_turn = after.iter().chain(before).flatten().copied();
         let worker = in_turn.find(|&worker| self.takes_tasks(worker) && !(is_away && worker == me));
         worker.map(Addressee::Worker)
+    }
+
+    /// The first of a series from `key` on that maps to this bank, which must have a second worker. Equal keys give equal ones.
+    pub fn key_in_bank(&self, key: u64) -> Option<u64> {
+        let series = std::iter::successors(Some(key), |&key| Some(fleet::mix(!key)));
+        let tries = if self.all.len() < 2 { 0 } else { KEYS_PER_BANK * self.banks.len() };
+        series
+            .take(tries)
+            .find(|&key| fleet::bank_for(key, self.banks.iter().copied(), false).is_none())
     }
 
     /// Any worker that is ready for a loan, but for these.

@@ -218,8 +218,8 @@ fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
             paused: Vec::new(),
             crowded: Vec::new(),
         }));
-        let (position, pace_us, idle_percent, room, replies) = Default::default();
-        story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle_percent, room, replies });
+        let (position, pace_us, idle, room, replies) = Default::default();
+        story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle, room, replies });
         assert!(!goes_on(&mut story));
         assert!(!story.is_unseated_within(4, &run));
         assert_eq!(goes_on(&mut story), is_seated);

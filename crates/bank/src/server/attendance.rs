@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::FromBank;
+use allback_protocol::message::{FromBank, Idleness};
 use allback_protocol::pace::Pace;
 use allback_protocol::standing::Sort;
 use allback_protocol::tables::{FromCatalog, Usage};
@@ -101,13 +101,13 @@ impl WorkerLink {
         links: &mut Links,
         bank: &Bank,
         pace_us: u32,
-        idle_percent: u8,
+        idle: Idleness,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
         let (position, room) = (bank.position, window::first_bytes(bank.identities.buckets()));
-        let receipt = FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies };
+        let receipt = FromBank::Receipt { seq, position, pace_us, idle, room, replies };
         links.send(self.link, &receipt);
     }
 

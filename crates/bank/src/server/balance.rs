@@ -40,7 +40,7 @@ impl Leader {
             self.loads(now),
         );
         self.peers.keep_wanted(&state.bank, &mut survey.excess, now);
-        self.balance.idle_percent = survey.idle_percent;
+        self.balance.idle = survey.idle;
         let owed = self.owe_other_banks(state, &survey, now);
         let told = self.tell_load(survey.load, now);
         let queued =
@@ -113,9 +113,7 @@ impl Leader {
                 && short > 0
                 && expected(attendance.shedding) == 0
             {
-                state
-                    .links
-                    .send(link, &FromBank::Shed { keep, idle_percent: self.balance.idle_percent });
+                state.links.send(link, &FromBank::Shed { keep, idle: self.balance.idle });
                 attendance.shedding = (tasks, now + SHED_PATIENCE);
                 short = short.saturating_sub(tasks.into());
             }

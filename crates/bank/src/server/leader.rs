@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_catalog::Placer;
 use allback_protocol::link::Time;
-use allback_protocol::message::BankInfo;
+use allback_protocol::message::{BankInfo, Idleness};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
@@ -69,7 +69,7 @@ pub(super) struct Rebalancing {
     pub is_stale: bool,
     pub pace: Pace,
     /// How busy the cluster was at the last look.
-    pub idle_percent: u8,
+    pub idle: Idleness,
 }
 
 impl Rebalancing {

@@ -250,13 +250,7 @@ impl Leader {
                         links.send(line.link, &FromBank::Windows(line.windows.clone()));
                     }
                     if has_receipt {
-                        line.send_receipt(
-                            links,
-                            bank,
-                            pace_us,
-                            self.balance.idle_percent,
-                            identity,
-                        );
+                        line.send_receipt(links, bank, pace_us, self.balance.idle, identity);
                         (attendance.shedding.0, attendance.committed_at) = (0, Some(now));
                     }
                     // After the receipt, which may be the one that puts the request off.

@@ -44,12 +44,12 @@ impl Worker {
                 }
                 self.bank_link().handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, room, replies }) => {
+            Some(FromBank::Receipt { seq, position, pace_us, idle, room, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
-                    self.bank_stats.record_idle(idle_percent);
+                    self.bank_stats.record_idle(idle);
                     self.tasks.windows.handle_receipt(room);
                     self.bank_link().handle_replies(replies);
                 }
@@ -62,8 +62,8 @@ impl Worker {
                     self.fleet.handle_news(news);
                 }
             }
-            Some(FromBank::Shed { keep, idle_percent }) => {
-                self.bank_stats.record_idle(idle_percent);
+            Some(FromBank::Shed { keep, idle }) => {
+                self.bank_stats.record_idle(idle);
                 self.committer().handle_shed(keep, now);
             }
             Some(FromBank::ShedLarge) if !self.can_start_large(now) => {
