@@ -87,6 +87,8 @@ All the decisions follow by subject.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
 - [Loans within a bank](local-loans.md): what that costs, and why it replaced [circles](circles.md).
+- [Lines that stay within a bank](lines-within-a-bank.md): how `chain` won that back, and the limits of five other workloads.
+- [A reserve of tasks at each bank](reserves.md): tried against frozen leaders, and left out.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [Unsaved tables that are never nested](flat-unsaved-tables.md): much less to go wrong, and slower chains.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.

@@ -50,3 +50,13 @@ The seeds are the same, on another VM, whose cores waited 125 to 386 s for the h
 | `relay --depth 500`, 1 bank | 0.45, 0.64, 0.60 | **8.1, 8.8, 8.6** |
 
 So the main job's shape takes as long as it did. `chain` on two banks takes 8 to 13 times as long, where [the first trial](local-loans.md#the-options) showed 3.4, and on one bank it is unchanged. One bank does little for `relay`.
+
+## Weather at c2348ff6
+
+Time over the bound, with all ten at once on 32 cores. The host was crowded during the first seed. No machine was lost to memory. By itself on four cores, a later build took 1.30 to 1.32 for `memory`.
+
+| seed | `calm` | `broken` | `outage` | `slow` | `churn` | `notice` | `pool` | `memory` | `hog` | all |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7301 | 1.17 | 1.15 | 1.13 | 1.16 | 1.26 | 1.25 | 1.18 | 1.66 | 1.22 | 1.63 |
+| 7302 | 1.10 | 1.08 | 1.07 | 1.08 | 1.14 | 1.10 | 1.13 | 1.47 | 1.10 | 1.40 |
+| 7303 | 1.09 | 1.10 | 1.08 | 1.07 | 1.13 | 1.10 | 1.08 | 1.39 | 1.13 | 1.47 |

@@ -8,6 +8,7 @@
 Pings as large as a loan would only have turned loans off on such a network, and sending large tasks through the log would have slowed them on all.
 
 On three hosts with that firewall, `line --depth 1000 --table-bytes 3KB` had not ended after 45 s. It now takes 1.0 s, as it does without the firewall (one run each, on busy cores).
+On idle cores, a prover's 1,000 keyed hops of 3 KB take 0.38 s with the firewall, and 0.35 without.
 
 **Tests.** `tasks_of_several_kilobytes_are_lent_without_an_ip_fragment` reads the kernel's count in a network of its own. `datagram.rs` has one that reorders and repeats packets.
 
