@@ -62,7 +62,13 @@ impl Task for Link {
     const NAME: &'static str = "link";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let elsewhere = Place::Away(cx.depth().into());
+        let elsewhere = match &self {
+            // Those with gates run on banks of two workers, where only a key makes a deep line cross.
+            Link::Grow { gates, .. } | Link::Walk(_, gates) if !gates.is_empty() => {
+                Place::Key(cx.depth().into())
+            }
+            _ => Place::Away(cx.depth().into()),
+        };
         match self {
             Link::Grow { links: 0, last, .. } => cx.emit(&last.map(|(table, _)| table))?,
             Link::Grow { links, last, away, gates } => {

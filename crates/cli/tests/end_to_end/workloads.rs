@@ -7,8 +7,13 @@ use crate::harness::*;
 /// Runs a benchmark on a temporary cluster, which must leave nothing behind.
 #[track_caller]
 fn bench(args: &str) -> Value {
+    bench_on(4, args)
+}
+
+fn bench_on(workers: u32, args: &str) -> Value {
     let turn = Turn::take();
-    let mut command = allback(&format!("bench {args} --banks 2 --workers 4 --seed 1 --json"));
+    let mut command =
+        allback(&format!("bench {args} --banks 2 --workers {workers} --seed 1 --json"));
     let report = run(command.env("TMPDIR", turn.path(""))).json();
     assert_eq!((&report["verdict"], &report["tables_live"]), (&"done".into(), &0.into()));
     assert_eq!(std::fs::read_dir(turn.path("")).unwrap().count(), 0);
@@ -117,12 +122,14 @@ fn a_chain_crosses_nodes_and_banks() {
     let report = bench(&format!("chain --depth {depth}"));
     assert_eq!(report["max_depth"], depth);
     assert!(number(&report, "tasks_moved") >= depth as f64);
-    // Every bank takes part, but most hops are never logged.
+    assert!(number(&report, "tasks_logged") < depth as f64, "most hops are never logged: {report}");
+
+    // A chain keeps crossing between banks only if neither has a second worker.
+    let report = bench_on(2, "chain --depth 2500");
     let logged = number(&report, "tasks_logged");
     for bank in report["banks"].as_array().unwrap() {
         assert!(number(bank, "tasks_logged") > logged / 10.0, "{report}");
     }
-    assert!(logged < depth as f64, "{report}");
 }
 
 #[test]
