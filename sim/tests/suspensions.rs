@@ -54,6 +54,23 @@ fn a_large_frontier_on_disk_is_cut_while_runs_keep_ending() {
     assert!(report.cut_tasks > 2500 && report.resumed == 1, "{report:#?}");
 }
 
+/// Unless their ends are kept back, no copy is whole until few runs are left.
+#[test]
+fn a_cut_does_not_wait_for_runs_to_stop_ending() {
+    for seed in 0..3 {
+        let shape = two_banks(seed, ms(6000), Mode::KeepRunning);
+        let shape = Shape { slots: 64, work_per_entry: 2, note_units: u32::MAX, ..shape };
+        let mut world = world(Shape { snapshot_after_bytes: 1 << 20, ..shape });
+        fan_out(&mut world, 1000, |n| vec![Step::Work(ms(4000 + n * 7919 % 12_000))]);
+        world.run(ms(6000));
+        let began = world.now();
+        world.run_until(|world| world.report().whole_cuts == 1);
+        let took = world.now() - began;
+        assert!(took < ms(3000), "seed {seed}: the cut took {took:?}");
+        assert_eq!(world.settle().resumed, 1);
+    }
+}
+
 #[test]
 fn a_job_is_cut_while_its_runs_keep_offering() {
     let shape = Shape { work_per_entry: 1, ..two_banks(0, ms(5000), Mode::KeepRunning) };
