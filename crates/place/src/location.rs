@@ -48,6 +48,7 @@ impl Location {
         // The text is not repeated, since a mistaken address may have a password in it.
         let bad = || PlaceError::BadAddress("a place is a folder, or s3://BUCKET/PREFIX".into());
         let Some((scheme, rest)) = self.text.to_str().and_then(|it| it.split_once("://")) else {
+            check_is_folder(&self.text)?;
             let path = std::path::absolute(&self.text).map_err(|_| bad())?;
             // Without a slash at its end, so that a repeated suspend knows its place either way.
             return Ok(Address::Folder(path.components().as_path().into()));
@@ -66,6 +67,21 @@ impl Location {
         }
         Ok(Address::S3 { bucket: bucket.into(), prefix, settings })
     }
+}
+
+/// Refuses what was meant to be somewhere else. A job's only copy would else land in the working folder of a machine
+/// that may be about to go. Python's `Path("s3://bucket")`, for one, drops a slash.
+fn check_is_folder(text: &OsStr) -> Result<(), PlaceError> {
+    let text = text.to_string_lossy().to_ascii_lowercase();
+    let first = text.split('/').next().unwrap_or_default();
+    if first.starts_with("s3:") || first.ends_with(':') || first.starts_with('~') {
+        return Err(PlaceError::BadAddress(
+            "a place is a folder, or s3://BUCKET/PREFIX: neither `HOST:` nor `~` is expanded, so begin with ./ if \
+             that is a folder's name"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 /// The setting that a variable stands for.

@@ -75,6 +75,15 @@ impl Storage {
         Ok(Pass { address: (*self.address).clone(), key_id, secret_key, token })
     }
 
+    /// Whether this is the place that was once shown as `text`. A folder may have many paths.
+    pub async fn is_at(&self, text: &str) -> bool {
+        let is_alike = self.to_string() == text;
+        let Address::Folder(root) = &*self.address else { return is_alike };
+        let paths = [root.clone(), text.into()];
+        let real = blocking(|| paths.map(fs::canonicalize)).await;
+        is_alike || matches!(real, [Ok(own), Ok(other)] if own == other)
+    }
+
     /// Gives an error unless the claim of `edition` can be seen from here. Another machine may have a
     /// different folder under the same path, and what it wrote there would be missing from the copy.
     pub async fn find_claim(&self, edition: Edition) -> Result<(), PlaceError> {
@@ -165,11 +174,17 @@ impl Storage {
         PlaceError::failed(self.show(path), cause)
     }
 
-    async fn list<T>(
+    async fn list<T: Send + 'static>(
         &self,
         folder: &str,
         parse: fn(&str, u64) -> Option<T>,
     ) -> Result<Vec<T>, PlaceError> {
+        // The library would fail the whole list over one name that it cannot spell, in a file that is not ours.
+        if let Address::Folder(root) = &*self.address {
+            let path = std::path::Path::new(root).join(folder);
+            let list = blocking(move || list_folder(&path, parse)).await;
+            return list.map_err(|it| PlaceError::failed(self.show(folder), it));
+        }
         let list = self.files.list_with_delimiter(Some(&folder.into())).await;
         let files = list.map_err(|it| self.failed(folder, it))?.objects;
         Ok(files.iter().filter_map(|it| parse(it.location.filename()?, it.size)).collect())
@@ -228,6 +243,26 @@ fn s3_builder<'a>(
             .with_config(Client(ClientConfigKey::AllowHttp), "true")
             .with_config(Client(ClientConfigKey::NoSystemCertificates), "true")),
         _ => Err(PlaceError::BadAddress("AWS_ENDPOINT_URL must be like https://HOST:PORT".into())),
+    }
+}
+
+/// Looks only at the files whose names `parse` knows.
+fn list_folder<T>(path: &std::path::Path, parse: fn(&str, u64) -> Option<T>) -> io::Result<Vec<T>> {
+    let mut found = Vec::new();
+    for entry in if_there(fs::read_dir(path))?.into_iter().flatten() {
+        if let Some(name) = entry?.file_name().to_str().filter(|it| parse(it, 0).is_some())
+            && let Some(file) = if_there(fs::metadata(path.join(name)))?
+        {
+            found.extend(parse(name, file.len()));
+        }
+    }
+    Ok(found)
+}
+
+fn if_there<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

@@ -1,6 +1,9 @@
 //! Copies in a real folder: whole, damaged, cut short, and written by two at once.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use allback_place::{
@@ -198,5 +201,43 @@ async fn a_bad_setting_is_refused_by_its_name() {
             Location::from("s3://bucket").with_variables(sound.into_iter().chain([(name, value)]));
         let error = Storage::open(location).await.err().unwrap().to_string();
         assert!(error.starts_with(name) && !error.contains("hush"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn what_was_meant_to_be_elsewhere_is_not_taken_for_a_folder_here() {
+    for address in ["s3:/bucket/x", "S3:bucket", "gs:/bucket", "me@host:/x", "~/x"] {
+        let outcome = Storage::open(address.into()).await;
+        assert!(matches!(outcome, Err(PlaceError::BadAddress(_))), "{address}");
+        let outcome = Storage::open(format!("./{address}").into()).await;
+        assert!(matches!(outcome, Err(PlaceError::Failed { .. })), "{address}");
+    }
+    let outcome = Storage::open("copy-at-12:30".into()).await;
+    assert!(matches!(outcome, Err(PlaceError::Failed { .. })));
+}
+
+#[tokio::test]
+async fn files_of_others_are_in_nobodys_way_whatever_their_names() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    for inner in ["claims", "manifests", "objects"].map(|it| folder.path().join(it)) {
+        fs::write(inner.join("Icon\r"), "").unwrap();
+        fs::write(inner.join(OsStr::from_bytes(b"caf\xe9")), "").unwrap();
+        symlink("ring", inner.join("ring")).unwrap();
+    }
+    assert_eq!(read(&storage).await.unwrap(), ["first"; 2]);
+    complete(draft(&storage, "second").await).await;
+    assert_eq!(read(&storage).await.unwrap(), ["second"; 2]);
+    assert_eq!(files(folder.path()).len(), 4 + 9);
+}
+
+#[tokio::test]
+async fn a_folder_is_known_by_any_of_its_paths() {
+    let folder = tempfile::tempdir().unwrap();
+    let shown = place(&folder.path().join("real")).await.to_string();
+    symlink("real", folder.path().join("link")).unwrap();
+    for (path, is_same) in [("link", true), ("real/../real", true), ("other", false)] {
+        assert_eq!(place(&folder.path().join(path)).await.is_at(&shown).await, is_same, "{path}");
     }
 }

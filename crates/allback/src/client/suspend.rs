@@ -98,7 +98,7 @@ async fn find_copy(
     verdict: &Verdict,
 ) -> Result<JobCopy, Error> {
     match (verdict, storage) {
-        (Verdict::Suspended { place }, Ok(storage)) if *place == storage.to_string() => {
+        (Verdict::Suspended { place }, Ok(storage)) if storage.is_at(place).await => {
             let saved = Saved::open(&storage).await?;
             if !saved.is_of(&origin(job)) {
                 return Err(PlaceError::OtherJob(place.clone()).into());
