@@ -47,6 +47,9 @@ pub enum Error {
     /// No copy was made of a job. Unless it has ended, it goes on.
     #[error("the job was not suspended: {0}")]
     NotSuspended(String),
+    /// The job has left this cluster for this place, so what has been read of it here is not all.
+    #[error("the job was suspended to {0}: read the rest of it where it is resumed")]
+    Suspended(String),
     /// The cluster has not taken all of a suspended job, and keeps nothing of it.
     #[error("the job was not resumed: {0}")]
     NotResumed(String),

@@ -9,7 +9,7 @@ use allback_protocol::goal::{self, GoalKey};
 use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
-use allback_protocol::status::JobStatus;
+use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId};
 use allback_worker::{Handles, Outcome};
@@ -185,12 +185,13 @@ impl Job {
         self.client.request(Request::Delete(self.id), Handles::new()).map(drop)
     }
 
-    /// Its results from the first on, as they arrive. The stream ends when the job has.
+    /// Its results from the first on, as they arrive. The stream ends when the job has. If that was
+    /// [suspended](Client::suspend), more may come elsewhere, so the last item is [`Error::Suspended`].
     pub fn results<T: Serialize + DeserializeOwned>(
         &self,
     ) -> impl Iterator<Item = Result<T, Error>> + use<T> {
         let job = self.clone();
-        self.outputs().map(move |output| job.decode(&output?))
+        self.whole_outputs().map(move |output| job.decode(&output?))
     }
 
     /// Like [`Job::results`], for a caller that fetches them ahead of their use.
@@ -204,7 +205,7 @@ impl Job {
     /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
     /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.outputs().map(|output| payload::result_to_json(&output?.payload))
+        self.whole_outputs().map(|output| payload::result_to_json(&output?.payload))
     }
 
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
@@ -309,6 +310,24 @@ impl Job {
     ) -> Result<Lemma<T>, Error> {
         let results = lemma.results.iter().map(|it| self.decode(it)).collect::<Result<_, _>>()?;
         Ok(Lemma { results, is_provisional: lemma.is_provisional, key: lemma.key })
+    }
+
+    /// An operator may suspend any job, and its reader would else take the results so far for all.
+    fn whole_outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
+        let (mut outputs, mut job) = (self.outputs(), Some(self.clone()));
+        std::iter::from_fn(move || match outputs.next() {
+            Some(output) => Some(output.inspect_err(|_| job = None)),
+            None => match job.take()?.verdict() {
+                Ok(Some(Verdict::Suspended { place })) => Some(Err(Error::Suspended(place))),
+                other => other.err().map(Err),
+            },
+        })
+    }
+
+    /// A verdict never changes, so one that is known needs no question.
+    fn verdict(&self) -> Result<Option<Verdict>, Error> {
+        let known = self.latest.lock().verdict.clone();
+        if known.is_some() { Ok(known) } else { Ok(self.wait()?.verdict) }
     }
 
     fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {

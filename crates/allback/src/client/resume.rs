@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
 use allback_protocol::kind::{Kind, SHIPPED};
+use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::{BankId, TableId};
 
@@ -70,7 +71,7 @@ fn resume(
     record.name = name.clone().unwrap_or(record.name);
     let mut load = Load::new(client, saved.id(), (*record).clone())?;
     if let Some(job) = load.job().filter(|_| load.is_whole()) {
-        return program.iter().try_for_each(|it| job.retry_with(it)).map(|()| job);
+        return program.iter().try_for_each(|it| mend(&job, it)).map(|()| job);
     }
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
@@ -91,6 +92,17 @@ fn resume(
     }
     let job = load.finish()?;
     program.iter().try_for_each(|_| job.retry()).map(|()| job)
+}
+
+/// For a job that was resumed before. If that has failed, its verdict must not pass for that of the new program.
+fn mend(job: &Job, program: &TableRef) -> Result<(), Error> {
+    match job.status()?.verdict {
+        None | Some(Verdict::Done) => job.retry_with(program),
+        Some(verdict) => Err(Error::NotResumed(format!(
+            "this copy has been resumed here before, and has ended as {}: delete that job first",
+            verdict.word()
+        ))),
+    }
 }
 
 fn next_page(client: &Client, saved: &mut Saved) -> Result<Option<Page>, Error> {

@@ -202,6 +202,11 @@ pub fn retry(args: RetryArgs, out: Output) -> Result<Exit> {
     with_client(client, move |client| {
         let job = find(client, &name)?;
         let JobStatus { verdict, parked, .. } = job.status()?;
+        if let Some(verdict @ Verdict::Suspended { .. }) = verdict {
+            bail!(
+                "job {name} has ended as {verdict}: run `allback resume`, which takes --program too"
+            );
+        }
         if let Some(verdict) = verdict.filter(|verdict| *verdict != Verdict::Done) {
             bail!(
                 "job {name} has ended as {}: only a job that runs with `--on-failure park` keeps tasks to retry",
@@ -323,7 +328,10 @@ pub fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output
     let (results, reader) = (sender.clone(), job.clone());
     thread::spawn(move || {
         let verdict = std::iter::once_with(|| reader.wait().map(News::Verdict));
-        let mut all = reader.results_json().map(|result| result.map(News::Result)).chain(verdict);
+        // The verdict tells of that, with an exit code of its own.
+        let found =
+            reader.results_json().filter(|it| !matches!(it, Err(allback::Error::Suspended(_))));
+        let mut all = found.map(|result| result.map(News::Result)).chain(verdict);
         all.try_for_each(|news| results.send(news).ok())
     });
     let (warnings, client, id) = (sender.clone(), client.clone(), job.id());

@@ -168,6 +168,8 @@ fn a_job_moves_through_clusters_of_other_sizes_and_every_repeat_is_harmless() {
         ask(&up, "suspend quest --to other").assert_error("has ended as suspended to");
         let status = ask(&up, "wait quest").json_lines(9).pop().unwrap();
         assert_eq!((&status["verdict"], &status["place"]), (&"suspended".into(), &first["place"]));
+        let results = Vec::from_iter(up.client().job("quest").unwrap().results::<u64>());
+        assert!(matches!(results[..], [Err(allback::Error::Suspended(_))]), "{results:?}");
         up.expect_no_tables(&up.client());
 
         up = replace(up, &turn, flags);
@@ -379,12 +381,15 @@ fn a_shipped_program_travels_along_and_can_be_mended_on_the_way() {
         ask(&up, "retry job --program broken").json();
     }
     ask(&up, "suspend job --to copy").json();
+    ask(&up, "retry job").assert_error("allback resume");
     destroy(up);
     fs::remove_file(turn.path("broken")).unwrap();
 
     let up = Up::new(&turn, &flags);
     let stalled = ask(&up, "resume copy --name as-it-was --wait").json_lines(5).pop().unwrap();
     assert_eq!(stalled["parked"]["tasks"], 1);
+    ask(&up, "cancel as-it-was").json();
+    ask(&up, "resume copy --name as-it-was --program mended").assert_error("delete that job first");
     ask(&up, "resume copy --program mended").json();
     assert_eq!(done(&up.client().job("job").unwrap()).counters["total"], 55);
 }
