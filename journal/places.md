@@ -46,6 +46,10 @@ With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many mach
 ## Mistakes and leftovers
 
 - The edition was first claimed before the cut, so that a bad place would disturb no task. But then a backup that overtook a waiting suspend removed its claim, or hid its later cut. Now a trial claim comes before, and the real one after.
+- Any text without `://` was taken for a folder. So Python's `Path("s3://bucket/x")`, which drops a slash, ended a job with its only copy in a local folder `s3:`. Such names, `HOST:/x` and `~/x` now need a leading `./`.
+- The library fails a folder's whole list over one name that it cannot spell, such as the `Icon\r` of macOS, and so a sound copy could not be resumed. Folders are now listed directly, and only our own names are looked at.
+- `Job::results` just ended for a suspended job, which a reader could take for "no proof". It now ends with an error, at the cost of one more question if the verdict is not yet known.
+- Tables are renumbered at a resume, and each cluster counts from zero. A prover that tagged unique tasks by their tables' ids was `done` with 26 of 40, which is a [known issue](../docs/known-issues.md). Serials that start at random would end the skipped tasks, but not the doubled ones. That takes a name that travels with each table.
 - A draining worker stays for a table that a run holds, even if that run's job has been suspended or cancelled. A Rust task that never looks at `is_cancelled` so keeps its worker until the drain's time is up. The copy is whole by then.
 - A job that refers to an object with a clean-up is refused. To carry the clean-up along, the old cluster would have to drop it, though another job or a pin may refer to the same object. With a backup, both clusters would own it.
 - A resumed job's tables all have their home at the client's bank, and the client holds all at once. That is where the limits of a million tables and 16 million references come from. `suspend` checks them, so that it ends no job that could not come back.

@@ -44,6 +44,8 @@ impl TableRef {
     }
 
     /// The table's id, as events and file names give it. An id keeps nothing alive.
+    ///
+    /// Never make a tag or a statement of it: once a job is [resumed](crate::Client::resume), it may be another table's.
     pub fn id(&self) -> TableId {
         self.handle.table()
     }
