@@ -27,8 +27,8 @@ const FIRST_WORDS: &str = "allback portable state ";
 /// Field names take three quarters of a small task, and the quickest level removes them all.
 const LEVEL: i32 = 1;
 const BUFFER_BYTES: usize = 256 << 10;
-/// Each has a blob in memory, in several forms.
-const MAX_THREADS: usize = 16;
+/// Each has a blob in memory, in several forms: about 15 MB, which the allocator keeps for seconds.
+const MAX_THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
