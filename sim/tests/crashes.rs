@@ -113,7 +113,8 @@ fn a_task_that_is_only_lent_to_the_worker_that_it_crashes_is_blamed_for_that_too
 #[test]
 fn a_lent_crasher_is_convicted_in_the_end_though_its_return_is_lost() {
     let mut unreported = 0;
-    for seed in 0..60 {
+    // Only about one seed in 50 loses a return.
+    for seed in 0..400 {
         let shape = Shape { keepers: 1, copies: 1, datagram_trouble: Some(3), ..Shape::default() };
         let mut world = World::new(Shape { seed, workers: vec![None; 4], ..shape });
         let crasher = world.task([Step::Crash { times: ALWAYS, misleads: false }]);

@@ -118,6 +118,8 @@ fn a_bank_that_only_the_operator_cannot_reach_is_not_written_off() {
 #[test]
 fn a_submit_that_is_fenced_once_it_has_put_its_program_puts_that_anew() {
     const NAME: &str = "the-name-of-the-job";
+    // The job's name is sent earlier too, to find its home.
+    const TYPE: &str = "the-type-of-its-task";
     let turn = Turn::take();
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let (slow, real, dir) =
@@ -131,7 +133,7 @@ fn a_submit_that_is_fenced_once_it_has_put_its_program_puts_that_anew() {
         Process::start(worker.arg(turn.path(name)).args(["--", "sh", "-c", PROVER]))
     });
     std::fs::write(turn.path("prover"), "").unwrap();
-    let mut submit = allback(&format!("submit {NAME} any --join {slow} --program"));
+    let mut submit = allback(&format!("submit {NAME} {TYPE} --join {slow} --program"));
     let submit = Process::capture(submit.arg(turn.path("prover")));
     let (pid, has_paused) = (submit.pid(), Arc::<AtomicBool>::default());
     let shared = has_paused.clone();
@@ -144,9 +146,9 @@ fn a_submit_that_is_fenced_once_it_has_put_its_program_puts_that_anew() {
             thread::spawn(move || {
                 let mut bytes = [0; 8000];
                 while let Ok(read @ 1..) = near.read(&mut bytes) {
-                    let has_name =
-                        bytes[..read].windows(NAME.len()).any(|it| it == NAME.as_bytes());
-                    if has_name && !has_paused.load(Relaxed) {
+                    let has_task =
+                        bytes[..read].windows(TYPE.len()).any(|it| it == TYPE.as_bytes());
+                    if has_task && !has_paused.load(Relaxed) {
                         signal(pid, libc::SIGSTOP);
                         return has_paused.store(true, Relaxed);
                     }
