@@ -146,6 +146,13 @@ pub enum Entry {
         mb: u64,
     },
 
+    /// A task of a journey has run from `since` until now, when it ended or a checkpoint returned.
+    Travelled {
+        journey: u64,
+        since: Time,
+        saved: Option<Footprint>,
+    },
+
     /// One table was put with a reference to another.
     Contains {
         outer: String,
@@ -280,6 +287,27 @@ pub enum Entry {
         what: String,
         since: Time,
         until: Time,
+    },
+    /// A command to suspend or resume a journey has ended. It may hold that up between two times.
+    Moved {
+        journey: u64,
+        since: Time,
+        until: Time,
+        what: String,
+    },
+    /// A journey was deleted, to go on from the backup that began at `since`.
+    Rewound {
+        journey: u64,
+        since: Time,
+    },
+    /// A journey is said to be done.
+    Arrived {
+        journey: u64,
+    },
+    /// Its results.
+    Footprints {
+        journey: u64,
+        all: Vec<Footprint>,
     },
     /// The cluster denies something that it had confirmed.
     Missing {
@@ -516,6 +544,14 @@ pub struct Counted {
     pub run: RunNumber,
     /// The run that spawned it, unless that flushed it and so need not count itself.
     pub parent: Option<RunNumber>,
+}
+
+/// A step of a journey, and the run that took it.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
+pub struct Footprint {
+    pub walk: u32,
+    pub step: u32,
+    pub run: RunNumber,
 }
 
 /// A scope, by its tasks: those from the first index up to the second, which is its continuation's.

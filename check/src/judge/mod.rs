@@ -8,6 +8,7 @@ mod fences;
 mod history;
 mod homes;
 mod jobs;
+mod journeys;
 mod lemmas;
 mod limits;
 mod names;
@@ -49,6 +50,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     scopes::judge(&history, &mut report);
     searches::judge(&history, &mut report);
     lemmas::judge(&history, &mut report);
+    journeys::judge(&history, &mut report);
     tables::judge(&history, &mut report);
     orphans::judge(&history, &mut report);
     copies::judge(&history, &mut report);

@@ -10,8 +10,8 @@ use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::hostile::Attack;
 use crate::load::{WIDEST, crash};
 use crate::record::{
-    Bank, Conduct, Counted, Departure, End, Entry, Event, Fault, Found, Line, Members, Offer,
-    Shape, Status, Told, Ways, planned_failure,
+    Bank, Conduct, Counted, Departure, End, Entry, Event, Fault, Footprint, Found, Line, Members,
+    Offer, Shape, Status, Told, Ways, planned_failure,
 };
 
 #[test]
@@ -97,6 +97,29 @@ fn a_stall_that_a_large_job_reports_itself() {
     let idle = |until| Entry::Idle { what: "ring".into(), since: 0, until };
     assert_eq!(Record::sound().and(900, idle(super::DONE_WITHIN)).broken(), []);
     assert_eq!(Record::sound().and(900, idle(super::DONE_WITHIN + 1)).broken(), [P5]);
+}
+
+#[test]
+fn a_checkpoint_is_lost_unless_an_older_backup_was_resumed() {
+    let step = |run| Footprint { walk: 0, step: 0, run };
+    let counting = |run| {
+        Record::sound()
+            .and(500, Entry::Travelled { journey: 1, since: 400_000, saved: Some(step(1)) })
+            .and(900, Entry::Arrived { journey: 1 })
+            .and(910, Entry::Footprints { journey: 1, all: vec![step(run)] })
+    };
+    let rewound = |since| counting(2).and(700, Entry::Rewound { journey: 1, since });
+    assert_eq!((counting(1).broken(), counting(2).broken()), (vec![], vec![P7]));
+    assert_eq!((rewound(450_000).broken(), rewound(550_000).broken()), (vec![], vec![P7]));
+}
+
+#[test]
+fn a_job_stays_paused_after_its_command() {
+    let paused_until = |until| {
+        let moved = Entry::Moved { journey: 1, since: 0, until, what: String::new() };
+        Record::sound().and(500, moved).and(7_000, Entry::Arrived { journey: 1 }).broken()
+    };
+    assert_eq!((paused_until(2_000_000), paused_until(1_999_999)), (vec![], vec![P5]));
 }
 
 #[test]

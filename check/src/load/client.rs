@@ -20,8 +20,8 @@ use super::task::{Outcome, Step};
 use super::tree::{Branch, mended};
 use super::{
     PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
-    job_number, lemmas, lines, pace, programs, prover, puts, questions, reads, ring, stranded,
-    swarm, tails, timed, tower, wander,
+    job_number, lemmas, lines, mover, pace, programs, prover, puts, questions, reads, ring,
+    stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -140,6 +140,10 @@ pub enum Mix {
     Homes,
     /// Each client asks for the jobs that the other has just run or deleted
     Reads,
+    /// Jobs with checkpoints that are suspended, backed up and resumed, beside short ones
+    Journeys,
+    /// Like `Hoard`, beside such jobs
+    Nomads,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -356,6 +360,13 @@ impl Mix {
                     Work::Once(reads::write),
                     Work::Once(reads::read),
                 ]
+            }
+            Mix::Journeys => {
+                let journeys = vec![Work::Trials("journey", mover::trial); 4];
+                [jobs(&[Short, Short]), vec![Work::Pins], journeys].concat()
+            }
+            Mix::Nomads => {
+                [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {

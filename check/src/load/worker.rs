@@ -12,6 +12,7 @@ use super::hindered::Unlucky;
 use super::hoard::Hoard;
 use super::homes::Dweller;
 use super::hostile::Greed;
+use super::journey::Journey;
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
 use super::puts::Puts;
@@ -53,6 +54,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Graph>()
         .task::<Wander>()
         .task::<Hoard>()
+        .task::<Journey>()
         .task::<Dweller>()
         .task::<Glutton>()
         .task::<Saboteur>();

@@ -44,6 +44,8 @@ pub struct Layout {
     pub zoned: bool,
     /// Whether the first bank keeps every job and pin, as with `--one-home`.
     pub one_home: bool,
+    /// Whether spares start only when a replica gets notice, and all find the cluster by [`BANKS`].
+    pub moving: bool,
 }
 
 /// What the workers and clients run.
@@ -71,6 +73,8 @@ pub struct Cluster {
 
 /// The port on which replicas and workers listen.
 const PORT: u16 = 7400;
+/// The file that lists the first bank's replicas.
+const BANKS: &str = "/run/banks";
 const CLIENTS: usize = 2;
 pub const ZONES: usize = 3;
 
@@ -143,7 +147,9 @@ impl Cluster {
             names::create(cluster.nodes.len())?;
         }
         let banks = cluster.banks;
-        for node in cluster.nodes.iter_mut().filter(|n| n.role != Role::Client && n.bank < banks) {
+        cluster.publish()?;
+        let is_first = |node: &Node| !matches!(node.role, Role::Client | Role::Unborn);
+        for node in cluster.nodes.iter_mut().filter(|node| is_first(node) && node.bank < banks) {
             node.start()?;
         }
         ensure!(cluster.await_whole()?, "the cluster did not start");
@@ -364,6 +370,12 @@ impl Cluster {
         Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
     }
 
+    /// Writes down where the first bank's replicas are now.
+    pub fn publish(&self) -> Result<()> {
+        fs::write("/run/banks.new", self.first_bank())?;
+        Ok(fs::rename("/run/banks.new", BANKS)?)
+    }
+
     fn first_bank(&self) -> String {
         Vec::from_iter(self.of_bank(0, Role::Replica).into_iter().map(address)).join(",")
     }
@@ -423,23 +435,29 @@ impl Cluster {
     }
 
     fn plan(&mut self) -> Result<()> {
-        let Layout { banks, replicas, spares, workers, slots, load, .. } = self.layout;
+        let Layout { banks, replicas, spares, workers, slots, load, moving, .. } = self.layout;
         let seats =
             |first: usize| (first..first + replicas).map(address).collect::<Vec<_>>().join(",");
-        let join = format!("--credentials credentials --join {}", seats(0));
+        let join = if moving { format!("@{BANKS}") } else { seats(0) };
+        let join = format!("--credentials credentials --join {join}");
         let node = "--record record --node NAME";
         for bank in 0..banks {
             let (first, peers) = (self.nodes.len(), seats(self.nodes.len()));
             for i in 0..replicas + spares {
                 let place = format!("--dir DIR --listen ADDRESS --domain DOMAIN --bank {bank}");
-                let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
+                let peers = match i < replicas {
+                    _ if moving => "--wait-for-spare".into(),
+                    true => String::new(),
+                    false => format!("--peers {peers}"),
+                };
+                let role = if moving && i >= replicas { Role::Unborn } else { Role::Replica };
                 let frontier = match load {
                     Load::Rust(Mix::Frontier) => format!("--frontier-mb {FRONTIER_MB}"),
                     _ => String::new(),
                 };
                 let homes = if self.layout.one_home && bank == 0 { "--one-home" } else { "" };
                 let line = format!("allback bank {place} {join} {peers} {frontier} {homes}");
-                self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
+                self.add(format!("bank-{bank}-{i}"), role, bank, &line)?;
             }
             let dir = self.nodes[first].disk()?.dir().display().to_string();
             self.allback(&[
@@ -542,6 +560,12 @@ impl Cluster {
                 _ => node.command.env("PYTHONPATH", std::path::absolute("installed")?),
             };
             node.command.env("ALLBACK_CREDENTIALS", std::path::absolute("credentials")?);
+        }
+        if role == Role::Client
+            && matches!(self.layout.load, Load::Rust(Mix::Journeys | Mix::Nomads))
+        {
+            node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));
+            node.command.env("ALLBACK_CREDENTIALS", "credentials");
         }
         if self.layout.false_clocks && role != Role::Witness {
             node.set_clock(0)?;

@@ -35,6 +35,8 @@ pub enum Fault {
     Notice(Who, Ms),
     /// Every worker in turn has 10 s of such notice, so many at once, with no rest in between.
     Turnover(usize),
+    /// These replicas get SIGTERM, and new machines replace them. That is no excuse for a delay. Meanwhile their bank has the other fault.
+    HandOver(Who, &'static Fault),
     /// `allback stop`, and then a start of every replica and worker.
     Stop,
     /// The same, and these replicas are killed at the barrier.
@@ -187,6 +189,8 @@ pub enum Who {
     Leader,
     Follower,
     Followers,
+    /// The replica that has had its seat for longest.
+    Eldest,
     /// The leader and one follower.
     TwoReplicas,
     Bank,
@@ -261,6 +265,13 @@ impl Strike<'_> {
                 workers
                     .chunks(at_once)
                     .try_for_each(|them| self.record(them, |c| replace_workers(c, them, 10_000)))
+            }
+            Fault::HandOver(who, &fault) => {
+                let them = &self.find(who)?;
+                self.record(them, |c| operations::begin_hand_over(c, them))?;
+                Strike { cluster: self.cluster, fault, bank: self.bank, aimed: self.aimed }
+                    .run()?;
+                operations::end_hand_over(self.cluster, them)
             }
             Fault::Stop => self.stop(&[], &[]),
             Fault::StopAndKill(who) => self.find(who).and_then(|them| self.stop(&[], &them)),
@@ -749,6 +760,7 @@ impl Strike<'_> {
             }
             Who::Leader => vec![seats[0]],
             Who::Follower => vec![seats[1]],
+            Who::Eldest => Vec::from_iter(seats.into_iter().min()),
             Who::Followers => seats[1..].to_vec(),
             Who::TwoReplicas => seats[..2].to_vec(),
             Who::Bank => seats,

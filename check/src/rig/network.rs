@@ -69,6 +69,11 @@ pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
     crate::record::strike()
 }
 
+/// Takes node `i` off the network for good.
+pub fn unplug(i: usize) -> Result<()> {
+    system(&format!("ip link set dev v{i} nomaster"), "")
+}
+
 /// Drops this share of all packets, at random.
 pub fn lose(percent: u8) -> Result<()> {
     nft(&format!("add rule bridge rig cuts numgen random mod 100 < {percent} drop"))

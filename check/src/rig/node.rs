@@ -19,8 +19,10 @@ pub enum Role {
     Client,
     /// The watcher or the census, which no fault hits.
     Witness,
-    /// A replica of a bank that was retired or written off.
+    /// A replica that has left, or whose bank was retired or written off.
     Removed,
+    /// A replica that has yet to be started, at an address that nobody knows.
+    Unborn,
 }
 
 pub struct Node {
@@ -71,7 +73,7 @@ enum State {
 impl Node {
     /// A node in namespace `i`, yet to be given its program and arguments.
     pub fn new(i: usize, name: String, role: Role, bank: u16) -> Result<Node> {
-        let has_disk = matches!(role, Role::Replica | Role::Worker);
+        let has_disk = matches!(role, Role::Replica | Role::Unborn | Role::Worker);
         let disk = has_disk.then(|| Disk::create(&name)).transpose()?;
         let log = PathBuf::from(format!("logs/{name}.log"));
         let mut command = Command::new("nsenter");

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, ZONES};
 use super::disk::Disk;
+use super::network;
 use super::node::{Excuse, Role};
 use crate::record::{self, Departure, Entry, SECOND, Time};
 
@@ -76,6 +77,36 @@ pub fn give_notice(cluster: &mut Cluster, them: &[usize], notice: Time) -> Resul
     }
     excuse(cluster, them, Excuse::None);
     Ok(())
+}
+
+/// Gives replicas SIGTERM at once, and only then starts a spare for each, on a new machine.
+pub fn begin_hand_over(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    excuse(cluster, them, Excuse::Asked);
+    them.iter().try_for_each(|&i| cluster.nodes[i].signal(Signal::TERM))?;
+    for &i in them {
+        let spares = cluster.of_bank(cluster.nodes[i].bank, Role::Unborn);
+        let spare = &mut cluster.nodes[*spares.first().context("no machine is left")?];
+        spare.role = Role::Replica;
+        spare.start()?;
+    }
+    cluster.publish()
+}
+
+/// They must leave without their seats. Then they are gone for good, and their addresses are silent.
+pub fn end_hand_over(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    cluster.wait(35 * SECOND, |c| them.iter().all(|&i| c.nodes[i].pid().is_none()))?;
+    cluster.kill(them)?;
+    for &i in them {
+        let node = &mut cluster.nodes[i];
+        let log = std::fs::read_to_string(format!("logs/{}.log", node.name))?;
+        if node.exit_code != Some(0) || log.contains("keep its folder") {
+            let what = format!("{} did not hand its seat over: {:?}", node.name, node.exit_code);
+            record::write(Entry::Surprise { what });
+        }
+        node.role = Role::Removed;
+        network::unplug(i)?;
+    }
+    cluster.publish()
 }
 
 /// Notes in which zones the running workers have each table, now that repair has had its time.

@@ -54,6 +54,31 @@ pub const FULL: &[Scenario] = &[
     // On a busy machine it takes eight minutes to save a million tables.
     scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
     scenario("zones-lost", Layout { zoned: true, ..FLEET }, 1, &[LoseZone(0, 25_000), LoseZone(1, 25_000), LoseZone(2, 25_000)]),
+    // No client is killed, since one that restarts does not take its journeys up again. Their commands are.
+    scenario("journeys-processes", JOURNEYS, 2, &[
+        Again(4, &Crash(Worker)), Again(3, &Crash(Leader)), Pause(Worker, 4_000), Pause(Leader, 2_000), Crash(AllWorkers),
+        Calm(2_000), Drain(Worker), Kill(Machines(0)), Pause(Bank, 4_000), Calm(2_000), PowerLoss(AllBanks), Calm(6_000),
+    ]),
+    scenario("journeys-network", JOURNEYS, 1, &[
+        Cut(Worker, 4_000), Split(Bank, OtherBanks, 4_000), Calm(3_000), Mute(Leader, 3_000), Deaf(Worker, 4_000),
+        Cut(Client, 4_000), Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Calm(3_000), Lossy(10, 4_000),
+        Datagrams(LOSSY, &Crash(Worker)), Split(Bank, OtherBanks, 12_000), Calm(6_000),
+    ]),
+    scenario("journeys-banks", Layout { banks: 3, grows: true, workers: 3, ..JOURNEYS }, 1, &[
+        Calm(3_000), Grow, Calm(3_000), Disk(Machines(0), Empty), Stop, Calm(3_000), Disk(Leader, Old), RestartApart(3_000),
+        Calm(3_000), Retire(&Crash(Leader)), Calm(3_000), Retire(&Crash(Worker)), Calm(6_000),
+    ]),
+    // One job lasts through all of this, and no machine does. Every seat moves twice.
+    scenario("nomads-calm", NOMADS, 1, &[
+        Again(3, &At(0, &HandOver(Eldest, &Calm(0)))), Again(3, &At(1, &HandOver(Eldest, &Calm(0)))), Turnover(4),
+        At(0, &HandOver(Bank, &Calm(0))), At(1, &HandOver(Bank, &Calm(0))), Notice(Third, 10_000), PowerLoss(AllBanks),
+        Calm(6_000),
+    ]),
+    scenario("nomads-faults", NOMADS, 1, &[
+        At(0, &HandOver(Bank, &Pause(Leader, 2_000))), At(1, &HandOver(Bank, &Pause(BankNumber(0), 4_000))), Turnover(4),
+        At(0, &HandOver(Bank, &Pause(AllWorkers, 4_000))), PowerLoss(AllBanks),
+        At(1, &HandOver(Bank, &Cut(Follower, 3_000))), Crash(AllWorkers), Turnover(6), Calm(6_000),
+    ]),
     scenario("unwell-sick", FLEET, 1, &[Sick(Worker, 20_000), Again(5, &ServiceDown(300)), Crash(Leader), Sick(Third, 20_000)]),
     scenario("unwell-slow", FLEET, 1, &[Sluggish(Worker, 20_000), Crash(Leader), Sluggish(Third, 20_000)]),
     scenario("unwell-loans", LOANS, 1, &[Datagrams(LOSSY, &Sick(Owner, 10_000)), ServiceDown(300), Sluggish(Worker, 15_000)]),
@@ -417,6 +442,7 @@ const USUAL: Layout = Layout {
     false_clocks: false,
     zoned: false,
     one_home: false,
+    moving: false,
 };
 const SHORT: Layout = Layout { load: Load::Rust(Mix::Short), ..USUAL };
 const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
@@ -437,6 +463,8 @@ const GOALS: Layout = mix(Mix::Goals);
 const BOUNDS: Layout = mix(Mix::Bounds);
 const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
 const FLEET: Layout = Layout { workers: 6, ..mix(Mix::Hoard) };
+const JOURNEYS: Layout = mix(Mix::Journeys);
+const NOMADS: Layout = Layout { moving: true, spares: 6, workers: 6, ..mix(Mix::Nomads) };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn mix(mix: Mix) -> Layout {
