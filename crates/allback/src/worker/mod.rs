@@ -30,6 +30,7 @@ mod run_queues;
 mod runner;
 mod scope;
 mod shared;
+mod signals;
 mod spending;
 mod stack;
 mod stubs;
@@ -192,7 +193,7 @@ impl Worker {
     async fn work(self, options: WorkerOptions, restart: Command) -> Result<(), Error> {
         tracing::info!(pid = std::process::id(), "a worker starts");
         self.handlers.log();
-        let signals = notice::Signals::catch()?;
+        let signals = signals::Signals::catch()?;
         let security = options.cluster.security(&[credential::Role::Worker])?;
         security.await_revocations();
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;

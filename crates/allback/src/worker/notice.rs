@@ -3,16 +3,15 @@
 //! The notice belongs to the process. A worker that is fenced meanwhile, or has yet to join, joins in
 //! order to have its copies replaced.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback_store::Store;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::signals::Signals;
 use crate::node::{Identity, Node};
 use crate::{Error, WorkerOptions};
 
@@ -20,9 +19,6 @@ use crate::{Error, WorkerOptions};
 const GOODBYE: Duration = Duration::from_secs(2);
 /// If tasks take all the time, their homes still need a moment to release the last copies that came.
 const LAST_WORD: Duration = Duration::from_secs(1);
-/// Signals within this time are one. A service manager signals a whole group of processes, of which
-/// the worker's parent may pass its own on.
-const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const REMIND_EVERY: Duration = Duration::from_secs(3);
 
@@ -55,7 +51,7 @@ impl Notice {
             _ = timeout(drain_timeout, signals.second()).await;
             // Without a signal, nothing is about to end the machine. To give up would only put its tables out of
             // reach, and have a service manager start a worker that takes tasks again.
-            if signals.first_at.is_none() {
+            if !signals.has_any_come() {
                 sender.send_modify(|stage| stage.is_late = true);
                 signals.next().await;
             }
@@ -177,35 +173,6 @@ async fn remind(identity: &Arc<Identity>) {
                 "staying until {copies} copies of tables are replaced, which takes their banks and room on a \
                  worker that stays; another signal gives that up"
             );
-        }
-    }
-}
-
-pub(super) struct Signals {
-    streams: [Signal; 2],
-    first_at: Option<Instant>,
-}
-
-impl Signals {
-    pub fn catch() -> io::Result<Signals> {
-        let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-        Ok(Signals { streams, first_at: None })
-    }
-
-    async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.streams;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        self.first_at.get_or_insert_with(Instant::now);
-    }
-
-    /// To stop the service of a worker that an operator is draining must not cut that short.
-    async fn second(&mut self) {
-        self.next().await;
-        while self.first_at.is_some_and(|at| at.elapsed() < SIGNAL_ECHO) {
-            self.next().await;
         }
     }
 }

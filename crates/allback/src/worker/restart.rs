@@ -100,11 +100,9 @@ pub(super) fn former_post() -> Option<Post> {
 /// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
 pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
     command.env(POST, serde_json::json!([std::process::id(), post]).to_string());
+    super::signals::hold_for_restart();
     // SAFETY: none of these calls touches memory.
     unsafe {
-        // Nobody listens any more, and whoever wants the worker to end must not be ignored.
-        libc::signal(libc::SIGTERM, libc::SIG_DFL);
-        libc::signal(libc::SIGINT, libc::SIG_DFL);
         crate::process::end_broods_before(&mut command);
         // The new program would never reap them. One that is slow to die must not hold it up, though.
         let began = Instant::now();

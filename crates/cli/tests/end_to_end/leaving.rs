@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
-use allback::{Client, TableRef};
+use allback::{Client, TableRef, Worker};
 
 use crate::harness::*;
+use crate::time_limits::Timed;
 
 /// Banks without workers of their own, and the machines that a test adds.
 struct Fleet<'a> {
@@ -118,6 +120,45 @@ fn no_table_is_lost_when_a_third_of_the_fleet_gets_notice_as_its_leader_dies() {
     signal(leader.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGKILL);
     see_off(leaving);
     fleet.expect(&tables);
+}
+
+#[test]
+fn a_worker_that_gets_notice_while_it_restarts_itself_hands_over() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    let (dir, hold) = (turn.path("restarter"), turn.path("hold"));
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "leaving::slow_starter", "--ignored"]).env("HOLD", &hold);
+    command.env("ALLBACK_JOIN", &fleet.up.join).env("ALLBACK_STOP_TIMEOUT", "200ms");
+    let process = Process::start(command.env("ALLBACK_DIR", &dir));
+    let restarter = vec![Machine { name: "restarter".into(), process, dir }];
+    done(&fleet.client.submit("first", &Timed::Instead).unwrap());
+    fleet.add(2, "");
+    let tables = fleet.put(20);
+    fleet.add(1, "");
+
+    fs::write(&hold, "").unwrap();
+    fleet.client.submit("stuck", &Timed::Within(50, vec![Timed::Forever])).unwrap();
+    let said = || fs::read_to_string(&hold).unwrap();
+    eventually("the new program runs, but not yet its worker", || said().ends_with('\n'));
+    assert_eq!(said(), "SigBlk:\t0000000000000000\n", "what it starts must hear signals");
+    give_notice(&restarter);
+    fs::remove_file(&hold).unwrap();
+    see_off(restarter);
+    fleet.expect(&tables);
+}
+
+/// While the file `HOLD` exists, it says there which signals a child has blocked, and does not start its worker.
+#[test]
+#[ignore = "not a test, but the worker of one"]
+fn slow_starter() {
+    let Some(hold) = std::env::var_os("HOLD").map(PathBuf::from) else { return };
+    if hold.exists() {
+        let child = Command::new("grep").args(["SigBlk", "/proc/self/status"]).output();
+        fs::write(&hold, child.unwrap().stdout).unwrap();
+        eventually("it may start", || !hold.exists());
+    }
+    crate::tasks::work(Worker::new().task::<Timed>());
 }
 
 #[test]
