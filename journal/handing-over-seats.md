@@ -25,6 +25,7 @@ A dead seat takes any spare that has the log, since a slow vote is better than n
 
 **SIGTERM cannot say whether the disk goes too.** To wait for a spare is right on a spot machine, and would make every restart of a bank without spares take 30 s. To wait only if the bank would lose its majority
 would do that to every shutdown of a whole cluster. So it is a flag, `--wait-for-spare`. `allback drain` is unambiguous, and always waits. SIGINT is the quick restart, which systemd can send by `RestartKillSignal`.
+At first a replica exited with 0 even if its time had run out, which a script takes as leave to destroy the disk. It now exits with 1, as a worker does.
 
 With a small state, TLS and a search running, all three seats of a bank changed hands in 46, 63 and 262 ms, from SIGTERM to the last exit.
 

@@ -58,6 +58,9 @@ pub enum Error {
     /// A cluster could not be stopped.
     #[error("cannot stop the cluster: {0}")]
     NotStopped(String),
+    /// It had notice, and had to end before it was released.
+    #[error("this replica has not handed over its seat, so its bank may need its data folder")]
+    NotHandedOver,
     /// The backup of a replica cannot be restored.
     #[error("its copy {} is damaged or incomplete", .0.display())]
     DamagedBackup(PathBuf),

@@ -74,18 +74,14 @@ impl Notice {
     }
 
     /// Gives nothing at the first SIGTERM, and the ending once it is time for that. Cancel-safe.
-    pub async fn next(&mut self) -> Option<Ending> {
+    pub async fn next(&mut self) -> Result<Option<Ending>, Error> {
         if let Some((Leaving::Released, _)) = self.progress {
             tracing::info!("this replica has no seat any more, and its folder is not needed");
-            return Some(if self.signalled_at.is_some() {
-                Ending::Signalled
-            } else {
-                Ending::Drained
-            });
+            return Ok(Some(self.signalled_at.map_or(Ending::Drained, |_| Ending::Signalled)));
         }
         let Some(signalled_at) = self.signalled_at else {
             self.signalled().await;
-            return None;
+            return Ok(None);
         };
         let (leaving, since) = self.progress.unwrap_or((Leaving::NoLeader, signalled_at));
         let (patience, why) = match leaving {
@@ -104,6 +100,17 @@ impl Notice {
         tracing::warn!(
             "this replica ends without handing over a seat, since {why}: keep its folder"
         );
-        Some(Ending::Signalled)
+        self.end_in_seat().map(Some)
+    }
+
+    /// How it ends after a SIGTERM if it may still have its seat. Where a hand-over was expected, a success
+    /// would tell whoever waits for the exit that the disk can go.
+    pub fn end_in_seat(&self) -> Result<Ending, Error> {
+        let is_late = self.signalled_at.is_some_and(|at| at.elapsed() >= self.timeout);
+        if self.waits_for_spare || is_late {
+            Err(Error::NotHandedOver)
+        } else {
+            Ok(Ending::Signalled)
+        }
     }
 }

@@ -90,7 +90,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
                 replication.request(Request::Hints(hints));
                 server.handle_first_bank(finder.join.clone());
             }
-            ending = notice.next() => match ending {
+            ending = notice.next() => match ending? {
                 Some(ending) => return Ok(Some(ending)),
                 None => replication.request(Request::Notice),
             },
@@ -152,7 +152,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             // No seat changes hands behind a barrier, so a signal has nothing to wait for.
             return tokio::select! {
                 ending = at_barrier::wait(server, barrier, dir, report, held_until, &mut replication) => ending,
-                () = notice.signalled() => Ok(Some(Ending::Signalled)),
+                () = notice.signalled() => notice.end_in_seat().map(Some),
             };
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.

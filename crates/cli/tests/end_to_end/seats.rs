@@ -289,5 +289,5 @@ fn a_replica_that_waits_for_a_spare_in_vain_ends_in_time_and_says_so() {
     let (mut fleet, client) = Fleet::start(&turn, 1, "--wait-for-spare --drain-timeout 1s");
     let address = seats(&client, 0).pop_first().unwrap();
     fleet.signal(&address, libc::SIGTERM);
-    assert!(fleet.expect_exit(&address, 0).contains("keep its folder"));
+    assert!(fleet.expect_exit(&address, 1).contains("keep its folder"));
 }
