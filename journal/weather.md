@@ -37,4 +37,16 @@ Time over the bound, with seed 2, in a test build on a busy machine, one run eac
 The move is over half of the excess, since the bound counts the new machines from the notice on. A shorter grace should cut that, but would throw away runs that were about to finish or save their progress, so it stays.
 
 **All kinds together lost tables on those four cores,** in three of the four runs whose logs were kept, and another gave no verdict. Those that finished took 1.7 to 2.8. The move is not the cause: `churn,broken,slow,memory,hog` on 18 machines lost one in one of two runs.
-The tasks' page faults starve all else, workers restart for their memory up to once a second, and over half of the tables are short of a copy for most of the run. Which of those matters most is not known.
+The tasks' page faults starve all else, workers restart for their memory up to once a second, and over half of the tables are short of a copy for most of the run.
+
+We suspected the hand-over, and listed every disk ten times a second. All three tables that were lost meanwhile had been only on machines that went without notice, as 6 of the 18 do within 15 s with seed 9301.
+
+| table | seconds at which its machines went |
+|---|---|
+| 0.14 | 10.1, 14.2, 15.7 |
+| 1.39 | 3.3, 10.8, 15.7 |
+| 1.31 | 10.7, 12.7, 14.0 |
+
+After the first loss a repair waits 10 s, since the disk may be restarting. After the second it begins at the fence, which is too late here. Without the wait, the first two would probably have lived.
+But every restart would then copy all of a disk, so it stays for now. To skip it for small tables, or while other disks are failing to return, has not been tried.
+There is no wait while a worker is leaving, and one that exits with 0 leaves no table short. One whose notice runs out, as many did here, is waited for like any other.

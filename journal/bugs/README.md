@@ -25,6 +25,7 @@ Each says what happened, what found it, and what fixed it.
 - [One hung disk blocked every put that met it](hung-disk-blocked-puts.md).
 - [A table was lost before its repair began](lost-before-repair-began.md).
 - [Each new leader restarted the grace before a repair](grace-restarted-by-each-leader.md).
+- [A bank was lost because its spares tidied up before they listened](spare-swept-before-it-listened.md).
 - [A worker that got notice while it restarted itself handed nothing over](notice-during-a-restart.md).
 - [Running out of threads failed a job](no-thread-failed-the-job.md).
 - [A pause made a task's context forget two things](pause-forgot-what-the-task-had-met.md).

@@ -44,7 +44,10 @@ impl TokenFile {
             // So that a full memory shows now, when the replica can still do without.
             file.write_all_at(&[0; FILE_BYTES], 0)?;
         }
-        fs::read_dir(tokens)?.flatten().for_each(|other| _ = delete_if_abandoned(&other.path()));
+        // Where many replicas have come and gone this takes seconds, and one with notice may be waiting for this one.
+        let others = fs::read_dir(tokens)?.flatten();
+        let sweep = move || others.for_each(|other| _ = delete_if_abandoned(&other.path()));
+        _ = std::thread::Builder::new().name("old tokens".into()).spawn(sweep);
         Ok(TokenFile { path, file, stored })
     }
 
