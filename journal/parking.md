@@ -25,3 +25,11 @@ the job has anything that can move. That is good enough to end a `wait`, with th
 | **Tell the bank only that there is one. Run the task once more, and replace it at the call.** | One bit each way, and the path of [time limits](time-limits.md) does the rest. |
 
 The third costs one more start of the task, and needs the call to come before the trouble. These were reasoned about, not measured.
+
+## Many bad tasks on a busy cluster
+
+A try counts only if it was in as good a place as the one that it was meant for. With 1,500 bad tasks on two workers about every other one drifts, and each of those was followed by a whole pause of 2 s.
+So the last task was parked after 20, 28, and twice over 38 s, in four seeds of the simulator.
+
+We first let a try count at any worker on which the task had failed and that stood no worse. Seed 66 of `--weather` then failed a sound job, whose task kept drifting to one sick worker. That came out again.
+Now the pause after such a try is an eighth as long once the span is over, which leaves the guard whole: 20, 24, 26 and 36 s. The drift itself remains, since a worker does not know which of its tasks were aimed at it.

@@ -87,19 +87,6 @@ impl Site {
     }
 }
 
-impl Risk {
-    /// Whether an error here says less than one at a place with that `other` risk.
-    ///
-    /// Two workers on which the task has failed differ only by their standing. If their order counted too, a busy cluster
-    /// would try a bad task until chance took it to the one that it was meant for.
-    fn is_worse(self, other: Risk) -> bool {
-        match (self.shares, other.shares) {
-            (Shares::Seat(_), Shares::Seat(_)) => self.is_failing && !other.is_failing,
-            _ => self > other,
-        }
-    }
-}
-
 impl Tries {
     /// The workers on which the task has lately failed.
     pub fn sites(&self) -> &[Site] {
@@ -173,9 +160,7 @@ impl Tries {
         self.note_site(site);
         // Idle workers are given the tasks that wait on busy ones, and a sick worker is always idle. So a try
         // counts only if it was in as good a place as the one that it was meant for.
-        if risk.is_doubted
-            || self.aim.is_some_and(|(aim, least)| aim != site && risk.is_worse(least))
-        {
+        if risk.is_doubted || self.aim.is_some_and(|(aim, least)| aim != site && risk > least) {
             return false;
         }
         // A wait in a queue can at most double what is spanned. Otherwise a task that met a sick worker an
@@ -219,6 +204,8 @@ impl Tries {
         let pause = match self.left_ms() {
             0 if weighed && self.was_crash => CRASH_PAUSES_MS.0,
             0 if weighed => PAUSES_MS.0,
+            // This try was in the wrong place, as every other one is on a busy cluster. Only a try in the right one is missing.
+            0 if !self.was_crash => (pause / 8).max(PAUSES_MS.0),
             left @ 1.. if self.spanned_ms > 0 => left.clamp(pause / 4, pause).max(PAUSES_MS.0),
             _ => pause,
         };
@@ -269,16 +256,6 @@ pub(crate) mod tests {
             tries.note_time(BankId::FIRST, 2000 * u64::from(host));
             assert!(!tries.note_error(site(host, host, 0), Repute::Failing, 0));
             tries.aim_at(sound, tries.risk(sound, Repute::Sound));
-        }
-    }
-
-    #[test]
-    fn once_a_task_has_failed_everywhere_a_try_counts_at_any_worker_that_stands_no_worse() {
-        for (repute, counts) in [(Repute::Sound, true), (Repute::Failing, false)] {
-            let mut tries = Tries { spanned_ms: SPANS_MS.0, ..Tries::default() };
-            (0..3).for_each(|n| tries.note_site(site(n, n, 0)));
-            tries.aim_at(site(0, 0, 0), tries.risk(site(0, 0, 0), Repute::Sound));
-            assert_eq!(tries.note_error(site(1, 1, 0), repute, 0), counts);
         }
     }
 
