@@ -20,10 +20,10 @@ struct Journey<'a> {
 
 pub fn judge(history: &History, report: &mut Report) {
     for (number, mut journey) in journeys(history) {
-        let (Some(arrived), Some(results)) = (journey.arrived, journey.results) else { continue };
+        let Some(arrived) = journey.arrived else { continue };
         for (since, at, step) in journey.saved {
             let is_undone = journey.rewound.iter().any(|&(from, to)| from < at && since < to);
-            if !is_undone && !results.contains(&step) {
+            if !is_undone && journey.results.is_some_and(|results| !results.contains(&step)) {
                 let what = format!("journey {number} lost its checkpoint at {step:?}");
                 report.broken(Promise::P7, at, what);
             }
