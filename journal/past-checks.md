@@ -1,6 +1,6 @@
 # Past runs of the black-box check
 
-Each whole run up to 20c4d483, with what failed in it. [Faults](../docs/faults.md) has the current one.
+Each whole run up to 216a911a, with what failed in it. [Faults](../docs/faults.md) has the current one.
 
 Commit **a184a50** was checked once on one machine, and **no promise was broken**. The run on 20 machines is of the older d3f06fb, which had no
 [loans](../docs/loans.md) and no shared cache, and was not repeated. Three fixes came later. After the last of them, at c3844ad, all 83 scenarios were run again with seed 6201.
@@ -32,6 +32,28 @@ A silent machine that the cluster can do without counts as healed from the start
 The 3.45 s comes from the scenario in which Python tasks hog the interpreter's lock, the 11.04 s from one that writes a bank off, and the 13.34 s is a file on a machine that was itself cut off for 12 s.
 Runs per task leave out the errors that the load makes on purpose, and tasks in cancelled scopes. A node counts as healthy unless a
 fault hit it, or cut it off from its bank, in the 8 s before.
+
+## At 216a911a
+
+Commit 216a911a was checked with seed 1831421530, in the release profile. Seventeen long scenarios ran on 08eb49ba, a few fixes before it.
+Five to thirteen ran at a time, on 16 cores of a machine at load averages of 120 to 240.
+
+    cargo build --release && python/test.sh && sudo target/release/allback-check run --seed 1831421530 --jobs 9
+
+**Of 159 scenarios, 140 passed, 6 failed, and 13 had not ended when the run was stopped.** Those that were judged had 1,625 faults.
+No `done` was wrong, no table was freed early, and within the failure model nothing confirmed was lost.
+
+| failed | why |
+|---|---|
+| `beyond-one-witness` | **Clients were told that confirmed jobs do not exist,** after their home was rolled back on every seat and before it halted. That is beyond P7. Since then, a bank in doubt puts such calls off. With replicas that do, the scenario passed in its one run. |
+| `unwell-loans` | **A worker that had been slow was still kept out 85 s after it recovered.** Most of its tasks took about 1 ms, which is probably why they did not clear it. |
+| `links-between-banks` | A verdict took 6.6 s, and two stalls over 5 s. Its links of 0.5 MB/s are below [P5's floor](../docs/promises.md), but it used to pass. |
+| `floods-cut`, `floods-outage-late` | The clients had not finished 30 s after the load's end, so the record shows too little. The floods that ended were exact. [The windows left a channel half empty](window.md#floods-on-slow-disks) while commits were slow. With that mended, both passed in their one run, which had less load. |
+| `tail-cancel` | The job with a million tables took over its 700 s. Its last 40,000 came at about one worker's pace. Nothing was changed for it, and with four cores for two scenarios it passed in 377 s. |
+
+In the others the slowest verdict took 4.5 s and the longest stall 4.1 s. The slowest free took 28 s, in `tail-cancel`. Eight fences hit nodes that counted as healthy.
+
+There is no result for `calm`, `clocks`, `five-replicas`, `full-disks`, `worker-disks`, `hostile-calm`, `hostile-faults`, `intruders`, `large-tables`, `last-words`, `pace-deserted`, `storms` and `storms-five`.
 
 ## At 20c4d483
 
