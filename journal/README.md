@@ -16,6 +16,9 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [Loans](loans.md), but [only within a bank](local-loans.md) | logging each hop, or lending to anyone | A hop waits for no disk, and a death concerns one bank. |
 | [One window](window.md) for each worker and job | six rules that held producers back | Seven known issues fell between those. |
 | [A scheduler outside the safety code](scheduler.md) | rules of placement within it | No order of tasks can then cause a wrong `done`. |
+| [Permits that go with tasks](owners.md) for a limit on slots | leaders that measure and throttle | Those overshoot at every start and election. |
+| [Slots that are kept vacant](small-jobs.md) for small jobs | stopping long runs | A Rust task cannot be stopped, and its work would be lost. |
+| [Sticky keys that are dealt in turn](sticky-keys.md) | a hash | The fullest worker sets the time, and a hash gives it twice its share. |
 | [Tries that span places and time](standing.md) | failing at the third error | A broken machine or a short outage must not fail a job. |
 | [One rule for a Python job's state](python-state.md) | guessing what its user meant | The guesses gave wrong answers in silence. |
 
@@ -67,6 +70,7 @@ All the decisions follow by subject.
 ## Tasks and tables
 
 - [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
+- [A table's id](table-ids.md): random serials, and a payload that keeps its tables' first accounts.
 - [Building a job from its copy](resuming.md): a load holds shares, and why its tasks wait all the same.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
@@ -95,6 +99,8 @@ All the decisions follow by subject.
 - [Slowing down without collapse](overload.md): eight ways in which a shortage of cores made more work.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
+- [Small jobs](small-jobs.md) start at once, in slots that are kept from jobs which want more than their share.
+- [Owners and limits on slots](owners.md): settings travel ahead of tasks, and permits with them.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [The slice on 118 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
@@ -106,6 +112,7 @@ All the decisions follow by subject.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
+- [Hand-overs on starved machines](starved-hand-overs.md): where their time goes, and how far they are from the floor.
 - [Fewer domains than copies](fewer-domains.md): one way to count copies for puts, repairs and leaving.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.
 - [Large tables, against plain threads](table-floors.md): one copy where the readers go, runs of chunks, and memory that is reused.
@@ -114,6 +121,8 @@ All the decisions follow by subject.
 - [Rent, buy and evict](renting.md): blocks with proofs, copies that would stay, and transfers that end.
 - [Unlocked mappings](unlocked-mappings.md): a table is mapped from a disk only while it is locked, and otherwise waits for memory.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
+- [Keys that stick](sticky-keys.md) are dealt in turn, and their tasks wait at the bank.
+- [Pools](pools.md) are part of a task's kind, and tasks by name are JSON.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 - [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.
 
@@ -128,12 +137,15 @@ All the decisions follow by subject.
 - [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
+- [Reading `/proc`](reading-proc.md): where a library's strictness would harm.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
+- [What a job cost](cost.md): a meter on each worker, and unfinished tasks by a census and not by a sum.
+- [From a web service](web-services.md): asyncio without threads, `allback get`, and jobs that end with their clients.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
 
 ## Checking and measuring
@@ -141,7 +153,9 @@ All the decisions follow by subject.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [Past runs of that check](past-checks.md), with every failure.
+- [The promises on separate machines](power-loss-on-machines.md): six power losses, and a silence that was read as a no.
 - [Past runs of the simulator](past-simulations.md), and the planted bugs that only stories catch.
+- [The tests' time](tests-time.md): what may run side by side, and what needs root.
 - [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
@@ -149,7 +163,10 @@ All the decisions follow by subject.
 - [A fleet that is never healthy](weather.md): how `weather` is drawn and bounded, and what surviving it costs elsewhere.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
-- [Rates since fac8da89](rates.md): the main job's shape held, and lines of hops got far slower.
+- [Rates since fac8da89](rates.md): the main job's shape held, while nested puts and short tasks got slower.
+- [What a lone job pays for the service's features](price-of-a-service.md): empty tasks lost 5 to 13%, about half of it to longer table ids.
+- [Past runs on one machine](past-performance.md): against the baseline, the rivals and the first targets.
+- [A shorter manual](manual.md), and the details that it leaves out.
 
 ## Bugs
 

@@ -62,3 +62,5 @@ The first 1,000 seeds with `--suspensions` resumed 27,742 jobs, and every promis
 The guards overlap. We took each of these out by itself, and 100 seeds still passed: the stir by a change to a job's part, by a report, and by an item that arrives; the comparison of the tasks that workers hold;
 the question to the homes of scopes; and the count of credit. The first and the last have a story that fails without them. The others rest on the argument above.
 Without the markers, four of the first six seeds failed.
+
+A much later seed found a leak. A part that a write-off had overtaken was dropped only at the end of that entry, so it could first send its markers to the lost bank, whose channel then never emptied. Now such parts are dropped before any part acts.

@@ -86,3 +86,5 @@ The driver is at its floor of 5. The rest is the store, which probes its disk ea
 
 The outside check once saw a verdict take 6 s while the banks took in 800,000 tasks. We ran three `scatter` jobs on 8 workers and 2 banks that all had a part of one core. While the banks logged 1.9 million tasks, 13 jobs of one
 task took 0.9 to 3.4 s from `submit` to the verdict. A leader's longest turn took 356 ms, and none took over 37 ms of a core. So its wait for a core can stretch each step tenfold. That may be the cause, but we did not reach 6 s.
+
+The check saw it before jobs took turns to have their children placed. Since then the slowest verdict of its `stop-frontier` has taken 2.6 s, and 1.8 s on four cores that a compiler was using too. So it is no longer listed as a known issue.

@@ -43,9 +43,32 @@ The two system calls of a check take 0.5 µs together. In jobs of 100,000 tiny t
 - **That hard links to one link would be cheaper than links.** They took 12 µs against 13.
 - **That 128 instances for each user rule inotify out.** One for each worker is enough.
 
+## Why some looks stay silent
+
+An outline cannot have the whole machine, so some folder in it lacks its names. We [tried six things](../lab/lookups) in that place, with every event of inotify and every field of `stat`, there and in the folder above:
+
+| in place of `data` | `find data -type f` | `test -f data/a.cnf` |
+|---|---|---|
+| a link | silent | noticed |
+| an empty folder, or one that cannot be searched | noticed | silent |
+| a folder without any permission, a file or a pipe | silent | silent |
+
+Both look a name up in a folder of ours, but a lookup leaves no trace. To refuse it is no use, since `test` and Python's `exists` take any error for "no". So only something that stands in the call itself sees both.
+
+| | what it did |
+|---|---|
+| seccomp's notices, for only the calls that follow no link | Each `lstat` took 12 µs instead of 0.4. With a timer of 100 Hz, 9 to 14 in 100,000 failed with `EINTR`, which would be a new wrong answer in programs that are right today. A second listener is refused. |
+| a mount of our own, or `ptrace` | Not tried: the reasons above still hold. |
+
+So the gap was only narrowed, in two ways:
+
+- **Folders beside the project have their names,** up to 50,000 together, at 13 µs each for each job. That alone catches `find ../data`. Past that they are links, and `submit` does not refuse: they may be strangers', as in `/tmp`.
+- **Python follows each path in a command before it starts that.** That alone catches `find`, `du` or `tar` on a link at any depth. An audit hook would be simpler, but it is called for each `id`, and `deepcopy` took twice as long.
+  So `Popen` and `os.system` are wrapped. A word without a slash is passed over, or `solver --format data` would fail beside an ignored folder of that name.
+
 ## What is left
 
-- In what is no part of the job, a look that follows no link can still find one. `find ../data`, for a folder outside the project with over 2,000 names, lists only that link.
-  With a real folder there, `test -f ../data/a.cnf` would be wrong instead, and so would every search of a path for an include file. We found nothing without privileges that sees both.
-- A folder above the code that the user may enter but not list has only what travels.
+- A look that follows no link is silent if its path is exactly that of a link, and is not written out in a command that a Python task starts. That is `os.lstat`, a script or a prover that has the path in itself, or a bare name.
+  Links stand two or more levels below the project's parent, two or more steps above it, in hidden folders, and for folders that are ignored or past the 50,000.
+- A folder above the code that the user may enter but not list has only what travels. Not even the client knows its names.
 - Each job makes its placeholders anew. With 49,000 names a job of one task took 2.2 s, in an unoptimised build on a busy machine. Jobs could share them.

@@ -55,9 +55,18 @@ Stand-ins for other sites' commands, and a reading of the manuals, showed that w
 | `squeue` or `sbatch` fails | it went on with what it knew, and could pass `--max-allocations` | no `sbatch` without a list since the last failure |
 | A command hangs | it held a lock, so Ctrl-C hung too | 30 s |
 | `squeue` fails at the stop | nothing was cancelled, and the exit code was 0 | the known ids are cancelled |
+| The answer of an `sbatch` to another cluster is lost | the default cluster was listed, so each retry made one more job, and a stop left them all | the clusters that the flags or variables name are listed, and `squeue`'s headers say which has ours |
+| `--quiet`, or a banner with a bare number | an error, or that number was taken for our job's id | unless there is exactly one id, the new job in the list is it |
+| The site renames jobs | each seemed to have ended, and was replaced | the ids that `sbatch` gave count too |
+| A site's wrapper hangs | it was killed, but its `sbatch` lived on and could make the job later | its process group is killed, and a job beyond the most is let go at the next list |
+| `scancel` succeeds and leaves the job | it was believed | the next list decides, at a stop too |
+| A drain's signal cannot reach its node | it was tried every second, and nothing else was done | the job is cancelled |
+| A job is held, or its node boots | only `PENDING` gave a reason | every state that waits does |
 
-To find the cluster in the user's flags would mean knowing `-M`, its abbreviations, two variables and any wrapper. The answer covers all of those, but for one case: if the very first
-`sbatch` makes a job on another cluster and its answer is lost, that job is not counted. It ends by itself with our cluster. Several clusters at once would need ids with a cluster in them, and a list from each.
+**A wrong guess:** that `sbatch`'s answer alone could name the cluster, which spared us reading the user's flags. It is just when that answer is lost that the cluster must be known.
+
+What is left: a job is not counted if its answer is lost and the site has also renamed it, or sent it to a cluster that no flag names. Of several clusters, only the first that has any of our jobs counts, since
+more would need ids with a cluster in them. Such a job ends by itself with our cluster. Other clusters were tried only against a stand-in, and a federation not at all.
 
 ## What it does in each case
 

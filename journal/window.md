@@ -112,7 +112,7 @@ Other children have one window for all jobs, which grows without that bound.
 |---|---|
 | A run has made more than fits in the window, or 512 KiB. The first 4 KiB always fit, or 32 KiB of plain children. | `spawn`, `wait_for` or `emit` sends it ahead, and waits for the bank and for the save of its tables, out of its slot if that takes long. It still counts only if the run does. |
 | The window is used up. | The worker starts no task of the job. A run waits after each 4 KiB of offers. |
-| More waits for another bank than its link has carried in the last second: at least 1 MiB, and at most 4 MiB. Plain tasks count only beyond 4 MiB, and not while that bank is down. | This bank **shuts** the windows of each job that has more than an equal part, until no more than that is left. No bytes return, and none of the job's tasks start. Other jobs keep their pace. |
+| More waits for another bank than its link has carried in the last second: at least 512 KiB, and at most 4 MiB. Plain tasks count only beyond 4 MiB, and not while that bank is down. | This bank **shuts** the windows of each job that has more than an equal part, until no more than that is left. No bytes return, and none of the job's tasks start. Other jobs keep their pace. |
 | 64 MB of unique tasks and waits have arrived at a bank and are not dealt with, as while the home of an outer scope is down. | Every bank does the same, until half is left. |
 | Over 512 MiB of a job's results wait at its home for their runs to end, or 2 GiB of all jobs'. | Runs keep their results on their workers meanwhile. The verdict waits for those that are left when a run ends. |
 | The children that unfinished runs have sent ahead take half of `--frontier-mb`, beside the frontier. | The runs of the jobs that have the most keep their children meanwhile. They still send the rest of a scope that they have sent in part, and 1 GiB of that makes all these children count toward the frontier. |
@@ -124,3 +124,9 @@ A scope that has been sent in part waits once more as it ends. In Rust and Pytho
 
 At each commit a worker keeps at most 16,384 waiting tasks, or more if it has thousands of slots. It hands the rest to its bank: those of the
 lowest priority, from the job that has the most.
+
+## The least that a channel may have
+
+It was 1 MiB, until a change in the order of jobs' turns made a story miss its 4 s. There three jobs emit results while their link of 0.5 MB/s is cut.
+Over 16 seeds, the slowest verdict came 3.4 to 4.03 s after its last task. With 512 KiB it is 2.0 to 3.2 s, and all jobs end as soon as before.
+A fast link now starts from half as much after a rest. We did not time that.

@@ -14,4 +14,4 @@ ruff format --check . ../examples/*.py ../examples/refute
 ruff check . ../examples/*.py ../examples/refute
 mypy --strict allback tests/typing_check.py
 # Each test may have a cluster of its own, with a few processes that are busy at once.
-pytest --numprocesses $((($(nproc) + 2) / 2)) --dist worksteal "$@"
+pytest -rfEs --numprocesses $((($(nproc) + 2) / 2)) --dist worksteal "$@"

@@ -18,3 +18,5 @@ On a disk that is short of room, 16 MiB now do.
 `a_replica_that_is_short_of_room…` and `a_snapshot_that_would_not_fit…`.
 
 **Cost.** A replica that is short of room writes up to four times as many snapshots. A replica's presence and status have one more flag. Results and goals in memory can still fill a disk that is smaller than we ask for.
+
+**Later** `search-ring` failed a job with 3.8 of 4 GiB free. One threshold, of 512 MiB and four states, both shortened the log and failed jobs, though three of those states are for a long log. A job is now failed only below 512 MiB and one state.

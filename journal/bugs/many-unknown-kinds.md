@@ -13,5 +13,15 @@ displaced, and so sorted anew a part at a time. Not chosen: a limit on such kind
 
 **Cost.** A bank's snapshot has two new fields. Of a job's tasks in the shared queue, `status` and `explain` name one, and do not count the others.
 
-**Still open,** and older than the fix. A tester of the fix found that [a frontier of hundreds of known types](../../known/banks/frontier_of_many_types.sh) stays in memory if not all workers know them, since each queue is too small for a file.
-A lower threshold was not tried: an entry writes one file, and each counts for 1 MiB on disk.
+## Hundreds of small queues stayed in memory
+
+A tester of the fix found that a frontier of 400 known types failed its job at `--frontier-mb 32` if not all workers knew them. Each queue was too small for a file. Hundreds of jobs in one queue did the same.
+
+| option | |
+|---|---|
+| No least size for a file | Each file counts 1 MiB on disk. By default 400 queues would write files of about 150 KB, and fail at 5 GB where they now reach 16. |
+| Many queues in one file | A file is freed, sifted and charged by its one owner. All three would need a second design. |
+| **No least size once three eighths of the limit are taken** | Chosen. Frontiers below that are stored as before. |
+
+An entry then writes as many files as it takes, largest queue first, since one file of 20 KB does not make up for a commit of 1 MB. A queue reads back at most half of what it last wrote.
+The test is `a_frontier_in_hundreds_of_small_queues_goes_to_disk_and_comes_back`.

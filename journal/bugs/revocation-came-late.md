@@ -20,5 +20,22 @@ Feeds have a new fact, and snapshots a count for each identity.
 a replica now asks the other seats who is revoked, and waits until half have answered. They tell it even if its own credential is among those. The test is `a_replica_that_was_down_during_a_revocation_lets_no_thief_in_…` in `roles.rs`.
 That costs a new kind of connection, and with credentials up to 1 s at a start while most of the other seats are silent.
 
-**What is left.** One that [reaches none of them](../../known/security/thief_reaches_a_lone_replica.sh), or knows of none, or was cut off without a restart, still cannot know. To wait for them would not cure that: a certificate names no seat, so a thief who can keep a replica from its
-peers can also answer in their place.
+## A replica that reached no peer
+
+After that second it listened all the same, and one that was cut off without a restart never asked. Either let the thief in.
+
+| option | why not |
+|---|---|
+| Wait at the start until the peers answer | It misses the one that was cut off, and replicas that all start together must answer each other first. |
+| Have `revoke` fail until every replica has heard | A stolen machine's own replica never will, and an error closes no hole. |
+| **Ask when a caller shows another replica's credential** | Chosen. |
+
+Such a caller waits until half of the peers have answered, or did so within 3 s, and is hung up on otherwise. A replica that cannot reach so many has no majority, so it has nothing to offer.
+Replicas that share a credential, as they do by default, never wait. The answer carries a nonce, since a service's name also leads to the replica that asks, and one peer may have two names.
+
+**Tests.** `a_replica_that_reaches_no_peer_lets_in_no_other_replicas_credential_until_it_does`, and the one after it.
+
+**Cost.** With a credential for each replica, a new link takes one more handshake. Of five such seats, one that reaches only its leader takes no new link from it.
+
+**What it does not cover.** A certificate names no seat, so a thief who holds the address of one of a replica's
+peers can answer in its place. And a whole bank that is cut off from all others hears only when it is next in touch.

@@ -24,4 +24,10 @@
 
 **Test.** `a_bank_counts_a_table_as_short_until_the_others_can_know_of_a_lost_disk`.
 
-**Cost.** While a bank is down, the others can count one each that is not short. A feed that takes over 2 s to be read, on a link that answers, is still not waited for.
+**Cost.** While a bank is down, the others can count one each that is not short.
+
+## News that takes over 2 s
+
+No timer covers a bank that answers and has yet to read the news. So each bank now also says which workers' disks it counts on, and the client compares that with what those workers' banks say. A bank that is behind, and has tables, shows at least one as short.
+Whole lists would grow with the banks times the workers, and a hash would take each new worker for a loss. The newest worker and a count tell the two apart. The timer stays, for a bank that does not answer.
+The test is in `protocol/src/known_disks.rs`.

@@ -36,7 +36,21 @@ Not chosen: to forbid the move by a mount on each folder above. Linux forbids it
 A tester of the fix found two holes. If `--dir` had a `..` or a link in it, a folder was covered under two names, the second cover failed, and the cluster ran with a warning and no shield. Now paths are resolved first.
 And a cover showed whatever was in `worker` at its path, where a task could leave a link to `ca.key`. Now it shows only what is in the credentials' own folder. The test is `a_folder_is_hidden_however_it_is_named_and_whatever_takes_its_place`.
 
-**What is left.** A later Slurm allocation, like a later `up`, knows only the paths. A replica's folder that is deleted and made anew is bare until the workers restart.
+**What is left.** A later `up` knows only the paths.
+
+## Under Slurm
+
+An allocation knew only the paths too, so it covered the copy that an earlier task had left. And `up` kills its own workers before it makes a replica's folder anew, but cannot do that to Slurm's.
+
+**Fix.** An allocation also covers the cluster's whole folder, and mounts back each entry that is no secret. So whatever appears there later is unseen. Among the secrets is a file of random bytes, whose hash is in the batch script.
+An allocation that does not find it starts no worker, and says that the folder has been moved.
+
+**Not chosen.** To have `up` watch the folders and cancel allocations leaves the time until they end. An inode's number differs between machines on some shared file systems. To hide the whole folder would
+break a program that lives in it, as with `--dir .`.
+
+**Test.** `a_sealed_folder_shows_no_replica_that_comes_later_and_no_copy_passes_for_it`.
+
+**Cost.** Slurm's tasks cannot add an entry to the top of that folder. It is read-only for them, since what they wrote would otherwise vanish.
 
 ## Without `--tls`
 

@@ -13,4 +13,4 @@ So a job's chance of a turn is the part of a round that the worker lasts for. It
 **Cost:** of jobs that reach a worker together, the oldest no longer starts first.
 
 **Still open:** a worker's first task in each slot is the bank's choice. A bank that has handed out a task of every job begins its next round with the same job, so that job has more than its share,
-and [all the turns](../../known/banks/worker_lasts_for_one_task.sh) if no worker lasts for a second task. Moving the bank's turn at each join should mend that, and has not been tried.
+and all the turns if no worker lasts for a second task. [That is mended now](../small-jobs.md#a-worker-that-lasts-for-one-task).

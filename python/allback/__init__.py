@@ -18,6 +18,7 @@ effect exactly once all the same. What it does to `cx.kept` or to the outside wo
 
 from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
+from ._foreign import json_task, prover_task
 from ._local import LocalCluster
 from ._native import PendingTable, TableRef
 from ._tables import TableWriter
@@ -63,5 +64,7 @@ __all__ = [
     "Task",
     "UncountedReference",
     "Unreachable",
+    "json_task",
+    "prover_task",
     "task",
 ]

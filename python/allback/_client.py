@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import copy
 import inspect
 import json
 import os
@@ -10,18 +11,20 @@ import signal
 import threading
 import time
 import warnings
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, Unpack, cast, overload
 
-from . import _modules, _native, _pickling, _shipping, _unshipped
+from . import _modules, _native, _pickling, _settings, _shipping, _unshipped
+from ._foreign import ANY_SHAPE, Foreign
 from ._hashes import KeptHashes
 from ._native import TableRef
+from ._settings import Deadline, JobOptions, JobUpdate
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
 from .errors import AllbackError, Fenced, JobCancelled, JobFailed, JobStalled, JobSuspended, Refused
@@ -32,14 +35,12 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 OnFailure = Literal["fail", "park"]
 
-# The latest submission of each `run` that has not returned, by its process, client and thread.
-_runs: dict[tuple[int, Client, int], Future[Job]] = {}
+# The latest submission of each `run` that has not returned, by its process, connection and thread.
+_runs: dict[tuple[int, object, int], Future[Job]] = {}
 
 ENDING = signal.SIGTERM, signal.SIGHUP
 # How often a wait looks whether its job has a task that no worker can run.
 LOOK_EVERY = 5.0
-# That of a first task in JSON, which a worker has for each of its types.
-ANY_SHAPE = "\0JSON"
 
 
 class Client(Tables):
@@ -51,6 +52,7 @@ class Client(Tables):
 
     _ship: bool | StrPath = True
     _data: Sequence[StrPath] = ()
+    _options = JobOptions()
 
     def __init__(
         self,
@@ -76,22 +78,36 @@ class Client(Tables):
         self._connect(join, credentials, timeout)
         self._choose(ship, data)
 
+    def with_job_options(self, **options: Unpack[JobOptions]) -> Self:
+        """The same connection, whose jobs get this `owner`, `weight`, `max_slots` and `deadline`.
+
+        `run` and `submit` take those keywords too, unless their task would: by name or in `**kwargs`.
+        """
+        client = copy.copy(self)
+        client._options = {**self._options, **options}
+        client._native = self._native.with_job_options(_settings.native(client._options))
+        return client
+
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
-        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception."""
+        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception.
+
+        If this program dies without a word, the job fails after ALLBACK_RUN_PATIENCE, by default
+        5 minutes, or after a fifth of its life if that is longer.
+        """
         with _abandoning_at_signals():
-            return self._run(task, args, kwargs)
+            return self._taking_options(task, args, kwargs)._run(task, args, kwargs)
 
     def _run(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Outcome:
         name = self._native.fresh_name(checked(task).name)
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         submission: Future[Job] | None = None
-        key = os.getpid(), self, threading.get_ident()
+        key = os.getpid(), self._connection, threading.get_ident()
         status: JobStatus | None = None
 
         def submit(first: Call, number: int) -> Job:
             nonlocal submission
             submission = _runs[key] = Future()
-            _settle(submission, lambda: self._submit(name, first, number))
+            _settle(submission, lambda: self._submit(name, first, number, is_run=True))
             return submission.result()
 
         try:
@@ -115,7 +131,7 @@ class Client(Tables):
         finally:
             _runs.pop(key, None)
         job.delete()
-        return Outcome(results, status.counters, status.tasks, best)
+        return Outcome(results, status.counters, status.tasks, best, status.slot_seconds)
 
     # Parking gains that one bad task costs only itself. It is off, since a job with a typo would run
     # all its tasks and never end. Use it for a long search. See journal/parking.md.
@@ -124,6 +140,22 @@ class Client(Tables):
     @overload
     def submit(
         self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, owner: str | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, weight: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, max_slots: int | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
     ) -> Job: ...
     def submit(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
         """Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -134,9 +166,54 @@ class Client(Tables):
 
         With `on_failure="park"`, a task that is given up does not fail the job, but waits for `Job.retry`
         while the rest goes on. If `task` has a parameter of that name, the argument is its own.
+        The same goes for the keywords of `with_job_options`. A repeat changes no setting: `Job.update` does.
         """
-        submit = partial(self._submit, name, parks=_take_on_failure(task, kwargs))
+        client = self._taking_options(task, args, kwargs)
+        submit = partial(client._submit, name, parks=_take_on_failure(task, kwargs))
         return self._start(submit, task, args, kwargs)
+
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, owner: str | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, weight: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, max_slots: int | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
+    ) -> Job: ...
+    async def submit_async(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
+        """`submit` for asyncio. Another thread reads the arguments and your variables meanwhile.
+
+        If it is cancelled, the job may have started all the same. A repeat then gives that job.
+        """
+        from . import _asyncio
+
+        parks, number = _take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
+        native = self._taking_options(task, args, kwargs)._native
+        gather = partial(self._call, task, args, kwargs, may_repeat=True)
+        while True:
+            first = await _asyncio.on_a_thread(gather)
+            prepare = partial(_native.Pending.submit, native, name, first, parks, number)
+            try:
+                return Job(self, await _asyncio.outcome(await _asyncio.on_a_thread(prepare)), name)
+            except Fenced:
+                if not _can_be_put_anew(first, args, kwargs):
+                    raise
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
     # stay on their bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
@@ -145,16 +222,24 @@ class Client(Tables):
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
+        client = self._taking_options(task, args, kwargs)
         submit = partial(
-            self._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
+            client._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
         )
         return self._start(submit, task, args, kwargs)
 
     def submit_json(
-        self, name: str, task: str, arguments: object, *, on_failure: OnFailure = "fail"
+        self,
+        name: str,
+        task: str,
+        arguments: object,
+        *,
+        on_failure: OnFailure = "fail",
+        **options: Unpack[JobOptions],
     ) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
-        job = self._native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
+        native = self.with_job_options(**options)._native
+        job = native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
         return Job(self, job, name)
 
     def job(self, name: str) -> Job:
@@ -179,14 +264,19 @@ class Client(Tables):
         return self._native.back_up(name, os.fspath(to))
 
     def resume(
-        self, place: StrPath, *, name: str | None = None, program: Task[...] | None = None
+        self,
+        place: StrPath,
+        *,
+        name: str | None = None,
+        program: Task[...] | None = None,
+        **options: Unpack[JobOptions],
     ) -> Job:
         """Goes on with a job that any cluster has suspended or backed up, perhaps under a new `name`.
 
         A damaged or partial copy is refused. Repeating it is harmless, and gives the same job.
-        `program` is as in `Job.retry`.
+        `program` is as in `Job.retry`. The job keeps its settings, but for those that are named.
         """
-        resume = partial(self._native.resume, os.fspath(place), name)
+        resume = partial(self.with_job_options(**options)._native.resume, os.fspath(place), name)
         return Job(self, *self._with_program(program, resume))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
@@ -212,7 +302,7 @@ class Client(Tables):
 
     def close(self) -> None:
         """Gives up this client's table references. Its jobs carry on, but for those of `run`."""
-        _abandon_runs(self)
+        _abandon_runs(self._connection)
         self._native.close()
 
     def __enter__(self) -> Self:
@@ -220,6 +310,10 @@ class Client(Tables):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _taking_options(self, task: Task[...], args: Sequence[Any], kwargs: dict[str, Any]) -> Self:
+        options = _settings.take(task, args, kwargs)
+        return self.with_job_options(**options) if options else self
 
     def _start(
         self,
@@ -236,8 +330,7 @@ class Client(Tables):
             try:
                 return submit(first, number)
             except Fenced:
-                # A fence has voided its tables. A program can be put anew, but the caller's cannot.
-                if not first[2] or _pickling.dumps((args, kwargs))[1]:
+                if not _can_be_put_anew(first, args, kwargs):
                     raise
 
     def _submit(
@@ -248,8 +341,10 @@ class Client(Tables):
         *,
         keeps_lemmas: bool = False,
         parks: bool = False,
+        is_run: bool = False,
     ) -> Job:
-        return Job(self, self._native.submit(name, first, keeps_lemmas, parks, number), name)
+        manner = keeps_lemmas, parks, is_run
+        return Job(self, self._native.submit(name, first, manner, number), name)
 
     def _call(
         self,
@@ -259,6 +354,8 @@ class Client(Tables):
         *,
         may_repeat: bool = False,
     ) -> Call:
+        if isinstance(task, Foreign):
+            return task._encode(args, kwargs, b"")
         task, named = checked(task)._newest(), list[object]()
         hashes = self._hashes()
 
@@ -276,19 +373,16 @@ class Client(Tables):
             folder = None if self._ship is True else self._ship
             program = _shipping.gather(task, named, folder, self._data, may_repeat)
             type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
-            return type, arguments, tables, task._priority, task._key, task._slots
+            return type, arguments, tables, task._options
         type = task._type_now()
         if task._is_defined:
             arguments += _unshipped.prove(task, named)
-            if (
-                not task.version
-                and self._can_run((task.name, ANY_SHAPE))
-                and not self._can_run(type)
-            ):
+            other, own = ((it, b"", (), task._options) for it in [(task.name, ANY_SHAPE), type])
+            if not task.version and self._native.can_run_only(other, own):
                 raise AllbackError(
                     f"each worker has other code for {task.name}. {_unshipped.RESTART}"
                 )
-        return type, arguments, tables, task._priority, task._key, task._slots
+        return type, arguments, tables, task._options
 
     def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
         """Ships the program of a `first` task anew, if there is one, and has its table used."""
@@ -302,9 +396,6 @@ class Client(Tables):
             with suppress(Fenced):
                 return use(table)
 
-    def _can_run(self, type: tuple[str, str]) -> bool:
-        return self._native.can_run((type, b"", (), 0, None, 1))
-
     def _hashes(self) -> KeptHashes:
         is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
         return KeptHashes(texts_hash_alike=bool(self._ship) or is_fixed)
@@ -316,10 +407,17 @@ class Client(Tables):
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
         self.join, self._timeout = join, timeout
+        # Copies with other options share this, so that closing any of them ends the runs of all.
+        self._connection = object()
         patience = timedelta(seconds=timeout)
         # Here, since Python may end a daemon thread wherever that runs Python's code.
         folder = None if credentials is None else os.fspath(credentials)
         self._native: _native.Client = _native.Client(join.split(","), folder, patience)
+
+
+def _can_be_put_anew(first: Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
+    """A fence has voided a first task's tables. A program can be put anew, but the caller's cannot."""
+    return bool(first[2]) and not _pickling.dumps((args, kwargs))[1]
 
 
 def _take_on_failure(task: Task[...], kwargs: dict[str, Any]) -> bool:
@@ -359,7 +457,19 @@ class Job:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         with self._telling_of_unmatched_tasks():
             text, is_stalled = self._client.wait(self._job, limit)
-        status = JobStatus._of(json.loads(text))
+        return self._judge(JobStatus._of(json.loads(text)), is_stalled, check)
+
+    async def wait_async(self, timeout: float | None = None, *, check: bool = True) -> JobStatus:
+        """`wait` for asyncio. Cancelling it ends only the wait, and not the job."""
+        from . import _asyncio
+
+        try:
+            status, is_stalled = await _asyncio.verdict(self._client, self._job, timeout), False
+        except _asyncio.Stalled as stalled:
+            status, is_stalled = stalled.status, True
+        return self._judge(JobStatus._of(status), is_stalled, check)
+
+    def _judge(self, status: JobStatus, is_stalled: bool, check: bool) -> JobStatus:
         if check and is_stalled:
             raise _stall(status)
         if status.verdict is None and not is_stalled:
@@ -375,6 +485,10 @@ class Job:
     def results(self, *, check: bool = True) -> Iterator[Any]:
         """Its results from the first on, as they arrive. They end as `wait` does."""
         return _Results(self, check)
+
+    def results_async(self, *, check: bool = True) -> AsyncIterator[Any]:
+        """`results` for `async for`. A wait for the next that is cancelled loses none."""
+        return _AsyncResults(self, check)
 
     def best(self, name: str) -> Best | None:
         """The best that its tasks have offered under `name`. It is final once there is a verdict."""
@@ -406,6 +520,10 @@ class Job:
         """
         self._owner._with_program(program, partial(self._client.retry, self._job))
 
+    def update(self, **settings: Unpack[JobUpdate]) -> None:
+        """Changes its `weight`, `max_slots` or `deadline`. No task that runs is stopped for a lower limit."""
+        self._client.update(self._job, _settings.native(cast("JobOptions", settings)))
+
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""
         self._client.cancel(self._job)
@@ -416,6 +534,10 @@ class Job:
 
     def __repr__(self) -> str:
         return f"<job {self.name}>"
+
+    def _check_hashes(self, result: object) -> None:
+        if not self._owner._ship:
+            _pickling.dumps_noting(result, self._owner._hashes().check)
 
     @contextmanager
     def _telling_of_unmatched_tasks(self) -> Iterator[None]:
@@ -449,8 +571,7 @@ class _Results(Iterator[Any]):
     def __next__(self) -> Any:
         self._await_next()
         for result in self._results:
-            if not self._job._owner._ship:
-                _pickling.dumps_noting(result, self._job._owner._hashes().check)
+            self._job._check_hashes(result)
             self._count += 1
             return result
         status = self._job.wait(check=self._check)
@@ -470,6 +591,48 @@ class _Results(Iterator[Any]):
             ):
                 raise _stall(status) if self._check else StopIteration
             look_at = time.monotonic() + 1
+
+
+class _AsyncResults(AsyncIterator[Any]):
+    """No generator, which a cancellation would end, so that half of the results would pass for all."""
+
+    def __init__(self, job: Job, check: bool) -> None:
+        self._job, self._check, self._count = job, check, 0
+        self._page: deque[_native.Unread] = deque()
+        self._is_awaited = False
+
+    async def __anext__(self) -> Any:
+        if self._is_awaited:
+            raise RuntimeError("another coroutine is waiting for the next of these results")
+        self._is_awaited = True
+        try:
+            return await self._next()
+        finally:
+            self._is_awaited = False
+
+    async def _next(self) -> Any:
+        from . import _asyncio
+
+        client, job = self._job._client, self._job._job
+        if not self._page:
+            page = _native.Pending.results(client, job, self._count)
+            try:
+                self._page.extend(await _asyncio.unless_stalled(page, client, job, self._count))
+            except _asyncio.Stalled as stalled:
+                end = _stall(JobStatus._of(stalled.status)) if self._check else StopAsyncIteration()
+                raise end from None
+        if not self._page:
+            await self._job.wait_async(check=self._check)
+            raise StopAsyncIteration
+        # A page may have a hundred thousand.
+        if self._count % 64 == 63:
+            await _asyncio.let_others_run()
+        unread = self._page[0]
+        result = await _asyncio.on_a_thread(unread.read) if unread.has_tables() else unread.read()
+        self._job._check_hashes(result)
+        self._page.popleft()
+        self._count += 1
+        return result
 
 
 def _stall(status: JobStatus) -> JobStalled:
@@ -503,6 +666,15 @@ class JobStatus:
     """Up to 100 of them, each with its arguments and its last error."""
     place: str | None = None
     """Where it was suspended to."""
+    slot_seconds: float = 0.0
+    """What it has cost: the time of each run, times its slots, whether or not the run counted."""
+    unfinished: int = 0
+    """The tasks that run or wait, as of about a second ago. It is 0 only once there is a verdict."""
+    owner: str = ""
+    weight: float = 1.0
+    max_slots: int | None = None
+    """With 0 it is paused."""
+    deadline: datetime | None = None
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -520,7 +692,23 @@ class JobStatus:
             status["parked"]["tasks"],
             status["parked"]["reasons"],
         )
-        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *rest, place)
+        settings, deadline = status["settings"], status["settings"]["deadline_unix_ms"]
+        return JobStatus(
+            status["name"],
+            verdict,
+            reason,
+            counters,
+            *counts,
+            bounds,
+            *rest,
+            place=place,
+            slot_seconds=status["slot_seconds"],
+            unfinished=status["unfinished"],
+            owner=settings["owner"],
+            weight=settings["weight"],
+            max_slots=settings["max_slots"],
+            deadline=None if deadline is None else datetime.fromtimestamp(deadline / 1000, UTC),
+        )
 
 
 class Lemma(NamedTuple):
@@ -552,6 +740,7 @@ class Outcome:
     counters: Counter[str]
     tasks: int
     best: dict[str, Best] = field(default_factory=dict)
+    slot_seconds: float = field(default=0.0, compare=False)
 
 
 def _settle(future: Future[T], work: Callable[[], T]) -> None:
@@ -595,7 +784,7 @@ def _abandoning_at_signals() -> Iterator[None]:
             signal.signal(number, signal.SIG_DFL)
 
 
-def _abandon_runs(of: Client | None) -> None:
+def _abandon_runs(of: object) -> None:
     """Other threads get no Ctrl-C, and nobody else knows of their jobs."""
     runs = list(_runs.items())
     _abandon([it for (pid, client, _), it in runs if pid == os.getpid() and of in (client, None)])

@@ -72,8 +72,7 @@ class Context(Tables):
             except UncountedReference:
                 pass
             else:
-                spawn = self._native.spawn_plain
-                return spawn(task._type, arguments, task._priority, task._key, task._slots)
+                return self._native.spawn_plain(task._type, arguments, task._options)
         self._spawn((call(task, args, kwargs, self._proof), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:

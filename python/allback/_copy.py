@@ -5,9 +5,12 @@ What has stayed behind has a placeholder there, and the worker fails a task that
 """
 
 import ctypes
+import functools
 import logging
 import os
+import re
 import stat
+import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -41,6 +44,32 @@ def divert_logs(copy: str) -> None:
         return usual_open(handler)
 
     logging.FileHandler._open = open_log  # type: ignore[method-assign, assignment]
+
+
+def follow_commands_paths() -> None:
+    """Has it count as a use if a command names a placeholder that is a link: `find` would pass over that."""
+    start, system = subprocess.Popen.__init__, os.system
+
+    @functools.wraps(start)
+    def start_after(self: Any, args: Any, *rest: Any, **options: Any) -> None:
+        args = args if isinstance(args, str | bytes | os.PathLike) else [*args]
+        _follow(args if isinstance(args, list) else [args], options.get("cwd") or "")
+        start(self, args, *rest, **options)
+
+    def system_after(command: Any) -> int:
+        _follow([command], "")
+        return system(command)
+
+    subprocess.Popen.__init__, os.system = start_after, system_after  # type: ignore[method-assign]
+
+
+def _follow(arguments: list[Any], folder: Any) -> None:
+    for argument in map(os.fsdecode, arguments):
+        for word in {argument, *re.split(r"""[\s'"`;|&<>()=]""", argument)}:
+            with suppress(OSError, ValueError):
+                # A bare word may only happen to be a folder's name. Outside the copy, a look may hang.
+                if "/" in word and _inside(path := os.path.join(os.fsdecode(folder), word)):
+                    os.stat(path)
 
 
 def explain(error: BaseException) -> None:

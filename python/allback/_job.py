@@ -102,6 +102,8 @@ def load(folder: str, *modules: str) -> list[tuple[str, str]]:
             _poison.check()
         except BaseException as error:  # noqa: BLE001
             failure = str(error) if type(error) is AllbackError else traceback.format_exc()
+    # Any sooner, a module that imports `system` from `os` would differ from the client's.
+    _copy.follow_commands_paths()
     AT_START.update(TASKS)
     note, types = _poison.note[:], [task._type for task in [*TASKS.values()]]
     # An annotation may name a value that has stayed behind. No task has used that.

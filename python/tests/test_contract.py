@@ -344,15 +344,20 @@ def test_an_edit_after_submit_is_not_seen_however_its_file_is_read(bare, tmp_pat
     assert ask(bare, f"{edit}, {read}", "import rules") == "(0, 1)"
 
 
-def test_secrets_and_clusters_do_not_travel(bare):
+def test_secrets_and_clusters_do_not_travel(bare, tmp_path):
     key = "-----BEGIN OPENSSH PRIVATE KEY-----\nAAAA\n"
-    put({".env": "", "deploy/id": key, "deploy/notes": "", "env/pyvenv.cfg": "", "data.txt": ""})
+    put({".env": "A=1", "deploy/id": key, "deploy/notes": "", "env/pyvenv.cfg": "", "data.txt": ""})
     put({"bank/lock": "", "bank/end-of-log": "", "worker/lock": "", "worker/disk-1.v2": ""})
     os.symlink(bare.dir, "cluster")
     os.symlink(bare.dir / "credentials/operator", "credentials")
     # A placeholder has the sticky bit.
     answer = "sorted(subprocess.getoutput('find . -perm -1000 -prune -o -type f -print').split())"
     assert ask(bare, answer) == "['./data.txt', './deploy/notes']"
+    # To read them fails the task, so it leaves their bytes in a file. Those that travel are empty.
+    read = f"os.system('find . -type f -exec cat {{}} + >{tmp_path}/read')"
+    assert "has not travelled" in ask(bare, read)
+    seen = (tmp_path / "read").read_bytes()
+    assert len(seen) > len(key) and not seen.strip(b"\0")
 
 
 def put_what_stays_behind():

@@ -45,8 +45,11 @@ def test_a_child_gets_the_clients_answers_about_names_and_sizes(bare):
         ("sh('grep -r p data')", "src/data"),
         ("sh('echo data/deep/*.cnf')", "src/data/deep"),
         ("sh('find ../axioms')", "axioms"),
-        ("sh('test -f data/many/a.cnf')", "src/data/many"),
-        ("sh('cd data/many')", "src/data/many"),
+        ("sh('it=many; test -f data/$it/a.cnf')", "src/data/many"),
+        ("sh('find data/many -type f|wc -l')", "src/data/many"),
+        ("subprocess.run(['du', pathlib.Path('../many')], cwd='data/deep')", "src/data/many"),
+        ("os.system('find data/many')", "src/data/many"),
+        ("sh('cd data; cd many')", "src/data/many"),
         ("sh('it=${PWD%%/files/*}/$$; ln small.txt $it; cat $it')", "src/small.txt"),
         ("__import__('ctypes').CDLL(None).open(b'../notes', 0)", "notes"),
         ("__import__('ctypes').CDLL(None).access(b'data/many/a.cnf', 0)", "src/data/many"),
@@ -82,6 +85,26 @@ def test_no_ordinary_folder_of_the_project_is_a_link_that_find_passes_over(bare,
     assert ask(bare, f"sh('stat -c %s {many}/2000')", SHELL, cwd=cwd) == str((0, b"1\n"))
     said = ask(bare, f"sh('find {many} -name a.cnf')", SHELL, cwd=cwd)
     assert f"{tmp_path}/src/data/many has not travelled" in said
+
+
+def test_a_large_folder_beside_the_project_is_no_link(bare, tmp_path):
+    for n in range(3000):
+        os.link("notes", f"axioms/{n}")
+    assert ask(bare, "os.path.islink('../axioms')", cwd="src") == "False"
+    said = ask(bare, "sh('it=axioms; find ../$it -type f')", SHELL, cwd="src")
+    assert f"{tmp_path}/axioms has not travelled" in said
+
+
+def test_strangers_folders_leave_room_for_the_projects_hidden_ones(bare):
+    put({"deep/src/.git/refs/heads/main": "0", **{f"other{n}/a": "" for n in range(300)}})
+    assert ask(bare, "os.path.getsize('.git/refs/heads/main')", cwd="deep/src") == "1"
+
+
+def test_a_command_that_looks_at_nothing_runs_as_ever(bare):
+    put({"src/rules.py": "from os import system"})
+    echo = "subprocess.check_output(iter([b'echo', 'many']), cwd='data')"
+    look = f"rules.system('true'), os.system(command='true'), {echo}"
+    assert ask(bare, look, "import rules", cwd="src") == str((0, 0, b"many\n"))
 
 
 def test_too_many_names_are_refused_until_their_folder_is_ignored(bare, tmp_path):

@@ -7,6 +7,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
 
 # What a person does between the commands: wait for "Ready", and at the end press Ctrl-C.
@@ -16,6 +18,7 @@ trap 'kill $!; wait' EXIT
 """
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="Slurm needs root")
 def test_five_commands_lead_to_a_job_under_slurm_and_one_more_to_the_cause_of_a_failure():
     page = (ROOT / "docs/slurm.md").read_text()
     section = page.split("## A first job")[1].split("\n## ")[0]

@@ -32,6 +32,7 @@ mod replica;
 mod report;
 mod search;
 mod seeds;
+mod service;
 mod shape;
 mod shared;
 mod storm;
@@ -42,13 +43,14 @@ mod world;
 
 pub use fault::Fault;
 pub use network::Machine;
-pub use program::{Mission, Step, TaskNo};
+pub use program::{Mission, POOL, Step, TaskNo};
 pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
+pub use service::{Delays, Service, service};
 pub use shape::Shape;
 pub use storm::{
-    besiege, dwindle, gamble, garble, interrupt, outage, simulate, turnover, unaudited,
+    besiege, dwindle, gamble, garble, interrupt, outage, ration, simulate, turnover, unaudited,
 };
 pub use weather::{Health, weather};
 pub use world::World;

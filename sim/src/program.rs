@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::link::Time;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::task::{Kind, Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -22,6 +23,10 @@ pub enum Step {
     Work(Duration),
     /// Does nothing, but has its parent give it so many slots.
     Slots(u16),
+    /// Does nothing, but has its parent make it sticky, with this key.
+    Sticky(u64),
+    /// Does nothing, but has its parent spawn it in the one pool that there is besides the default.
+    Pooled,
     /// Takes so many more MiB of memory, until its run ends.
     Take(u32),
     /// Fills a cache of so many MiB in its worker's process, which nothing frees.
@@ -155,6 +160,10 @@ pub struct Mission {
     pub streams: bool,
     /// How often it does all that, under the same name.
     pub rounds: u32,
+    /// The job's settings.
+    pub options: JobOptions,
+    /// How it updates those, each time after waiting for so long. Each must set the most slots, if any does.
+    pub updates: Vec<(Duration, JobOptions)>,
 }
 
 impl Step {
@@ -186,6 +195,8 @@ impl Mission {
             root,
             at: Time::ZERO,
             puts: false,
+            options: JobOptions::new(),
+            updates: Vec::new(),
             pins: false,
             repeats: false,
             cancels_after: None,
@@ -257,6 +268,16 @@ impl Program {
     pub fn slots(&self, task: TaskNo) -> Option<u16> {
         let mut steps = self.tasks.get(task as usize)?.iter();
         steps.find_map(|step| if let Step::Slots(slots) = step { Some(*slots) } else { None })
+    }
+
+    /// A task's sticky key, if it says.
+    pub fn sticky_key(&self, task: TaskNo) -> Option<u64> {
+        let mut steps = self.tasks.get(task as usize)?.iter();
+        steps.find_map(|step| if let Step::Sticky(key) = step { Some(*key) } else { None })
+    }
+
+    pub fn is_pooled(&self, task: TaskNo) -> bool {
+        self.steps(task).is_some_and(|steps| steps.iter().any(|it| matches!(it, Step::Pooled)))
     }
 
     /// How many MiB of memory a task takes in all.
@@ -358,6 +379,9 @@ fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
 pub(crate) fn kind_of(task: TaskNo) -> Kind {
     if task.is_multiple_of(4) { Kind::new("changed", "new") } else { Kind::of("task") }
 }
+
+/// The pool of a task that is [`Step::Pooled`].
+pub const POOL: &str = "model";
 
 pub(crate) const OUTDATED: Kind = Kind::new("changed", "old");
 

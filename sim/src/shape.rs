@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use allback_bank::Rules;
 use allback_protocol::limits::{DEFAULT_FRONTIER_MB, MAX_JOB_RESULTS_BYTES};
+use allback_protocol::pool::DEFAULT;
 use allback_protocol::suspension::Mode;
 use allback_worker::UNSAVED_BYTES;
 use fastrand::Rng;
 
-use crate::{ms, one_in, pick};
+use crate::{POOL, ms, one_in, pick};
 
 /// What a simulated cluster is made of. The default is small and ordinary.
 #[derive(Clone, Debug)]
@@ -39,6 +40,12 @@ pub struct Shape {
     pub larger_worker: Option<usize>,
     /// Whether every seventh task takes several slots, as far as the workers have them.
     pub has_wide_tasks: bool,
+    /// Whether every third task is sticky, with one of a few keys.
+    pub has_sticky_tasks: bool,
+    /// The pools of the first so many workers.
+    pub pools: Vec<&'static [&'static str]>,
+    /// Whether every fifth task is [pooled](crate::Step::Pooled).
+    pub has_pooled_tasks: bool,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -99,6 +106,8 @@ pub struct Shape {
     pub spreads_names: bool,
     /// How a client suspends the job of each mission, each time a moment after waiting for so long. That needs `spreads_names`.
     pub suspensions: Vec<(Duration, Mode)>,
+    /// Whether each mission is given settings and updates at random.
+    pub draws_settings: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -116,6 +125,9 @@ impl Default for Shape {
             slots: 2,
             larger_worker: None,
             has_wide_tasks: false,
+            has_sticky_tasks: false,
+            pools: Vec::new(),
+            has_pooled_tasks: false,
             task_memory: None,
             kernel_memory: None,
             has_heavy_tasks: false,
@@ -149,6 +161,7 @@ impl Default for Shape {
             restores_always: false,
             spreads_names: false,
             suspensions: Vec::new(),
+            draws_settings: false,
             trace: false,
         }
     }
@@ -163,11 +176,16 @@ impl Shape {
         let keepers = rng.usize(1..=workers);
         let wish = |_| (!one_in(rng, 4)).then(|| rng.u16(..count as u16));
         let (wishes, seed) = ((0..workers).map(wish).collect(), rng.u64(..));
+        let has_pool = (seed >> 32) % 7 == 0;
         Shape {
             workers: wishes,
             seed,
             larger_worker: None,
             has_wide_tasks: (seed >> 48) % 3 == 0,
+            has_sticky_tasks: (seed >> 56) % 5 == 0,
+            // Only the first worker is sure to be brought back, so it must be able to run all tasks.
+            pools: if has_pool { vec![&[POOL, DEFAULT], &[DEFAULT], &[POOL]] } else { Vec::new() },
+            has_pooled_tasks: has_pool,
             task_memory: Some(256),
             kernel_memory: None,
             has_heavy_tasks: (seed >> 52) % 4 == 0,
@@ -209,6 +227,7 @@ impl Shape {
             has_skewed_clocks: false,
             spreads_names: true,
             suspensions: Vec::new(),
+            draws_settings: false,
             trace: false,
         }
     }

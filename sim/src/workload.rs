@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::settings::{Deadline, JobOptions, Weight};
 use allback_protocol::task::Place;
 use fastrand::Rng;
 
@@ -37,7 +38,6 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         }
         let puts = one_in(rng, 3);
         world.submit(Mission {
-            root,
             at: span.mul_f64(rng.f64()),
             puts,
             pins: puts && rng.bool(),
@@ -46,6 +46,7 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
             retries_at: None,
             streams: rng.bool(),
             rounds: 1 + u32::from(one_in(rng, 8)),
+            ..Mission::new(root)
         });
     }
     // A relay is over in moments, so it takes several for one to meet a fault.
@@ -88,6 +89,21 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let at = span.mul_f64(offers.f64());
         world.submit(Mission { at, cancels_after, puts: offers.bool(), ..Mission::new(root) });
     }
+}
+
+/// Gives a mission an owner, a weight, and perhaps a limit, a deadline and updates. In the end it may have `widest` slots.
+pub(crate) fn draw_settings(mission: &mut Mission, rng: &mut Rng, widest: u32) {
+    let draw = |rng: &mut Rng, least: u32| {
+        let weight = Weight::new(pick(rng, &[0.2, 1.0, 1.0, 5.0])).expect("all are in range");
+        let max_slots = pick(rng, &[None, Some(0), Some(0), Some(1), Some(2), Some(5)]);
+        let options = JobOptions::new().weight(weight).max_slots(max_slots.map(|it| it + least));
+        if one_in(rng, 12) { options.deadline(Deadline::In(ms(rng.u64(..800)))) } else { options }
+    };
+    let last = draw(rng, widest);
+    let mut all = Vec::from_iter((0..pick(rng, &[0, 0, 0, 1, 2, 5])).map(|_| draw(rng, 0)));
+    all.push(last);
+    mission.options = all.remove(0).owner(pick(rng, &["", "alice", "bob"]));
+    mission.updates = all.into_iter().map(|it| (ms(pick(rng, &[0, 20, 300])), it)).collect();
 }
 
 /// Gives `world` relays that begin all through `span`.

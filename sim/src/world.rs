@@ -82,7 +82,9 @@ impl World {
             let is_outdated = shape.is_mixed && worker % 2 == 1;
             let size = 1 + u32::from(shape.larger_worker == Some(worker));
             let (slots, memory) = (size * shape.slots, shape.task_memory.map(|mib| size * mib));
-            let duty = Duty::Work { wish: wish.map(BankId), slots, memory, is_outdated };
+            let pools =
+                shape.pools.get(worker).copied().unwrap_or(&[allback_protocol::pool::DEFAULT]);
+            let duty = Duty::Work { wish: wish.map(BankId), slots, memory, is_outdated, pools };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {
@@ -125,7 +127,11 @@ impl World {
     }
 
     /// Gives the next client a mission.
-    pub fn submit(&mut self, mission: Mission) {
+    pub fn submit(&mut self, mut mission: Mission) {
+        if self.shape.draws_settings {
+            let widest = if self.shape.has_wide_tasks { self.shape.slots } else { 1 };
+            crate::workload::draw_settings(&mut mission, &mut self.shared.rng(), widest);
+        }
         self.shared.checker().expect_rounds(mission.rounds, mission.at.max(self.now()));
         let machine = self.client(self.missions % self.shape.clients);
         self.missions += 1;
@@ -208,9 +214,25 @@ impl World {
         self.shared.checker().is_done(root)
     }
 
+    /// The status of the job that began with `root`, even if it has been deleted.
+    pub fn status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
+        self.shared.checker().status(root).expect("the job has been submitted")
+    }
+
+    /// How many slots the job that began with `root` has just now.
+    pub fn slots_of(&self, root: TaskNo) -> u32 {
+        let checker = self.shared.checker();
+        checker.job_of(root).map_or(0, |job| checker.slots_taken(job))
+    }
+
     /// The longest that any job so far has had its verdict after its last task, or after `since`.
     pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {
         self.shared.checker().longest_wait_for_a_verdict(since)
+    }
+
+    /// The machine of each run of a task so far.
+    pub fn machines_of(&self, task: TaskNo) -> Vec<Machine> {
+        self.shared.machines_of.borrow().get(&task).cloned().unwrap_or_default()
     }
 
     /// How many copies of tables a machine's disk has.
@@ -460,7 +482,9 @@ impl World {
         };
         let Shape { spill_above, frontier_mb, spreads_names, .. } = self.shape;
         let hours = if self.shape.has_skewed_clocks { machine as u64 } else { 0 };
-        let unix_time_at_start = Duration::from_secs(3600 * hours);
+        // Otherwise a wall clock begins at zero with each process. Only deadlines need a true one.
+        let since_zero = if self.shape.draws_settings { self.now() } else { Duration::ZERO };
+        let unix_time_at_start = Duration::from_secs(3600 * hours) + since_zero;
         let settings = Settings {
             copies,
             unix_time_at_start,

@@ -116,6 +116,33 @@ fn a_job_goes_on_with_more_banks_than_it_had() {
 }
 
 #[test]
+fn a_repeated_resume_replaces_a_job_that_a_write_off_failed_before_it_was_whole() {
+    let mut replaced = 0;
+    for delay in 0..20 {
+        // The second client passes the operator's order on.
+        let shape = Shape { spreads_names: false, clients: 2, ..two_banks(0, ms(1000), STOP) };
+        let mut world = world(shape);
+        let children = (0..40).map(|_| Step::spawn(world.task([Step::Work(ms(2000))])));
+        let steps = Vec::from_iter(children);
+        let root = world.task(steps);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().resumed == 1);
+        world.run(ms(2 * delay));
+        world.inject(Fault::Kill(world.client(0)));
+        world.run(ms(500));
+        world.inject(Fault::Destroy(1));
+        world.inject(Fault::WriteOff(1));
+        world.run_until(|world| world.report().written_off == 1);
+        let report = world.settle();
+        if report.resumed == 2 {
+            assert_eq!((report.lost_jobs, report.done), (1, 1), "delay {delay}");
+            replaced += 1;
+        }
+    }
+    assert!(replaced > 0, "no client died between its first task and its last page");
+}
+
+#[test]
 fn parked_tasks_stay_parked() {
     let mut world = world(two_banks(0, ms(20_000), STOP));
     let bad = (0..3).map(|_| Step::spawn(world.task([Step::ErrUntil(ms(40_000)), EMIT])));

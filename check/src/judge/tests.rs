@@ -10,8 +10,8 @@ use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::hostile::Attack;
 use crate::load::{WIDEST, crash};
 use crate::record::{
-    Bank, Conduct, Counted, Departure, End, Entry, Event, Fault, Footprint, Found, Line, Members,
-    Offer, Shape, Status, Told, Ways, planned_failure,
+    Bank, Bill, Conduct, Counted, Departure, End, Entry, Event, Fault, Footprint, Found, Line,
+    Members, Offer, Shape, Status, Stint, Told, Ways, planned_failure,
 };
 
 #[test]
@@ -120,6 +120,88 @@ fn a_job_stays_paused_after_its_command() {
         Record::sound().and(500, moved).and(7_000, Entry::Arrived { journey: 1 }).broken()
     };
     assert_eq!((paused_until(2_000_000), paused_until(1_999_999)), (vec![], vec![P5]));
+}
+
+#[test]
+fn a_job_has_more_than_its_slots_unless_a_worker_was_fenced() {
+    let both = |most| {
+        let record = Record::sound().and(5, capped(most, 5));
+        record.works(stint(1, "w0.1", 100), 400).works(stint(2, "w0.2", 200), 300)
+    };
+    let fenced = |until| both(3).and(900, Entry::LiveUntil { worker: "w0.1".into(), until });
+    assert_eq!((both(4).broken(), both(3).broken()), (vec![], vec![Service]));
+    assert_eq!((fenced(190_000).broken(), fenced(210_000).broken()), (vec![], vec![Service]));
+}
+
+#[test]
+fn a_paused_job_starts_a_task_or_does_not_go_on() {
+    let starts = |at| {
+        let paused = Record::sound().and(5, capped(2, 5)).and(1_000, capped(0, 900));
+        paused.and(9_000, capped(2, 8_000)).works(stint(1, "w0.1", at), at + 10).broken()
+    };
+    let broken = [5_900, 6_100, 8_100, 14_100].map(starts);
+    assert_eq!(broken, [vec![], vec![Service], vec![], vec![P5]]);
+}
+
+#[test]
+fn a_bill_is_too_high_falls_or_is_too_low_without_a_fault() {
+    let bill = |ms: u64, unfinished, verdict| {
+        Entry::Billed(Bill { job: 1, cost: ms * 1_000, unfinished, verdict })
+    };
+    let billed = |ms| {
+        let record = Record::sound().works(stint(1, "w0.1", 100), 600);
+        record.and(800, bill(ms, 0, Some(Verdict::Done)))
+    };
+    let broken = [1_000, 1_400, 700].map(|ms| billed(ms).broken());
+    assert_eq!(broken, [vec![], vec![Service], vec![Service]]);
+    assert_eq!(billed(700).and(400, fault(350, 400, false)).broken(), []);
+    assert_eq!(billed(1_000).and(700, bill(900, 1, None)).broken(), []);
+    assert_eq!(billed(1_000).and(700, bill(1_001, 1, None)).broken(), [Service]);
+    assert_eq!(billed(1_000).and(700, bill(900, 0, None)).broken(), [Service]);
+}
+
+#[test]
+fn a_sticky_key_moves_without_cause() {
+    let then_on = |worker| {
+        let keyed = |run, worker, at| Stint { key: Some(7), ..stint(run, worker, at) };
+        Record::sound().works(keyed(1, "w0.1", 100), 110).works(keyed(2, worker, 800), 810)
+    };
+    let left = event(3, Event::Left { worker: "w0.1".into() });
+    assert_eq!((then_on("w0.1").broken(), then_on("w0.2").broken()), (vec![], vec![Service]));
+    assert_eq!(then_on("w0.2").and(700, left).broken(), []);
+    assert_eq!(then_on("w0.2").and(400, fault(350, 400, false)).broken(), []);
+}
+
+#[test]
+fn a_task_runs_outside_its_pool() {
+    let pooled = Stint { pool: Some("gpu".into()), ..stint(1, "w0.1", 100) };
+    let record = || Record::sound().works(pooled.clone(), 110);
+    let of = |pools: &str| Entry::Pools { pools: pools.split(',').map(String::from).collect() };
+    assert_eq!(record().and(1, of("gpu,default")).broken(), []);
+    assert_eq!(record().and(1, of("gpu")).broken(), [Service]);
+    assert_eq!(record().broken(), [Service]);
+}
+
+#[test]
+fn a_job_expires_early_or_late() {
+    let at = |(at, grace)| {
+        let expired = Entry::Expired { job: 1, earliest: 800_000, due: 900_000, grace };
+        Record::sound().and(at, expired).broken()
+    };
+    let broken = [(790, 0), (850, 0), (6_000, 0), (6_000, 200_000)].map(at);
+    assert_eq!(broken, [vec![P6], vec![], vec![P5], vec![]]);
+}
+
+#[test]
+fn small_jobs_are_slow_at_the_median_or_in_the_tail() {
+    let of_200 = |(slow, ms): (u64, u64)| {
+        let answer = |record: Record, i| {
+            record.and(if i < slow { ms } else { 100 }, Entry::Answered { since: 0 })
+        };
+        (0..200).fold(Record::sound(), answer).broken()
+    };
+    let broken = [(90, 400), (110, 400), (1, 2_100), (3, 2_100)].map(of_200);
+    assert_eq!(broken, [vec![], vec![Service], vec![], vec![Service]]);
 }
 
 #[test]
@@ -834,6 +916,10 @@ impl Record {
         self.and(4_000, event(3, Event::Verdict { name: "check-2".into(), verdict })).broken()
     }
 
+    fn works(self, stint: Stint, until: u64) -> Record {
+        self.and(stint.since / 1_000, Entry::Works(stint.clone())).and(until, Entry::Works(stint))
+    }
+
     fn hears(self, told: Told) -> Record {
         self.and(210, Entry::Told(told))
     }
@@ -902,6 +988,16 @@ fn contains(outer: &str, inner: &str) -> Entry {
 
 fn demand(bank: u16, conduct: Conduct, from: u64) -> Entry {
     Entry::Demand { bank, conduct, from: from * 1000, to: 900_000 }
+}
+
+/// A run that takes two slots.
+fn stint(run: u64, worker: &str, since: u64) -> Stint {
+    let (worker, since) = (worker.into(), since * 1_000);
+    Stint { run, job: 1, worker, since, slots: 2, key: None, pool: None }
+}
+
+fn capped(most: u32, since: u64) -> Entry {
+    Entry::Capped { job: 1, most: Some(most), since: since * 1_000 }
 }
 
 fn submitting(job: u64) -> Entry {

@@ -21,7 +21,7 @@ use super::tree::{Branch, mended};
 use super::{
     PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
     job_number, lemmas, lines, mover, pace, programs, prover, puts, questions, reads, ring,
-    stranded, swarm, tails, timed, tower, wander,
+    service, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -41,7 +41,7 @@ pub struct Options {
     pub until: PathBuf,
 }
 
-/// A client's choice of jobs. Only `Crowded` fills the workers' slots, and its tasks are short.
+/// A client's choice of jobs. Only `Crowded` and `Giants` fill the workers' slots, with tasks shorter than P5's limit.
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Mix {
     /// Jobs of every everyday shape, cancelled ones, and pins
@@ -144,6 +144,10 @@ pub enum Mix {
     Journeys,
     /// Like `Hoard`, beside such jobs
     Nomads,
+    /// Jobs with owners, limits, deadlines, sticky keys and pools, beside short ones
+    Service,
+    /// The same, beside jobs of long tasks that want every slot
+    Giants,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -241,6 +245,11 @@ impl Mix {
     /// Whether its workers run `record prover`.
     pub fn has_provers(self) -> bool {
         matches!(self, Mix::Provers | Mix::BadProvers)
+    }
+
+    /// Whether it needs pools of workers and a confined credential.
+    pub fn is_service(self) -> bool {
+        matches!(self, Mix::Service | Mix::Giants)
     }
 
     /// Whether its trials send much to their home from elsewhere, and so must know where that is.
@@ -368,6 +377,19 @@ impl Mix {
             Mix::Nomads => {
                 [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }
+            Mix::Service => vec![
+                Work::Jobs(Short),
+                Work::Pins,
+                Work::Trials("small", service::small),
+                Work::Trials("small", service::small),
+                Work::Trials("capped", service::capped),
+                Work::Trials("throttled", service::throttled),
+                Work::Trials("placed", service::placed),
+                Work::Trials("overdue", service::overdue),
+                Work::Trials("attended", service::attended),
+                Work::Trials("confined", service::confined),
+            ],
+            Mix::Giants => [Mix::Service.lanes(), vec![Work::Once(service::giant)]].concat(),
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {
                 vec![Work::Jobs(Short), Work::Pins, Work::Trials("glutton", glutton::trial)]

@@ -94,7 +94,7 @@ impl Run {
         from: u32,
         mut state: Option<Table>,
     ) -> Result<(), Error> {
-        let (run, rng) = (fastrand::u64(..), &mut fastrand::Rng::new());
+        let (run, rng) = (record::unique_number(), &mut fastrand::Rng::new());
         state.iter().try_for_each(|table| read(cx, table))?;
         for step in from..STEPS {
             sleep(Duration::from_millis(rng.u64(..40 + 40 * u64::from(walk % 5))));
@@ -111,6 +111,10 @@ impl Run {
             cx.emit(&result)?;
             cx.add("steps", 1);
             cx.spawn_once(((walk + step) % TAGS).to_le_bytes(), &self.task(Part::Unique))?;
+            // If a resume changed the table's id, this would run twice.
+            if let Some(table) = &state {
+                cx.spawn_once(table.reference.id().to_string(), &self.task(Part::Unique))?;
+            }
             if rng.u8(..3) == 0 || cx.is_draining() {
                 let rest = Part::Walk { walk, from: step + 1, state: state.clone() };
                 cx.checkpoint(&self.task(rest))?;
@@ -142,10 +146,10 @@ pub fn audit(client: &Client, job: &Job, journey: u64) -> Result<Option<String>,
     record::write(Entry::Footprints { journey, all: steps.iter().map(|step| step.0).collect() });
 
     let reads = WALKS * STEPS / 10;
-    let counts = [("steps", WALKS * STEPS), ("reads", reads), ("unique", TAGS)];
+    let counts = [("steps", WALKS * STEPS), ("reads", reads), ("unique", TAGS + reads)];
     let counts = counts.into_iter().chain([("whole scopes", SCOPES)]);
     let counts = BTreeMap::from_iter(counts.map(|(name, n)| (name.to_string(), u64::from(n))));
-    let tasks = u64::from(1 + 2 * SCOPES + WALKS + reads + TAGS);
+    let tasks = u64::from(1 + 2 * SCOPES + WALKS + 2 * reads + TAGS);
     let right = (counts, tasks, Some(WALKS - 1), true);
     let best = best.map(|step| step.0.walk);
     let got = (status.counters, status.tally.finished, best, are_all(&steps, 0..WALKS));

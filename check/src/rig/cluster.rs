@@ -19,8 +19,10 @@ use crate::judge::{CLEARED_WITHIN, FREED_WITHIN};
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
+use crate::load::errand::POOL;
 use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
+use crate::load::service::CONFINED;
 use crate::load::swarm::FRONTIER_MB;
 use crate::record::{
     self, Bank, End, Entry, JobNumber, PROVER, Reader, SECOND, Shape, Time, files_below,
@@ -140,6 +142,10 @@ impl Cluster {
             seen: Seen::default(),
         };
         cluster.allback(&["credentials", "credentials"])?;
+        if matches!(layout.load, Load::Rust(mix) if mix.is_service()) {
+            let line = format!("credentials credentials --add {CONFINED} --role client --own-jobs");
+            cluster.allback(&Vec::from_iter(line.split(' ')))?;
+        }
         cluster.plan()?;
         // One more is for the intruder.
         network::create(cluster.nodes.len() + 1)?;
@@ -503,6 +509,10 @@ impl Cluster {
                 Load::Rust(Mix::Programs) if i % 2 == 1 => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
                 ),
+                Load::Rust(mix) if mix.is_service() && i == 0 => {
+                    let also = if bank == 0 { ",default" } else { "" };
+                    format!("allback-check record {node} worker {flags} --pool {POOL}{also}")
+                }
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
                 Load::Python { .. } => format!(
                     "allback-check record {node} exec BIN/allback worker --python load.py {flags}"
@@ -562,7 +572,10 @@ impl Cluster {
             node.command.env("ALLBACK_CREDENTIALS", std::path::absolute("credentials")?);
         }
         if role == Role::Client
-            && matches!(self.layout.load, Load::Rust(Mix::Journeys | Mix::Nomads))
+            && matches!(
+                self.layout.load,
+                Load::Rust(Mix::Journeys | Mix::Nomads | Mix::Service | Mix::Giants)
+            )
         {
             node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));
             node.command.env("ALLBACK_CREDENTIALS", "credentials");

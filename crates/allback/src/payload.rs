@@ -13,9 +13,9 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
-use allback_protocol::codec;
-use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
-use allback_worker::{Emitted, Handles};
+use allback_protocol::limits::{Limit, MAX_RESULT_LEVELS};
+use allback_protocol::{TableId, codec, origins};
+use allback_worker::{Emitted, Handle, Handles};
 use ciborium::Value;
 use serde::Serialize;
 use serde::de::{self, DeserializeOwned};
@@ -23,20 +23,18 @@ use serde::de::{self, DeserializeOwned};
 use self::finite::{Doubts, Finite, noting_doubts};
 use self::lost::Loss;
 use self::sorted::sorted;
-use crate::shape::{Layout, layout_of};
+use crate::Error;
+use crate::shape::{Layout, TaskType, layout_of};
 use crate::survey::Survey;
-use crate::table::{OpenPassage, for_comparison, with_tables};
-use crate::worker::large_stack;
-use crate::{Error, Task};
+use crate::table::{OpenPassage, TableRef, check_size, for_comparison, with_tables};
+use crate::thread_stacks::large_stack;
 
-/// What a reference counts for toward the size of a payload.
-const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
-pub(crate) fn encode_task<T: Task>(
+pub(crate) fn encode_task<T: TaskType>(
     task: &T,
     payload: &mut Vec<u8>,
     tables: &mut Handles,
@@ -46,34 +44,76 @@ pub(crate) fn encode_task<T: Task>(
 
 /// The same, for a caller that has kept the `layout` of its type.
 #[inline(always)]
-pub(crate) fn append_task<T: Task>(
+pub(crate) fn append_task<T: TaskType>(
     task: &T,
     layout: &'static Layout,
     payload: &mut Vec<u8>,
     tables: &mut Handles,
 ) -> Result<(), Error> {
     let (start, passage, fits) = (payload.len(), OpenPassage::new(tables), Cell::new(true));
-    match task.as_dynamic() {
-        Some(_) => codec::try_append(payload, task),
-        None => codec::try_append(payload, &layout.check(task, &fits)),
+    match (task.dynamic_type(), task.as_json()) {
+        (_, Some((json, tables))) => append_json(json, tables, payload)?,
+        (Some(_), _) => codec::try_append(payload, task).map_err(encoding)?,
+        (None, _) => codec::try_append(payload, &layout.check(task, &fits)).map_err(encoding)?,
     }
-    .map_err(encoding)?;
     drop(passage);
     check_size(&payload[start..], tables)?;
-    if fits.get() { Ok(()) } else { read_back(task, &payload[start..], tables) }
+    if !fits.get() {
+        read_back(task, &payload[start..], tables)?;
+    }
+    append_origins(payload, tables);
+    Ok(())
+}
+
+#[inline(always)]
+fn append_origins(payload: &mut Vec<u8>, tables: &[Handle]) {
+    if !tables.is_empty() {
+        origins::append(payload, tables.iter().map(|it| (it.table(), it.origin())));
+    }
+}
+
+/// Gives the user's value in a payload, and tells its `tables` their origins.
+#[inline(always)]
+pub(crate) fn take_origins<'a>(payload: &'a [u8], tables: &[Handle]) -> &'a [u8] {
+    if tables.is_empty() {
+        return payload;
+    }
+    let (value, origins) = origins::split(payload, tables.iter().map(Handle::table));
+    origins.zip(tables).for_each(|(origin, table)| table.set_origin(origin));
+    value
+}
+
+/// Adds `json`, with a reference to the next of `tables` in place of each zero byte.
+fn append_json(json: &[u8], tables: &[TableRef], payload: &mut Vec<u8>) -> Result<(), Error> {
+    let (start, mut pieces) = (payload.len(), json.split(|&byte| byte == 0));
+    payload.extend(pieces.next().unwrap_or_default());
+    if pieces.clone().count() != tables.len() {
+        return Err(encoding("a task in JSON needs one zero byte for each of its tables"));
+    }
+    for (table, piece) in tables.iter().zip(pieces) {
+        serde_json::to_writer(&mut *payload, table).map_err(encoding)?;
+        payload.extend(piece);
+    }
+    serde_json::from_slice::<de::IgnoredAny>(&payload[start..]).map(drop).map_err(encoding)
 }
 
 /// Encodes a job's first task. An equal task has the same bytes in another process, so that its bank knows a repeat.
-pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
+pub(crate) fn encode_first_task<T: TaskType>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     encode_task(task, &mut payload, &mut tables)?;
-    Ok(sorted(task, &payload, &mut tables).unwrap_or((payload, tables)))
+    if task.as_json().is_none()
+        && let Some(sorted) = sorted(task, take_origins(&payload, &tables), &mut tables)
+    {
+        (payload, tables) = sorted;
+        append_origins(&mut payload, &tables);
+    }
+    Ok((payload, tables))
 }
 
 /// Refuses a task if its run would get another value from `payload`. The encoding never reorders a list or a text,
 /// so another order in those is the type's own doing.
 #[inline(never)]
-fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
+fn read_back<T: TaskType>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
     let given = Survey::in_any_order(task).ok_or_else(misread::<T>)?;
     let read = reread(&given, payload, tables, |it: &T| Survey::in_any_order(it))?;
     if read.is_none_or(|it| it == given.content) { Ok(()) } else { Err(misread::<T>()) }
@@ -81,7 +121,7 @@ fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<
 
 /// The content that `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be
 /// for lack of something that only workers have. If not, the run fails in the same way.
-fn reread<T: Task>(
+fn reread<T: TaskType>(
     given: &Survey,
     payload: &[u8],
     tables: &mut Handles,
@@ -106,14 +146,15 @@ fn reread<T: Task>(
 }
 
 #[cold]
-pub(crate) fn misread<T: Task>() -> Error {
-    Error::Misread(T::NAME)
+pub(crate) fn misread<T: TaskType>() -> Error {
+    Error::Misread(T::TYPE_NAME)
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     check_size(&payload, &tables)?;
+    append_origins(&mut payload, &tables);
     match Survey::of(result).ok_or_else(|| encoding("it can be serialized only once"))? {
         it if it.is_cut || it.levels as usize > MAX_RESULT_LEVELS => {
             Err(Error::OverLimit(Limit::ResultLevels))
@@ -132,17 +173,22 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
+    let payload = take_origins(payload, &tables);
     let (result, doubts) = noting_doubts(|| decode_cbor(payload, &mut tables));
     let result = result?;
     Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
     Ok(result)
 }
 
-/// A first task in JSON.
-pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let (task, doubts) = noting_doubts(|| serde_json::from_slice(json));
+/// A task in JSON.
+pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(
+    json: &[u8],
+    tables: &mut Handles,
+) -> serde_json::Result<T> {
+    let json = take_origins(json, tables);
+    let (task, doubts) = noting_doubts(|| with_tables(tables, || serde_json::from_slice(json)));
     let Finite(task) = task?;
-    Named::Json.check(&task, doubts, json, &mut Handles::new()).map_err(de::Error::custom)?;
+    Named::Json.check(&task, doubts, json, tables).map_err(de::Error::custom)?;
     Ok(task)
 }
 
@@ -195,7 +241,7 @@ impl Named {
     fn read<T: DeserializeOwned>(self, bytes: &[u8], tables: &mut Handles) -> Option<T> {
         let (value, _) = noting_doubts(|| match self {
             Named::Cbor => decode_cbor(bytes, tables).ok(),
-            Named::Json => serde_json::from_slice(bytes).ok(),
+            Named::Json => with_tables(tables, || serde_json::from_slice(bytes)).ok(),
         });
         value
     }
@@ -210,7 +256,11 @@ fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Res
 }
 
 /// A result, for a reader that does not know its type.
-pub(crate) fn result_to_json(payload: &[u8]) -> Result<serde_json::Value, Error> {
+pub(crate) fn result_to_json(
+    payload: &[u8],
+    tables: &[TableId],
+) -> Result<serde_json::Value, Error> {
+    let (payload, _) = origins::split(payload, tables.iter().copied());
     let mut value = decode_result(payload, Handles::new())?;
     spell_out(&mut value);
     serde_json::to_value(value).map_err(encoding)
@@ -247,12 +297,6 @@ fn spell_out_keys(entries: &mut [(Value, Value)]) {
     for (key, _) in entries.iter_mut().filter(|(key, _)| clashes || !key.is_text()) {
         *key = Value::Text(json(key));
     }
-}
-
-#[inline]
-pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
-    let bytes = payload.len() + REFERENCE_BYTES * tables.len();
-    if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
 }
 
 #[cold]

@@ -1,12 +1,16 @@
 //! Table references, and the only way for one to leave its node.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt;
 
-use allback_protocol::TableId;
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::nesting::Extent;
+use allback_protocol::{TableId, origins};
 use allback_worker::{Handle, Handles};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+use crate::Error;
 
 /// A reference to a table: immutable bytes, saved in the cluster.
 ///
@@ -29,24 +33,30 @@ pub struct TableRef {
 }
 
 impl TableRef {
-    pub(crate) fn new(handle: Handle, Extent { len, nesting }: Extent) -> TableRef {
+    pub(crate) fn new(handle: Handle, Extent { len, nesting, origin }: Extent) -> TableRef {
+        origin.into_iter().for_each(|origin| handle.set_origin(origin));
         TableRef { handle, len, nesting }
     }
 
     pub(crate) fn extent(&self) -> Extent {
-        Extent { len: self.len, nesting: self.nesting }
+        let origin = Some(self.id()).filter(|&id| id != self.account());
+        Extent { len: self.len, nesting: self.nesting, origin }
     }
 
     /// Refuses references that are too many for one table, before its bytes are given away.
     #[doc(hidden)]
-    pub fn check_count(references: &[TableRef]) -> Result<(), crate::Error> {
-        crate::payload::check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
+    pub fn check_count(references: &[TableRef]) -> Result<(), Error> {
+        check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
     }
 
-    /// The table's id, as events and file names give it. An id keeps nothing alive.
-    ///
-    /// Never make a tag or a statement of it: once a job is [resumed](crate::Client::resume), it may be another table's.
+    /// The table's id. It is no other table's in any cluster, and a [resume](crate::Client::resume) keeps it, so it can
+    /// be a tag, a statement or the key of a cache. An id keeps nothing alive.
     pub fn id(&self) -> TableId {
+        self.handle.origin()
+    }
+
+    /// What this cluster's events, errors and file names call the table. That is its id, unless a resume has brought it here.
+    pub fn account(&self) -> TableId {
         self.handle.table()
     }
 
@@ -61,6 +71,16 @@ impl TableRef {
     }
 }
 
+/// What a reference counts for toward the size of a payload.
+const REFERENCE_BYTES: usize = 10;
+
+#[inline]
+pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
+    // A payload must still fit once a resume has added its tables' origins.
+    let bytes = payload.len() + (REFERENCE_BYTES * tables.len()).max(origins::bytes(tables.len()));
+    if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
+}
+
 /// What stands for a reference inside a payload. The handles travel beside it, where the runtime
 /// sees them.
 #[derive(Serialize, Deserialize)]
@@ -73,6 +93,22 @@ struct Mention {
 
 /// The fields of a [`Mention`]. In any other payload than its own, its index would name another table.
 pub(crate) const MENTION_FIELDS: [&str; 3] = ["table_index", "len", "nesting"];
+
+/// The extent of each table that a result mentions, by its index.
+pub(crate) fn extents_in(result: &serde_json::Value) -> BTreeMap<usize, Extent> {
+    let (mut extents, mut unread) = (BTreeMap::new(), vec![result]);
+    while let Some(value) = unread.pop() {
+        unread.extend(value.as_array().into_iter().flatten());
+        let Some(fields) = value.as_object() else { continue };
+        match (fields.len() == MENTION_FIELDS.len()).then(|| Mention::deserialize(value)) {
+            Some(Ok(Mention { table_index, len, nesting })) => {
+                extents.insert(table_index, Extent { len, nesting, origin: None });
+            }
+            _ => unread.extend(fields.values()),
+        }
+    }
+    extents
+}
 
 /// What this thread is doing with a payload. Most payloads have no references, and for those this
 /// is all that is touched.

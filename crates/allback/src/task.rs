@@ -3,7 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Context, DynamicTask, Error};
+use crate::shape::TaskType;
+use crate::{Context, DynamicTask, Error, TableRef};
 
 /// A piece of work. Its fields are its arguments, and may include [`TableRef`](crate::TableRef)s.
 pub trait Task: Serialize + DeserializeOwned + 'static {
@@ -44,10 +45,49 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         1
     }
 
+    /// The [pool](crate::WorkerOptions::pool) of workers that must run it, if not `default`. Children do not inherit it.
+    ///
+    /// While that has no worker the task waits, and the status says so.
+    #[inline(always)]
+    fn pool(&self) -> Option<&str> {
+        None
+    }
+
+    /// Makes it **sticky**: tasks with equal keys run on the same worker, however many wait there and whoever is idle.
+    /// Use it for state that is slow to load, and that tasks [keep](Context::kept) between them.
+    ///
+    /// A key moves only if its worker is gone, leaving or sick, or to give a new worker its share. So a task must still
+    /// load what it does not find. The key overrides any [`Place`](crate::Place). Unique tasks and shared goals cannot have one.
+    #[inline(always)]
+    fn sticky_key(&self) -> Option<u64> {
+        None
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn as_dynamic(&self) -> Option<&DynamicTask> {
         None
+    }
+}
+
+impl<T: Task> TaskType for T {
+    const TYPE_NAME: &'static str = T::NAME;
+    const TYPE_VERSION: u32 = T::VERSION;
+
+    #[inline(always)]
+    fn dynamic_type(&self) -> Option<(&str, &str)> {
+        self.as_dynamic().map(|task| (task.name.as_str(), task.shape.as_str()))
+    }
+
+    #[inline(always)]
+    fn asked_pool(&self) -> Option<&str> {
+        self.pool()
+    }
+
+    #[inline(always)]
+    fn as_json(&self) -> Option<(&[u8], &[TableRef])> {
+        let task = self.as_dynamic().filter(|task| task.shape == DynamicTask::JSON)?;
+        Some((&task.arguments, &task.tables))
     }
 }
 

@@ -85,6 +85,13 @@ pub(crate) enum Command<'a> {
     Lineage(u64),
     /// A reader's request, which the leader has found to be allowed and to need no identity.
     Request(allback_protocol::commit::Request),
+    /// The same from a reader that is confined to the jobs of this owner.
+    ConfinedRequest(String, allback_protocol::commit::Request),
+    /// A client is confined to the jobs of this owner. This comes before its first commit.
+    Confine {
+        worker: WorkerId,
+        owner: String,
+    },
     /// Sends shelves to where they belong, and tells the first bank of new names.
     TendNames,
     /// The first bank has admitted this one.
@@ -168,14 +175,27 @@ pub(crate) enum Command<'a> {
     },
     /// How much may wait in memory before the worst tasks go to disk, if they ever do.
     SpillAbove(Option<usize>),
+    /// The same for tasks whose queues are too small to make a fair file.
+    SpillSmallAbove(Option<usize>),
     /// The tasks here are over a limit, and this job has the most.
     Overflow {
         job: JobId,
         #[serde(borrow)]
         shortage: Shortage<'a>,
     },
+    /// Some jobs of this `home` now have so many tasks here.
+    Unfinished {
+        home: BankId,
+        changes: Vec<(JobId, u64)>,
+    },
+    /// This job is to end with its client, which has been away for so long.
+    ClientGone {
+        job: JobId,
+        seconds: u64,
+    },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
+    Heavy(crate::bank::heavy_jobs::Finding),
     /// Runs of just these jobs are to keep their children until they end.
     Crowded(Vec<JobId>),
     /// A worker is to have tasks from the ready queue.

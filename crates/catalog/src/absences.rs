@@ -28,6 +28,9 @@ struct Absence {
 
 /// Most absent disks are back after a restart. Copying all that they hold would be wasted.
 const GRACE: Time = Time::from_secs(10);
+/// Tables of up to this size get none. A needless copy of one costs milliseconds, and each second of waiting is one in
+/// which its other disks may go.
+const SMALL_BYTES: u64 = 8 << 20;
 /// A replacement may join this long before the worker that it replaces is fenced.
 const HEAD_START: Time = Time::from_secs(5);
 /// Records may name any disks, since a client is believed about its own tables. Once so many are absent, a
@@ -64,10 +67,10 @@ impl Absences {
 
     pub fn handle_turnover(&mut self, turnover: Turnover, now: Time) {
         match turnover {
-            Turnover::Left(disk) => {
+            Turnover::Left { disk, had_notice } => {
                 self.unnamed.remove(&disk.id);
-                let absence = Absence { waited: Time::ZERO, domain: Some(disk.domain) };
-                self.disks.insert(disk.id, absence);
+                let waited = if had_notice { GRACE } else { Time::ZERO };
+                self.disks.insert(disk.id, Absence { waited, domain: Some(disk.domain) });
             }
             Turnover::Listed(disk) => drop(self.disks.remove(&disk)),
             Turnover::Came(disk) => {
@@ -78,11 +81,11 @@ impl Absences {
         }
     }
 
-    /// Whether an absent disk, which a record names, is still within its grace.
-    pub fn is_expected_back(&mut self, disk: DiskId) -> bool {
+    /// Whether an absent disk, which the record of a table of so many `bytes` names, is still within its grace.
+    pub fn is_expected_back(&mut self, disk: DiskId, bytes: u64) -> bool {
         self.unnamed.remove(&disk);
         let has_room = self.disks.len() < MAX_ABSENCES || self.disks.contains_key(&disk);
-        has_room && self.disks.entry(disk).or_default().waited < GRACE
+        has_room && self.disks.entry(disk).or_default().waited < GRACE && bytes > SMALL_BYTES
     }
 
     /// Forgets the disks that a whole sweep of the catalog had no use for.
@@ -101,8 +104,8 @@ impl Absences {
 #[test]
 fn records_of_made_up_disks_leave_a_bequest_that_fits_in_an_entry() {
     let mut absences = Absences::default();
-    assert!(absences.is_expected_back(DiskId(0)));
-    (1..100_000).for_each(|disk| _ = absences.is_expected_back(DiskId(disk)));
+    assert!(absences.is_expected_back(DiskId(0), u64::MAX));
+    (1..100_000).for_each(|disk| _ = absences.is_expected_back(DiskId(disk), u64::MAX));
     assert!(allback_protocol::codec::encode(&absences.bequest()).len() < 256 << 10);
-    assert!(absences.is_expected_back(DiskId(0)));
+    assert!(absences.is_expected_back(DiskId(0), u64::MAX));
 }

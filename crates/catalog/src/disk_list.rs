@@ -33,7 +33,10 @@ pub(crate) enum Turnover {
     /// It is on the first disk list that its bank has sent, so it may have been there for long.
     Listed(DiskId),
     Came(Disk),
-    Left(Disk),
+    Left {
+        disk: Disk,
+        had_notice: bool,
+    },
 }
 
 const SHUNNED_FOR: Time = Time::from_secs(5);
@@ -59,7 +62,7 @@ impl DiskList {
             workers.remove(&worker);
             if workers.is_empty() {
                 self.disks.remove(&disk.id);
-                self.turnover.push(Turnover::Left(disk));
+                self.turnover.push(Turnover::Left { disk, had_notice: self.is_leaving(worker) });
             }
         }
         self.count_staying();
@@ -167,9 +170,16 @@ impl DiskList {
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&DiskOwner> {
         let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
-        sound
-            .or_else(|| self.draw_any(near, rng, |disk| !self.is_away(disk.id) && suits(disk)))
-            .or_else(|| self.draw_any(near, rng, suits))
+        sound.or_else(|| {
+            // A repair that fails has its source shunned too. If the near disks are broken, they would be drawn for ever.
+            let any = self.draw_bank(rng)?;
+            self.draw_any(any, rng, |disk| !self.is_away(disk.id) && suits(disk))
+                .or_else(|| self.draw_any(any, rng, suits))
+        })
+    }
+
+    pub fn draw_bank(&self, rng: &mut Rng) -> Option<BankId> {
+        rng.choice(self.banks.keys().copied())
     }
 
     fn worker_stays(&self, worker: WorkerId) -> bool {
@@ -216,4 +226,16 @@ fn a_disk_that_has_left_a_bank_that_is_away_is_found_at_its_new_one() {
     list.set_away([BankId(2)].into());
     assert_eq!(list.by_disk(id).unwrap().0.bank, BankId(0));
     assert!(!list.is_away(id));
+}
+
+#[test]
+fn the_disks_of_other_banks_are_drawn_too_once_all_are_shunned() {
+    let (mut list, mut rng) = (DiskList::default(), Rng::with_seed(0));
+    for bank in [BankId(0), BankId(1)] {
+        let id = DiskId(bank.0.into());
+        let disk = Disk { id, address: bank.to_string(), domain: "zone".into() };
+        list.replace(bank, vec![(WorkerId { bank, serial: 0 }, disk)]);
+        list.shun(id, Time::ZERO);
+    }
+    assert!((0..40).any(|_| list.draw(BankId(0), &mut rng, |_| true).unwrap().0.bank == BankId(1)));
 }

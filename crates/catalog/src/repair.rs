@@ -1,7 +1,9 @@
 //! Replaces the copies on disks that are leaving, or stay away.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 
 use allback_protocol::link::Time;
 use allback_protocol::tables::{Disk, DiskId, Urgency};
@@ -22,9 +24,11 @@ pub(crate) struct Repairs {
     absences: Absences,
     has_inherited: bool,
     search: Search,
-    /// Tables in need, those with the fewest copies that count first.
+    /// Tables in need, by their [safety](Live::safety).
     queue: BTreeSet<(usize, TableId)>,
-    orders: BTreeMap<TableId, RepairOrder>,
+    /// By the disk that is to get the copy. A table's second copy is ordered without waiting for word of its first,
+    /// which on starved machines would take half of a worker's notice.
+    orders: BTreeMap<(TableId, DiskId), RepairOrder>,
 }
 
 /// A repair that is under way.
@@ -41,10 +45,12 @@ pub(crate) struct RepairOrder {
     give_up_at: Time,
 }
 
-/// The live copies of a table that needs another.
+/// The live copies of a table that needs another, and the disks that are about to get one.
 struct Live<'a> {
     counted: Vec<&'a DiskOwner>,
     leaving: Vec<&'a DiskOwner>,
+    coming: Vec<&'a DiskOwner>,
+    is_being_rescued: bool,
 }
 
 /// A quick walk through the catalog, after a change that may have left tables in need.
@@ -61,6 +67,8 @@ const WINDOW: u64 = 64 << 20;
 const MIN_WEIGHT: u64 = WINDOW / 8;
 /// The same while a worker waits to leave. Its notice is short, so its small tables go many at a time.
 const MIN_LEAVING_WEIGHT: u64 = WINDOW / 256;
+/// A copy goes to the best of so many disks, drawn at random.
+const CHOICES: usize = 4;
 const REPEAT: Time = Time::from_secs(1);
 /// A repair whose source has not said for this long that it goes on is tried between other disks. The source
 /// itself gives up one that makes no progress, so a repair that is only slow takes as long as it needs.
@@ -109,8 +117,8 @@ impl Repairs {
         placement: Placement,
         disk_list: &DiskList,
     ) {
-        if let Some(live) = self.in_need(record, placement, disk_list) {
-            self.queue.insert((live.counted.len(), table));
+        if let Some(live) = self.in_need(table, record, placement, disk_list) {
+            self.queue.insert((live.safety(), table));
         }
     }
 
@@ -134,28 +142,28 @@ impl Repairs {
             self.start(catalog, placement, disk_list, rng, now);
         }
         let due = self.orders.iter_mut().filter(|(_, order)| order.repeat_at <= now);
-        let send = |(&table, order): (&TableId, &mut RepairOrder)| {
+        let send = |(&(table, _), order): (&(TableId, _), &mut RepairOrder)| {
             order.repeat_at = now + REPEAT;
             (table, order.clone())
         };
         due.map(send).collect()
     }
 
-    /// Notes that `table` has a new copy.
-    pub fn finish(&mut self, table: TableId) {
-        self.orders.remove(&table);
+    /// Notes that `table` has a new copy on `disk`.
+    pub fn finish(&mut self, table: TableId, disk: DiskId) {
+        self.orders.remove(&(table, disk));
     }
 
     /// Notes that `source` is still copying `table`.
     pub fn prolong(&mut self, table: TableId, source: WorkerId, now: Time) {
-        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.source == source) {
+        for (_, order) in self.orders.range_mut(all_of(table)).filter(|it| it.1.source == source) {
             order.give_up_at = now + PATIENCE;
         }
     }
 
     /// Notes that the copy of `table` to the disk `to` has failed.
     pub fn fail(&mut self, table: TableId, to: DiskId) {
-        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.to.1.id == to) {
+        if let Some(order) = self.orders.get_mut(&(table, to)) {
             // Not at once, or a cluster whose disks are all full would do little else.
             order.give_up_at = order.give_up_at.min(order.repeat_at - REPEAT / 2);
         }
@@ -173,12 +181,13 @@ impl Repairs {
         disk_list: &mut DiskList,
         now: Time,
     ) {
-        let is_void = |&table: &TableId, order: &mut RepairOrder| {
+        let is_void = |&(table, _): &(TableId, _), order: &mut RepairOrder| {
             let is_gone = |worker| disk_list.by_worker(worker).is_none();
             let is_late = order.give_up_at <= now;
-            is_late || is_gone(order.source) || is_gone(order.to.0) || !catalog.contains(table)
+            let will_not_count = is_gone(order.to.0) || disk_list.is_leaving(order.to.0);
+            is_late || is_gone(order.source) || will_not_count || !catalog.contains(table)
         };
-        for (table, order) in self.orders.extract_if(.., is_void).collect::<Vec<_>>() {
+        for ((table, _), order) in self.orders.extract_if(.., is_void).collect::<Vec<_>>() {
             let Some(record) = catalog.get(table) else { continue };
             if order.give_up_at <= now {
                 // Either end may be at fault, or the link between them.
@@ -205,15 +214,16 @@ impl Repairs {
             let next = self.queue.range((passed, Unbounded)).next();
             let Some(&turn @ (_, table)) = next.filter(|_| self.orders.len() < most) else { break };
             passed = Excluded(turn);
-            let record = catalog.get(table).filter(|_| !self.orders.contains_key(&table));
+            let record = catalog.get(table);
             let Some((record, live)) =
-                record.and_then(|it| Some((it, self.in_need(it, placement, disk_list)?)))
+                record.and_then(|it| Some((it, self.in_need(table, it, placement, disk_list)?)))
             else {
                 self.queue.remove(&turn);
                 continue;
             };
             // A last copy does not wait for the repairs of tables that are better off.
-            let window = WINDOW * (3 - live.counted.len().min(2) as u64);
+            let disks = live.disks();
+            let window = WINDOW * (3 - live.safety().min(2) as u64);
             let is_free = |disk: &Disk| load.of(disk) < window;
             let cost = |(_, disk): &&&DiskOwner| {
                 (!is_free(disk), disk_list.is_shunned(disk.id), load.of(disk), rng.u8(..))
@@ -222,12 +232,23 @@ impl Repairs {
             let Some((source, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1)) else {
                 continue;
             };
-            let disks = live.disks();
             let suits = |disk: &Disk| {
                 disk_list.by_disk(disk.id).is_some_and(|it| live.counts(it, disk_list))
             };
-            let Some(to) = placement.next(disk_list, &disks, rng, |it| is_free(it) && suits(it))
-            else {
+            let draw = |nth: usize| {
+                // A home may have few workers that stay, and a notice is too short to wait for those.
+                let is_far = nth >= CHOICES / 2 && !live.leaving.is_empty();
+                let bank = is_far.then(|| disk_list.draw_bank(rng)).flatten();
+                let placement = Placement { bank: bank.unwrap_or(placement.bank), ..placement };
+                placement.next(disk_list, &disks, rng, |it| is_free(it) && suits(it))
+            };
+            // The later a worker has joined, the emptier its disk. And where a fleet is replaced, or machines have a time
+            // limit, an older one would only have to hand the copy over again.
+            let cost = |(worker, disk): &&DiskOwner| {
+                (load.of(disk), worker.bank != placement.bank, Reverse(worker.serial))
+            };
+            let choices = (0..CHOICES).map_while(draw);
+            let Some(to) = choices.min_by_key(cost) else {
                 if placement.next(disk_list, &disks, rng, suits).is_none() {
                     // No failure domain is left for it. A disk that comes has it looked at again.
                     self.queue.remove(&turn);
@@ -239,20 +260,22 @@ impl Repairs {
                 source: *source,
                 from: from.id,
                 to: to.clone(),
-                urgency: live.urgency(),
+                urgency: live.urgency(record.bytes()),
                 weight: record.bytes().clamp(least, WINDOW),
                 repeat_at: now,
                 give_up_at: now + PATIENCE,
             };
             load.add(&order);
-            self.orders.insert(table, order);
+            self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
+            self.inspect(table, record, placement, disk_list);
         }
     }
 
     /// The live copies of a table that has too few, and at least one to copy from.
     fn in_need<'a>(
         &mut self,
+        table: TableId,
         record: &Record,
         placement: Placement,
         disk_list: &'a DiskList,
@@ -263,32 +286,52 @@ impl Repairs {
             match disk_list.by_disk(disk) {
                 Some(owner) if disk_list.is_leaving(owner.0) => leaving.push(owner),
                 Some(owner) => counted.push(owner),
-                None => expected_back += usize::from(self.absences.is_expected_back(disk)),
+                None if self.absences.is_expected_back(disk, record.bytes()) => expected_back += 1,
+                None => {}
             }
         }
-        let mut live = Live { counted: Vec::new(), leaving };
+        let ordered = self.orders.range(all_of(table));
+        let is_being_rescued = ordered.clone().any(|(_, it)| it.urgency == Urgency::Rescue);
+        let mut live = Live { counted: Vec::new(), leaving, coming: Vec::new(), is_being_rescued };
         counted.retain(|owner| live.counts(owner, disk_list));
         live.counted = counted;
-        let disks = live.disks();
         // There is no grace while a worker waits to leave, or if the next loss may be the table's.
-        let has_grace =
-            live.leaving.is_empty() && disks.iter().any(|it| it.domain != disks[0].domain);
+        let has_grace = live.leaving.is_empty()
+            && live.counted.iter().any(|it| it.1.domain != live.counted[0].1.domain);
+        let ordered =
+            ordered.map(|(&(_, disk), _)| disk).filter(|disk| !record.disks.contains(disk));
+        live.coming.extend(ordered.filter_map(|disk| disk_list.by_disk(disk)));
+        let disks = live.disks();
         let copies = placement.need(disk_list, &disks).count(disks.iter().copied());
-        let has_source = !disks.is_empty() || !live.leaving.is_empty();
+        let has_source = !live.counted.is_empty() || !live.leaving.is_empty();
         let expected = if has_grace { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)
     }
 }
 
+/// The keys that the orders of `table` can have.
+fn all_of(table: TableId) -> RangeInclusive<(TableId, DiskId)> {
+    (table, DiskId(0))..=(table, DiskId(u64::MAX))
+}
+
 impl<'a> Live<'a> {
     fn disks(&self) -> Vec<&'a Disk> {
-        self.counted.iter().map(|(_, disk)| disk).collect()
+        self.counted.iter().chain(&self.coming).map(|(_, disk)| disk).collect()
     }
 
-    fn urgency(&self) -> Urgency {
+    /// How many copies it can rely on. A hand-over that is only ordered is none, since it may wait its turn for longer
+    /// than the table has.
+    fn safety(&self) -> usize {
+        let are_in_time = self.is_being_rescued || self.leaving.is_empty();
+        self.counted.len() + if are_in_time { self.coming.len() } else { 0 }
+    }
+
+    fn urgency(&self, bytes: u64) -> Urgency {
         match (&self.counted[..], &self.leaving[..]) {
+            // No disk is known to be going, and puts would wait for as long as a large table takes.
+            ([_], []) if bytes > MIN_WEIGHT => Urgency::Routine,
+            ([], _) | ([_], []) if !self.is_being_rescued => Urgency::Rescue,
             (_, []) => Urgency::Routine,
-            ([], _) => Urgency::Rescue,
             _ => Urgency::HandOver,
         }
     }

@@ -11,7 +11,9 @@ use allback_protocol::tables::{
 use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
-const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32], likeness: Likeness([0; 16]) };
+const DIGEST: Digest = Digest { len: LARGE, checksum: [0; 32], likeness: Likeness([0; 16]) };
+/// A table of this size is worth a wait for a disk that may be restarting, and gets one new copy at a time.
+const LARGE: u64 = 100_000_000;
 
 struct Bank {
     catalog: Catalog,
@@ -119,7 +121,7 @@ impl Bank {
     fn with_a_table() -> Bank {
         let mut bank = Bank::new();
         bank.disk_list(0..10, |n| n);
-        bank.save(table(0), 1000, [0, 1, 2]);
+        bank.save(table(0), LARGE, [0, 1, 2]);
         assert!(bank.orders(6000).is_empty());
         bank
     }
@@ -228,7 +230,7 @@ fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
 #[test]
 fn the_grace_runs_on_while_leaders_come_and_go() {
     let mut bank = Bank::new();
-    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.save(table(0), LARGE, [0, 1, 2]);
     let mut term = |first_worker| {
         bank.placer = Placer::new(HOME, 3, 1, bank.now);
         bank.disk_list(first_worker..10, |n| n);
@@ -251,6 +253,34 @@ fn a_last_copy_gets_no_grace() {
     let mut bank = Bank::with_a_table();
     bank.disk_list(2..10, |n| n);
     assert_eq!(bank.orders(0).len(), 1);
+}
+
+#[test]
+fn a_small_table_gets_no_grace() {
+    let mut bank = Bank::with_a_table();
+    bank.save(table(1), 5_000_000, [0, 1, 2]);
+    bank.disk_list(1..10, |n| n);
+    assert_eq!(Vec::from_iter(bank.orders(0).into_iter().map(|it| it.0)), [table(1)]);
+}
+
+#[test]
+fn a_disk_whose_notice_has_run_out_gets_no_grace() {
+    let mut bank = Bank::with_a_table();
+    bank.leave(0, &[]);
+    bank.disk_list(1..10, |n| n);
+    assert_eq!(bank.orders(0).len(), 1);
+}
+
+#[test]
+fn a_last_copy_goes_before_all_other_traffic_if_it_is_small() {
+    let mut bank = Bank::with_a_table();
+    bank.save(table(1), 1000, [0, 1, 3]);
+    bank.disk_list(2..10, |n| n);
+    let rescued = bank.wait(Time::ZERO).into_iter().filter_map(|action| match action {
+        Action::Send(_, FromCatalog::Repair(table, _, Urgency::Rescue)) => Some(table),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(rescued), [table(1)]);
 }
 
 #[test]
@@ -596,6 +626,46 @@ fn tables_that_only_leaving_disks_have_go_first() {
 }
 
 #[test]
+fn each_notice_has_a_copy_ordered_at_once_and_the_last_is_a_rescue() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..10, |n| n);
+    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.wait(Time::from_secs(2));
+    let mut leave = |from| {
+        let actions = bank.tell(from, ToCatalog::Leaving(vec![table(0)])).into_iter();
+        let orders = Vec::from_iter(actions.filter_map(|action| match action {
+            Action::Send(_, FromCatalog::Repair(_, to, urgency)) => Some((to.id.0, urgency)),
+            _ => None,
+        }));
+        assert_eq!(orders.len(), 1, "{orders:?}");
+        orders[0]
+    };
+    let orders = [0, 1, 2].map(&mut leave);
+    assert_eq!(orders.map(|it| it.1), [Urgency::HandOver, Urgency::HandOver, Urgency::Rescue]);
+    let (instead, urgency) = leave(orders[2].0);
+    assert_eq!(urgency, Urgency::Rescue, "the first rescue was to a disk that now leaves too");
+    assert_eq!(BTreeSet::from([orders[0].0, orders[1].0, orders[2].0, instead]).len(), 4);
+}
+
+#[test]
+fn a_hand_over_goes_to_other_banks_if_the_homes_own_disks_are_busy() {
+    let targets = |tables: u64| {
+        let mut bank = Bank::new();
+        bank.disk_list(0..4, |n| n);
+        bank.disk_list(1000..1008, |n| n);
+        let tables = Vec::from_iter((0..tables).map(table));
+        tables.iter().for_each(|&table| bank.save(table, 1_000_000, [0, 1, 2]));
+        bank.wait(Time::from_secs(2));
+        bank.leave(0, &tables);
+        Vec::from_iter(bank.orders(1000).into_iter().map(|(_, _, to)| to))
+    };
+    assert_eq!(targets(1), [3]);
+    let many = targets(45);
+    assert_eq!(many.len(), 45);
+    assert!(many.iter().filter(|&&to| to == 3).count() <= 20, "{many:?}");
+}
+
+#[test]
 fn a_leaving_disk_gets_a_copy_only_if_no_other_can_take_it() {
     for (disks, on_the_leaver) in [(3, 1), (4, 0)] {
         let mut bank = Bank::new();
@@ -635,7 +705,7 @@ fn copies_share_a_domain_only_while_none_is_left_and_then_are_on_other_machines(
 fn a_lost_domains_copies_are_made_anew_in_the_others_and_then_in_one_that_comes() {
     let mut bank = Bank::new();
     bank.disk_list(0..9, |n| n % 3);
-    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.save(table(0), LARGE, [0, 1, 2]);
     bank.wait(Time::from_secs(6));
     bank.disk_list((0..9).filter(|n| n % 3 != 2), |n| n % 3);
     assert!(bank.orders(9000).is_empty(), "it may only be restarting");

@@ -1,5 +1,6 @@
 #!/bin/sh
-# Stands for sbatch, squeue and scancel at a site with a banner, whose jobs go to the cluster `other` and wait there.
+# Stands for sbatch, squeue and scancel at a site whose jobs go to the cluster `other` and wait there.
+# The script `answer` beside it is what sbatch does once it has made the job `$id`.
 cd "$(dirname "$0")" && touch queue || exit
 case "${0##*/} $*" in
 "sbatch "*--parsable*)
@@ -7,8 +8,9 @@ case "${0##*/} $*" in
     for word; do
         case $word in --job-name=*) echo "$id|PENDING Priority|30:00|30:00|${word#*=}" >>queue ;; esac
     done
-    printf 'Welcome to the site\n%s;other\nYou have 12 hours left\n' "$id"
+    . ./answer
     ;;
-"squeue "*--clusters=other*) cat queue ;;
+"squeue "*--clusters=home,other*) printf 'CLUSTER: home\n\nCLUSTER: other\n' && cat queue ;;
+"squeue "*--clusters=other*) echo 'CLUSTER: other' && cat queue ;;
 "scancel "*--clusters=other*) for word; do sed -i "/^$word|/d" queue; done ;;
 esac

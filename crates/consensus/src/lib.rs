@@ -173,3 +173,16 @@ impl Default for Settings {
 
 /// A hash of this crate's sources. Replicas work together only if theirs are the same.
 pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));
+
+/// How much room a replica's disk has, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskRoom {
+    /// Enough for a long log.
+    Ample,
+    /// Enough if snapshots come sooner, as they do from here on.
+    Tight,
+    /// Little more than the next snapshot needs.
+    Short,
+    /// All but none.
+    Out,
+}

@@ -65,6 +65,8 @@ struct Dialing {
     /// Its latest answer on the present links.
     presence: Option<Presence>,
     seen_at: Time,
+    /// Whether it had notice then.
+    had_notice: bool,
     redial_at: Time,
     backoff: Duration,
 }
@@ -131,6 +133,11 @@ impl Peers {
     /// When a replica of our bank last answered at `address`.
     pub fn seen_at(&self, address: &str) -> Time {
         self.peers.get(address).map_or(Time::ZERO, |peer| peer.seen_at)
+    }
+
+    /// Whether that replica had notice.
+    pub fn had_notice(&self, address: &str) -> bool {
+        self.peers.get(address).is_some_and(|peer| peer.had_notice)
     }
 
     /// Says hello to everyone out of turn, so that their answers show who is there now.
@@ -351,7 +358,7 @@ impl Peers {
             }
             Some(PeerAnswer::Presence(presence)) if presence.is_well_formed() => {
                 if presence.name.is_kin(&self.me.name) {
-                    peer.seen_at = now;
+                    (peer.seen_at, peer.had_notice) = (now, presence.has_notice);
                 }
                 peer.presence = Some(*presence);
                 peer.backoff = Duration::ZERO;

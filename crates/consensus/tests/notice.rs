@@ -109,6 +109,33 @@ fn a_seat_is_not_handed_to_a_spare_that_lags() {
 }
 
 #[test]
+fn spares_that_lag_will_do_once_the_seats_that_stay_are_too_few() {
+    for seed in 0..30 {
+        let mut cluster = healthy(seed, 3, 2);
+        (3..5).for_each(|n| cluster.consensus(n).set_behind(true));
+        (0..2).for_each(|n| cluster.consensus(n).give_notice());
+        cluster.run(ms(2000));
+        (0..2).for_each(|n| cluster.power_off(n));
+        cluster.expect_progress(ms(3000));
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_replica_whose_notice_has_run_out() {
+    for seed in 0..30 {
+        let mut cluster = healthy(seed, 3, 1);
+        cluster.kill(3);
+        cluster.consensus(0).give_notice();
+        cluster.run(ms(500));
+        cluster.power_off(0);
+        cluster.start(3);
+        cluster.expect_health(3, ms(1500));
+        cluster.run(ms(1500));
+        assert_eq!(holders(&cluster), [1, 2, 3], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_spare_that_knows_nobody_finds_its_bank_by_a_hint() {
     let mut cluster = healthy(1, 3, 0);
     cluster.machines.push(Default::default());

@@ -541,7 +541,7 @@ fn a_replica_that_is_short_of_room_keeps_a_shorter_log() {
         cluster.start(n);
     }
     cluster.run(ms(20_000));
-    cluster.consensus(0).set_room(true, false);
+    cluster.consensus(0).set_room(allback_consensus::DiskRoom::Tight);
     cluster.run(ms(100));
     let mut longest = [0; 3];
     for _ in 0..200 {

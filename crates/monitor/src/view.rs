@@ -80,9 +80,13 @@ fn job(status: &JobStatus, history: &History) -> Value {
     json!({
         "id": status.id.to_string(),
         "name": status.name,
+        "owner": status.settings.owner,
+        "is_paused": verdict.is_none() && status.settings.is_paused(),
         "state": verdict.map_or("running", Verdict::word),
         "reason": verdict.and_then(Verdict::reason),
         "tally": status.tally,
+        "unfinished": status.unfinished,
+        "slot_seconds": status.slot_seconds,
         "results": status.results,
         "elapsed_ms": status.elapsed_ms,
         "counters": Vec::from_iter(counters.take(COUNTERS_SHOWN)),

@@ -18,6 +18,8 @@ pub struct Connection {
     pub(crate) outgoing: Outgoing,
     peer: Address,
     credential: Credential,
+    /// If the other side is a confined caller: the one owner that it may act for.
+    pub(crate) only_owner: Option<std::sync::Arc<str>>,
 }
 
 /// The receiving half of a [`Connection`].
@@ -104,6 +106,7 @@ impl Connection {
             outgoing: Outgoing::new(Box::new(writer)),
             peer: peer.into(),
             credential,
+            only_owner: None,
         }
     }
 }

@@ -19,11 +19,17 @@ use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use yasna::BERReaderSeq;
 
 use crate::{NetError, make_private};
 
 /// The name that every certificate has besides its role: it is the authority that tells clusters apart.
 pub(crate) const NODE_NAME: &str = "node.allback";
+
+/// A certificate with this name is confined to the jobs of the owner that is its common name.
+const CONFINED_NAME: &str = "own-jobs.allback";
+/// The number by which X.509 knows a common name.
+const COMMON_NAME: [u64; 4] = [2, 5, 4, 3];
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
@@ -42,13 +48,28 @@ pub fn make_credentials(dir: &Path) -> Result<(), NetError> {
 
 /// Has the authority in `dir` sign one more credential, and gives the folder that it is written to.
 pub fn add_credential(dir: &Path, name: &str, role: Role) -> Result<PathBuf, NetError> {
+    sign(dir, name, vec![dns_name(role)])
+}
+
+/// The same for a client or watcher that may see and change only the jobs whose owner is `name`.
+pub fn add_confined_credential(dir: &Path, name: &str, role: Role) -> Result<PathBuf, NetError> {
+    if !matches!(role, Role::Client | Role::Watcher) {
+        return Err(unusable(dir, "only a client or a watcher can be limited to its own jobs"));
+    } else if name.is_empty() || name.contains('/') {
+        return Err(unusable(dir, "an owner's credential needs a name without a slash"));
+    }
+    sign(dir, name, vec![dns_name(role), CONFINED_NAME.into()])
+}
+
+fn sign(dir: &Path, name: &str, mut dns_names: Vec<String>) -> Result<PathBuf, NetError> {
+    dns_names.insert(0, NODE_NAME.into());
     let read = |path: PathBuf| fs::read_to_string(&path).map_err(|error| unusable(&path, error));
     let authority_pem = read(dir.join(AUTHORITY_FILE))?;
     let authority_key = read(dir.join(AUTHORITY_KEY_FILE))?;
     let sign = || {
         let issuer = Issuer::new(authority(), KeyPair::from_pem(&authority_key)?);
         // Valid from 1975 to 4096, so that a wrong clock locks no node out.
-        let mut params = CertificateParams::new([NODE_NAME.into(), dns_name(role)])?;
+        let mut params = CertificateParams::new(dns_names)?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -76,10 +97,37 @@ pub(crate) fn identify(certificate: &CertificateDer) -> Option<Credential> {
         ServerName::try_from(dns_name(role))
             .is_ok_and(|it| verify_server_name(&parsed, &it).is_ok())
     })?;
+    // It would be confined to the jobs that have no owner, which are anyone's.
+    if only_owner(certificate).is_some_and(|owner| owner.is_empty()) {
+        return None;
+    }
     // Of the key and not of the certificate: some signatures can be rewritten and stay valid, which
     // would give a revoked certificate a new fingerprint.
     let hash = digest(&SHA256, &parsed.subject_public_key_info());
     Some(Credential { role, fingerprint: u64::from_be_bytes(*hash.as_ref().first_chunk()?) })
+}
+
+/// The name that a certificate was made under, or the empty one if it has none in a form that is in use.
+pub(crate) fn common_name(certificate: &CertificateDer) -> String {
+    let Ok(parsed) = webpki::EndEntityCert::try_from(certificate) else { return String::new() };
+    // The subject comes without the head of its sequence.
+    let subject =
+        yasna::construct_der(|it| it.write_sequence(|it| it.next().write_der(parsed.subject())));
+    let attribute =
+        |it: &mut BERReaderSeq| Ok((it.next().read_oid()?, it.next().read_tagged_der()?));
+    let attributes = yasna::parse_der(&subject, |it| {
+        it.collect_sequence_of(|it| it.collect_set_of(|it| it.read_sequence(attribute)))
+    });
+    let mut attributes = attributes.into_iter().flatten().flatten();
+    let name = attributes.find(|(kind, _)| kind.components()[..] == COMMON_NAME);
+    name.and_then(|(_, name)| name.as_str().map(String::from)).unwrap_or_default()
+}
+
+/// The one owner whose jobs a certificate is for, if it is confined.
+pub(crate) fn only_owner(certificate: &CertificateDer) -> Option<String> {
+    let parsed = ParsedCertificate::try_from(certificate).ok()?;
+    verify_server_name(&parsed, &ServerName::try_from(CONFINED_NAME).ok()?).ok()?;
+    Some(common_name(certificate))
 }
 
 pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, NetError> {

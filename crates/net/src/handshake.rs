@@ -16,7 +16,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::credentials::{NODE_NAME, identify};
+use crate::credentials::{NODE_NAME, identify, only_owner};
 use crate::frame::REVOKED;
 use crate::revocation::{Revocable, revoked_replicas};
 use crate::sparing::Sparing;
@@ -31,7 +31,7 @@ pub enum Service {
     Bank,
     /// Table bytes, between workers.
     Tables,
-    /// Which replicas are revoked, for one that starts. The answer is one frame.
+    /// Which replicas are revoked, for one that may have missed that. The answer is one frame.
     Revocations,
     /// An operator's orders to a replica, to stop the cluster.
     Stop,
@@ -192,7 +192,7 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     }
     // A caller that is revoked itself is told too, or it would trust the thief of its own credential.
     if service == Service::Revocations {
-        let list = revoked_replicas(&tls.revoked);
+        let list = revoked_replicas(&tls.revoked, tls.nonce);
         Connection::new(stream, peer, credential).send(&list).await?;
         return Err(NetError::Closed);
     }
@@ -204,8 +204,11 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         let _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
         return Err(NetError::PeerRevoked { peer: peer.into(), credential });
     }
+    let owner = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(only_owner);
     let stream = Revocable::new(stream, credential, &tls.revoked);
-    Ok((service, Connection::new(stream, peer, credential)))
+    let mut connection = Connection::new(stream, peer, credential);
+    connection.only_owner = owner.map(Into::into);
+    Ok((service, connection))
 }
 
 /// The peer's credential, which TLS has verified, if its role `fits`.

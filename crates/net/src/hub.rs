@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use allback_protocol::credential::{Credential, Role};
+use allback_protocol::credential::{Credential, Rights, Role};
 use allback_protocol::limits::{LINK_BYTES, MAX_CALLER_BYTES, MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
@@ -102,6 +102,7 @@ impl Hub {
         self.accepted += 1;
         let (id, inbox) = (LinkId::Accepted(self.accepted), self.inbox.clone());
         let (peer, service) = (connection.credential(), self.service);
+        let only_owner = connection.only_owner.take();
         self.start(id, peer, async move {
             if service == Service::Bank {
                 let hello = first_frame(&mut connection, peer.role).await?;
@@ -109,6 +110,7 @@ impl Hub {
             }
             Ok(connection)
         });
+        self.links.entry(id).and_modify(|link| link.only_owner = only_owner);
         self.weigh(peer.role, LINK_BYTES);
     }
 
@@ -132,10 +134,11 @@ impl Hub {
         }
     }
 
-    /// The role of the peer that `event` is from, which must be the last event taken.
-    pub fn role(&self, event: &LinkEvent) -> Role {
+    /// The rights of the peer that `event` is from, which must be the last event taken.
+    pub fn rights(&self, event: &LinkEvent) -> Rights {
+        let of = |it: &HubLink| Rights { role: it.peer.role, only_owner: it.only_owner.clone() };
         // A link that has closed says nothing more, so the least of the roles will do.
-        self.links.get(&event.link()).map_or(Role::Watcher, |link| link.peer.role)
+        self.links.get(&event.link()).map_or(Role::Watcher.into(), of)
     }
 
     /// Why a dial was last turned away for good, if one was since the last call.
@@ -211,6 +214,7 @@ impl Hub {
                 arrived: 0,
                 known,
                 peer,
+                only_owner: None,
                 probe: None,
                 task: task.abort_handle(),
                 _open,
@@ -282,6 +286,7 @@ struct HubLink {
     /// Whether the core has heard of it.
     known: bool,
     peer: Credential,
+    only_owner: Option<Arc<str>>,
     probe: Option<Probe>,
     task: AbortHandle,
     _open: oneshot::Sender<()>,

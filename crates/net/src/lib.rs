@@ -22,7 +22,7 @@ mod signpost;
 mod sparing;
 
 pub use connection::{Connection, Incoming, Outgoing, connect};
-pub use credentials::{add_credential, make_credentials, read_credential};
+pub use credentials::{add_confined_credential, add_credential, make_credentials, read_credential};
 pub use datagram::{DatagramReader, Datagrams};
 pub use error::NetError;
 pub use folder_lock::FolderLock;

@@ -67,7 +67,12 @@ fn a_folder_that_is_there_for_all_users_is_refused_and_left_as_it_is() {
     fs::write(dir.path().join("theirs"), "").unwrap();
     // Only root can give a file away, and only root could close a folder of all users.
     if std::os::unix::fs::chown(dir.path().join("theirs"), Some(54321), None).is_err() {
-        return;
+        // `eprintln!` would be captured.
+        return std::io::Write::write_all(
+            &mut std::io::stderr(),
+            b"SKIPPED: a file of another user needs root\n",
+        )
+        .unwrap();
     }
     assert!(make_private(dir.path()).is_err());
     assert_eq!(fs::metadata(&dir).unwrap().mode() & 0o7777, 0o1777);

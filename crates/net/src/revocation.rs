@@ -15,9 +15,9 @@ use tokio::sync::watch;
 pub(crate) type Revoked = watch::Sender<BTreeSet<Credential>>;
 
 /// The answer to a caller of [`Service::Revocations`](crate::Service::Revocations).
-pub(crate) fn revoked_replicas(revoked: &Revoked) -> Bytes {
+pub(crate) fn revoked_replicas(revoked: &Revoked, nonce: u64) -> Bytes {
     let revoked = revoked.borrow();
-    codec::encode(&Vec::from_iter(revoked.iter().filter(|it| it.role == Role::Replica)))
+    codec::encode(&(nonce, Vec::from_iter(revoked.iter().filter(|it| it.role == Role::Replica))))
 }
 
 /// A stream that carries not one more byte either way once its peer's credential is revoked.

@@ -1,5 +1,6 @@
 //! A node's credential, and TLS with it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, unusable};
+use crate::credentials::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, common_name, only_owner, read_pem, unusable,
+};
 use crate::revocation::Revoked;
 use crate::{NetError, read_credential};
 
@@ -53,6 +56,16 @@ impl Security {
         self.tls.as_ref().map_or(Credential::PLAIN_TEXT, |tls| tls.own)
     }
 
+    /// The name that its credential was made under. It is empty without one.
+    pub fn name(&self) -> &str {
+        self.tls.as_ref().map_or("", |tls| &tls.name)
+    }
+
+    /// Whether its credential is only for the jobs of the owner of that name.
+    pub fn is_confined(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.is_confined)
+    }
+
     /// Whether this node's authority has signed the credential in `folder`, even if that has expired.
     pub fn has_signed(&self, folder: &Path) -> Result<bool, NetError> {
         use CertificateError::{BadSignature, UnknownIssuer};
@@ -77,6 +90,12 @@ impl Security {
     /// Hangs up on every caller until [`Security::revoke`] has said who is revoked, if only nobody.
     pub fn await_revocations(&self) {
         self.tls.iter().for_each(|tls| tls.awaits_revocations.store(true, SeqCst));
+    }
+
+    /// Whether a list of revocations with this `nonce` is this node's own. Others may have the same credential,
+    /// and a name may lead back here.
+    pub fn is_own_list(&self, nonce: u64) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.nonce == nonce)
     }
 
     /// Whether connections are authenticated and encrypted.
@@ -110,8 +129,11 @@ pub(crate) struct Tls {
     pub acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     pub own: Credential,
+    name: Arc<str>,
+    is_confined: bool,
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
+    pub nonce: u64,
 }
 
 impl Tls {
@@ -121,6 +143,8 @@ impl Tls {
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Tls, Box<dyn std::error::Error>> {
+        let (name, is_confined) =
+            (common_name(&certificate).into(), only_owner(&certificate).is_some());
         #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
         let mut provider = rustls::crypto::ring::default_provider();
         // The fastest suite goes first, since table bytes pass through it.
@@ -149,7 +173,18 @@ impl Tls {
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         let (revoked, awaits_revocations) = Default::default();
-        Ok(Tls { connector, acceptor, verifier, own, revoked, awaits_revocations })
+        let nonce = RandomState::new().hash_one(());
+        Ok(Tls {
+            connector,
+            acceptor,
+            verifier,
+            own,
+            name,
+            is_confined,
+            revoked,
+            awaits_revocations,
+            nonce,
+        })
     }
 }
 

@@ -9,6 +9,7 @@ use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::settings::{JobOptions, PermitsHeld};
 use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
@@ -42,6 +43,8 @@ pub struct Commit<'a> {
     pub claimed: Vec<(Claim, Spawn<'a>)>,
     /// What the finished tasks counted and emitted.
     pub reports: Vec<Report>,
+    /// For how many microseconds of a slot each job has run since the last commit, whether or not those runs count.
+    pub slot_us: Vec<(JobId, u64)>,
     /// What unfinished tasks have made, for the bank to set aside.
     #[serde(borrow)]
     pub staged: Vec<Part<'a>>,
@@ -89,8 +92,12 @@ pub struct Commit<'a> {
     /// How many more tasks run or wait there than the bank has logged for it. Borrowed tasks add to
     /// this, and those that it has lent or holds back are taken off.
     pub extra_load: i32,
+    /// For each capped job of which it has got permits or given some up.
+    pub permits: Vec<PermitsHeld>,
     /// Now and then, what waits on the worker.
     pub summary: Option<QueueSummary>,
+    /// Whether it drains. One that is only busy may have no demand either, and must keep its sticky keys.
+    pub is_draining: bool,
     /// Whether this is the identity's last commit.
     pub leaving: bool,
     /// If it is the last because the process is crashing, the evidence.
@@ -233,6 +240,12 @@ pub enum Request {
         call: Option<u64>,
         /// How many slots the task takes besides the first.
         extra_slots: u16,
+        /// The task's key, if it is sticky.
+        #[serde(default)]
+        sticky: Option<crate::task::StickyKey>,
+        /// Its owner and settings. A repeat changes none of those.
+        #[serde(default)]
+        options: Box<JobOptions>,
     },
     /// Ends a job early.
     Cancel(JobId),
@@ -300,6 +313,8 @@ pub enum Request {
     Suspend(JobId, suspension::Order),
     /// Takes a step in [resuming](resumption) a job.
     Resume(resumption::Order),
+    /// Changes the settings of a job that runs.
+    Update(JobId, Box<JobOptions>),
 }
 
 /// What a table holds besides its bytes.
@@ -331,7 +346,7 @@ impl Request {
         match self {
             Submit { tables, .. } => !tables.is_empty(),
             Cancel(_) | Retry(_) | Delete(_) | Unpin { .. } | Remove(_) => false,
-            Request::Suspend(..) => false,
+            Request::Suspend(..) | Request::Update(..) => false,
             // A reader goes straight to the job's home, but may send only small frames.
             Request::Resume(resumption::Order::Add(_, parcel)) => {
                 !parcel.tables.is_empty() || parcel.bytes() > MAX_CALLER_MESSAGE_BYTES * 3 / 4
@@ -403,7 +418,9 @@ pub enum Refusal {
     #[error("no such table is pinned or held")]
     NoSuchTable,
     /// The name is in use until its job is deleted.
-    #[error("a different job was already submitted under that name")]
+    #[error(
+        "a different job was already submitted under that name (a repeat must encode to the same bytes)"
+    )]
     NameTaken,
     /// Only a job with a verdict can be deleted.
     #[error("the job is still running: wait for it or cancel it first")]
@@ -441,6 +458,21 @@ pub enum Refusal {
     /// The job has gone on or ended, and its [cut](suspension) has been dropped.
     #[error("the suspension was interrupted")]
     CutGone,
+    /// A change would be missing from the copy in which the job is to go on.
+    #[error("the job is suspended, or is about to be: change it where it is resumed")]
+    Suspended,
+    /// A confined client has named another owner than its own, or an update another than the job's.
+    #[error("the job cannot be given that owner")]
+    OtherOwner,
+    /// It is longer than any name may be.
+    #[error("an owner's name may have at most 256 bytes")]
+    LongOwner,
+    /// The client is confined to its own jobs.
+    #[error("these credentials are only for their owner's jobs, and for pins named OWNER/...")]
+    Confined,
+    /// Its settings would change nothing any more.
+    #[error("the job has ended")]
+    HasEnded,
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Who a caller has proved to be.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,21 @@ pub enum Role {
     Worker,
     /// Keeps a bank. It could write anything into the log, so there is no point in denying it anything.
     Replica,
+}
+
+/// What a caller may do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rights {
+    /// That of its credential.
+    pub role: Role,
+    /// If it is **confined**: the one owner whose jobs it may see and change.
+    pub only_owner: Option<Arc<str>>,
+}
+
+impl From<Role> for Rights {
+    fn from(role: Role) -> Rights {
+        Rights { role, only_owner: None }
+    }
 }
 
 impl Credential {

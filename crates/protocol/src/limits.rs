@@ -54,6 +54,8 @@ pub const MAX_CLEANUP_BYTES: usize = 2 << 30;
 /// The most goals that one bank may have accepted for the jobs that have no verdict. Each takes about
 /// 18 bytes of every replica's disk.
 pub const MAX_SEEN_KEYS: u64 = 4_000_000_000;
+/// How many of its latest events a bank remembers. If it waited for those who follow them, any of them could stop it.
+pub const MAX_EVENTS: usize = 20_000;
 /// The most reserved ids that one request opens.
 pub const MAX_RESERVED_IDS: u32 = 256;
 

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Credential;
+use crate::kind::Kind;
 use crate::link::Address;
 use crate::tables::DiskId;
 use crate::{BankId, TableId};
@@ -88,6 +89,8 @@ pub enum Order {
     WriteOffBytes(WrittenOff),
     /// Turn away whoever has this credential, for good.
     Revoke(Credential),
+    /// Drop the clean-ups of this type that wait because no worker can run them.
+    WriteOffCleanups(Kind),
 }
 
 impl Removal {

@@ -121,6 +121,8 @@ pub enum ToBank<'a> {
     },
     /// More of the bytes with which another bank's next batch of work begins. That has the last of them.
     Piece(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// How many slots a worker keeps for light jobs.
+    Kept(crate::reserve::Kept),
 }
 
 /// What a bank sends to a caller.
@@ -185,6 +187,8 @@ pub enum FromBank<'a> {
     },
     /// Another worker has room: give up the [large](crate::size) tasks that wait.
     ShedLarge,
+    /// Keep slots for light jobs. That holds on the next link too, until the worker is told otherwise.
+    Keep(crate::reserve::Keep),
     /// From another worker.
     Deal(Deal),
     /// Another worker has too few tasks of a job, or worse ones.
@@ -233,6 +237,13 @@ pub enum FromBank<'a> {
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
     Barred(Vec<crate::standing::Sort>),
+    /// The settings of jobs that the worker has tasks of, or is about to. Without a briefing, a job has the defaults.
+    Briefings {
+        /// Each replaces what the worker knew of that job.
+        jobs: Vec<(JobId, Option<crate::settings::Briefing>)>,
+        /// Whether it is to forget all other jobs, as at the start of a link.
+        is_whole: bool,
+    },
     /// An operator asks the worker to leave for good, as a signal would.
     Notice,
     /// The worker is slow, and others are idle: give up runs that are late, so that those can have them.
@@ -409,6 +420,8 @@ pub struct Load {
     pub tasks: u64,
     /// How many it could spare, or if negative, could use.
     pub spare: i64,
+    /// Whether light jobs have just come there. The next may have any bank as its home.
+    pub has_light_jobs: bool,
 }
 
 impl Load {
@@ -424,6 +437,7 @@ impl Load {
             idle: self.idle.saturating_add(other.idle),
             tasks: self.tasks.saturating_add(other.tasks),
             spare: self.spare.saturating_add(other.spare),
+            has_light_jobs: self.has_light_jobs || other.has_light_jobs,
         }
     }
 }
@@ -503,6 +517,8 @@ pub enum Query {
     Waits(AccountId),
     /// Whether a job has anything at this bank that may go on by itself.
     IsBusyWith(JobId),
+    /// Waits for a job's verdict. While this is open, the client with which the job is to end is there.
+    Attend(JobId),
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
     /// The best offer so far to one of a job's bounds, as a page of one result or none.
@@ -553,7 +569,7 @@ pub enum Answer {
     /// What is known of removals.
     Membership(Membership),
     /// How this bank is, and what waits there for an operator.
-    Status(Box<BankStatus>, Vec<Wait>),
+    Status(Box<BankStatus>, Vec<Wait>, Box<crate::known_disks::KnownDisks>),
     /// What waits for an operator.
     Waits(Vec<Wait>),
     /// Whether the bank is busy with the job.

@@ -52,9 +52,11 @@ impl Role {
         let ended = finished.len()
             + confirmed.len()
             + commit.heirs.len()
+            + commit.permits.len()
             + flushed.len()
             + erred.len()
             + commit.successes.len()
+            + commit.slot_us.len()
             + commit.replaceable.len();
         let moved = given_up.len() + passed.len() + hindrances.len() + commit.disowned.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());
@@ -79,6 +81,7 @@ impl Role {
             | Request::Delete(_)
             | Request::Suspend(..)
             | Request::Resume(_)
+            | Request::Update(..)
             | Request::Pin { .. }
             | Request::Unpin { .. }
             | Request::KeepPinned { .. }

@@ -4,7 +4,7 @@ use crate::ClusterId;
 
 /// One restore of a backup.
 ///
-/// A restored cluster hands out the same ids again, for other jobs and tables. So nothing that has
+/// A restored cluster hands out the same ids again, for other jobs and workers. So nothing that has
 /// outlived the backup may take it for the cluster that it knew. Every restored folder has the
 /// cluster's id and its bank's lineage moved on by the same step, which needs no word between machines.
 #[derive(Clone, Copy, Debug)]

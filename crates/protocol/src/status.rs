@@ -12,6 +12,7 @@ pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, 
 pub use crate::kind::Unmatched;
 use crate::link::Address;
 pub use crate::membership::Removal;
+pub use crate::settings::JobSettings;
 pub use crate::standing::{Bar, Flaw};
 use crate::tables::Usage;
 pub use crate::task::Tally;
@@ -65,12 +66,20 @@ pub struct JobStatus {
     pub id: JobId,
     /// The name that it was submitted under.
     pub name: String,
+    /// Its owner, weight, most slots and deadline.
+    pub settings: JobSettings,
     /// How it ended, once it has.
     pub verdict: Option<Verdict>,
     /// When it was submitted, by the clock of its home's leader.
     pub submitted_unix_ms: u64,
     /// How long it has been running, or how long it took until its verdict.
     pub elapsed_ms: u64,
+    /// What it has cost: the time of each run, times its slots, whether or not the run counted.
+    ///
+    /// Runs that were cancelled add to it until they return, which may be after the verdict.
+    pub slot_seconds: f64,
+    /// How many of its tasks run or wait, as of about a second ago. It is 0 only once there is a verdict.
+    pub unfinished: u64,
     /// The runtime's counts.
     pub tally: Tally,
     /// The tasks' own counts.

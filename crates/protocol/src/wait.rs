@@ -114,6 +114,8 @@ pub enum Need {
     },
     /// A job that is being resumed has not had all of its copy.
     RestOfCopy,
+    /// A job may have only so many slots: none, or fewer than one of its tasks takes.
+    Slots(u32),
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -149,6 +151,7 @@ impl Wait {
             Need::Unhindered { .. } => "hindered",
             Need::Retry { .. } => "parked",
             Need::RestOfCopy => "resuming",
+            Need::Slots(_) => "slots",
             Need::Success { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -185,6 +188,15 @@ impl Wait {
                  again. The last time, {reason}",
                 self.account.map_or(String::new(), |job| format!(" of job {job}"))
             ),
+            Need::Slots(most) => {
+                let job = self.account.map_or("?".into(), |job| job.to_string());
+                match most {
+                    0 => format!("job {job} is paused"),
+                    _ => format!(
+                        "a task of job {job} takes more slots than the {most} that the job may have"
+                    ),
+                }
+            }
             Need::RestOfCopy => format!(
                 "job {} has been resumed only in part, and cannot end before the rest has come",
                 self.account.map_or("?".into(), |job| job.to_string()),
@@ -304,20 +316,13 @@ impl Wait {
             Need::AnyWorker => {
                 format!("start one with {WORKER}, unless Slurm has been asked for one")
             }
-            Need::Worker(tasks) if tasks.name.as_deref() == Some(crate::kind::SHIPPED) => {
-                "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
-                    .into()
-            }
-            Need::Worker(_) => {
-                "start a worker that matches or, unless it is an object's clean-up that waits, run \
-                 `allback cancel JOB`"
-                    .into()
-            }
+            Need::Worker(tasks) => tasks.advice(),
             Need::LargerWorker { .. } => {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
                     .into()
             }
+            Need::Slots(_) => "run `allback update JOB --max-slots N`".into(),
             Need::RestOfCopy => {
                 "let `allback resume` finish, or run it again if it was cut short, or run `allback cancel JOB`".into()
             }

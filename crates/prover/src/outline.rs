@@ -3,6 +3,7 @@
 //!
 //! It has every ordinary name of the user's project, or else the program is refused. Relative paths reach all of the
 //! submitter's machine, so of the rest it has only the nearest names, and a task fails that goes past those.
+//! The **neighbours**, which lie beside the project or the current folder, are where data is likeliest to be.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
@@ -42,15 +43,20 @@ impl Program {
             |it: &Path| [".git", "pyproject.toml"].iter().any(|sign| it.join(sign).exists());
         let project = below_home.iter().copied().find(|it| is_top(it)).unwrap_or(start);
         let (mut own, mut nearest, mut further) = (Vec::new(), Vec::new(), Vec::new());
+        let mut neighbours = Vec::new();
         for name in Vec::from_iter(above.rev().map(PathBuf::from)) {
             let folder = Path::new("/").join(&name);
             self.describe(&name, Kind::FolderLeftBehind);
             self.add_names(&folder, &name, usize::MAX);
             let steps = near.iter().position(|it| *it == folder);
             let is_own = folder.starts_with(project) || name.ancestors().any(|it| self.has(it));
+            let is_beside =
+                steps == Some(0) || !near.is_empty() && project.parent() == Some(&folder);
             for entry in self.behind.drain(..) {
                 if is_own {
                     own.push(entry);
+                } else if is_beside && entry.0.is_dir() && is_ordinary(&entry.0) {
+                    neighbours.push(entry);
                 } else if steps == Some(0) || is_hidden(&entry.0) {
                     nearest.push(entry);
                 } else if steps.is_some() {
@@ -58,22 +64,23 @@ impl Program {
                 }
             }
         }
+        // `find` would pass over a link in place of one, so their names do not come out of the small rounds.
+        self.behind = neighbours;
+        self.go_round(&mut { MAX_NAMES });
+        // These have a room of their own, or what happens to lie nearby would use up that of the project's `.git`.
+        self.behind.extend(further);
+        self.go_deeper();
         self.behind = beside_code;
-        self.outline_with(own, nearest, further)
+        self.outline_with(own, nearest)
     }
 
     /// Outlines all that has stayed behind in the folders that travel.
     pub(crate) fn outline(&mut self) -> Result<(), Error> {
-        self.outline_with(Vec::new(), Vec::new(), Vec::new())
+        self.outline_with(Vec::new(), Vec::new())
     }
 
-    /// The same with more entries: the project's `own`, and two rounds of those outside it.
-    fn outline_with(
-        &mut self,
-        mut own: Vec<Entry>,
-        mut nearest: Vec<Entry>,
-        further: Vec<Entry>,
-    ) -> Result<(), Error> {
+    /// The same with more entries: the project's `own`, and the `nearest` outside it.
+    fn outline_with(&mut self, mut own: Vec<Entry>, mut nearest: Vec<Entry>) -> Result<(), Error> {
         for (path, name) in take(&mut self.behind) {
             if !path.is_dir() || is_ordinary(&path) || is_ignored(&path) {
                 own.push((path, name));
@@ -87,13 +94,16 @@ impl Program {
         // Tools search upwards for hidden names, such as `.git`.
         nearest.sort_by_key(|(path, _)| !is_hidden(path));
         self.behind = [nearest, inner].concat();
-        let [mut room, mut rest] = ROOMS;
-        self.go_round(&mut room);
-        self.behind.extend(further);
-        while rest > 0 && !self.behind.is_empty() {
-            self.go_round(&mut rest);
-        }
+        self.go_round(&mut { ROOMS[0] });
+        self.go_deeper();
         Ok(())
+    }
+
+    fn go_deeper(&mut self) {
+        let mut room = ROOMS[1];
+        while room > 0 && !self.behind.is_empty() {
+            self.go_round(&mut room);
+        }
     }
 
     /// Outlines these at every depth. Gives the folders that it has passed over, since they are not ordinary.
@@ -123,9 +133,9 @@ impl Program {
         Ok(others)
     }
 
-    /// Outlines up to `room` of the entries that have only names. The names in those come out of it, and are next.
+    /// Outlines the first of the entries that have only names. The names in those come out of `room`, and are next.
     fn go_round(&mut self, room: &mut usize) {
-        for (path, name) in take(&mut self.behind).into_iter().take(*room) {
+        for (path, name) in take(&mut self.behind).into_iter().take(ROOMS[0].min(*room)) {
             *room = room.checked_sub(self.outline_one(&path, &name, *room)).unwrap_or(*room);
         }
     }

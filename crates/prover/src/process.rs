@@ -120,7 +120,7 @@ impl Process {
     /// it must be given no more tasks.
     pub fn watch_mappings(&mut self) -> Option<Vec<Mapped>> {
         if !self.lent.is_empty() {
-            let inodes = mapped_inodes(self.pid());
+            let inodes = crate::family::mapped_inodes(self.pid());
             self.lent.retain(|copy| inodes.contains(&copy.inode));
         }
         self.lent.iter().map(Lent::watch).collect()
@@ -130,7 +130,7 @@ impl Process {
     pub fn keep_if_mapped(&mut self, stand_ins: impl IntoIterator<Item = StandIn>) {
         self.stand_ins.extend(stand_ins);
         if !self.stand_ins.is_empty() {
-            let inodes = mapped_inodes(self.pid());
+            let inodes = crate::family::mapped_inodes(self.pid());
             self.stand_ins.retain(|it| inodes.contains(&it.inode));
         }
     }
@@ -468,15 +468,6 @@ fn watch(input: &UnixStream, output: &UnixStream) -> io::Result<OwnedFd> {
         epoll::add(&stirrings, socket, epoll::EventData::new_u64(0), changes)?;
     }
     Ok(stirrings)
-}
-
-/// The files that a process and its descendants have mapped, as far as `/proc` shows them.
-fn mapped_inodes(pid: u32) -> Vec<u64> {
-    let read = |name: &str| std::fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
-    let (maps, children) = (read("maps"), read(&format!("task/{pid}/children")));
-    let (maps, children) = (String::from_utf8_lossy(&maps), String::from_utf8_lossy(&children));
-    let own = maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse().ok());
-    own.chain(children.split_whitespace().flat_map(str::parse).flat_map(mapped_inodes)).collect()
 }
 
 impl Drop for Process {

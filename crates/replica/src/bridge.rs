@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_bank::{Role, Server};
-use allback_consensus::{Barrier, Checksum, Consensus, Output, Term, Ticket};
+use allback_consensus::{Barrier, Checksum, Consensus, DiskRoom, Output, Term, Ticket};
 use allback_protocol::link::{Address, LinkCommand, Time};
 use bytes::Bytes;
 
@@ -205,12 +205,7 @@ pub enum Request {
     /// Look for the bank at these addresses too.
     Hints(Vec<Address>),
     /// Tell the leader how this replica's disk stands.
-    Room {
-        /// It is nearly full.
-        is_short: bool,
-        /// It cannot take any more growth of the state.
-        is_out: bool,
-    },
+    Room(DiskRoom),
 }
 
 impl Request {
@@ -227,7 +222,7 @@ impl Request {
             Request::HastenSnapshot => consensus.hasten_snapshot(),
             Request::Notice => consensus.give_notice(),
             Request::Hints(addresses) => consensus.set_hints(addresses),
-            Request::Room { is_short, is_out } => consensus.set_room(is_short, is_out),
+            Request::Room(room) => consensus.set_room(room),
         }
     }
 }

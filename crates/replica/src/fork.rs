@@ -13,6 +13,7 @@ use std::thread;
 
 use bytes::Bytes;
 use memmap2::Mmap;
+use procfs::process::{MMPermissions, MMapPath, Process};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::task::JoinHandle;
 
@@ -52,14 +53,12 @@ pub fn fork(
 /// It is only advice, and covers only what the allocator has mapped so far.
 pub fn prefer_huge_pages() {
     const LARGE_BYTES: usize = 16 << 20;
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let private_and_nameless = maps.lines().filter_map(|line| {
-        let [range, "rw-p", _, _, "0"] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-            return None;
-        };
-        let (start, end) = range.split_once('-')?;
-        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-    });
+    let Ok(maps) = Process::myself().and_then(|it| it.maps()) else { return };
+    let private = MMPermissions::READ | MMPermissions::WRITE | MMPermissions::PRIVATE;
+    let private_and_nameless = maps
+        .iter()
+        .filter(|it| it.perms == private && it.pathname == MMapPath::Anonymous)
+        .map(|it| it.address.0 as usize..it.address.1 as usize);
     for range in private_and_nameless.filter(|range| range.len() >= LARGE_BYTES) {
         // SAFETY: this advice changes no contents, even if the range has been unmapped since.
         unsafe { libc::madvise(range.start as *mut _, range.len(), libc::MADV_HUGEPAGE) };

@@ -1,6 +1,5 @@
 //! The consensus thread and the disk thread, and the server's handle to them.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,9 +20,10 @@ use crate::folder::reading_blobs;
 use crate::pace::{Mark, Pace};
 use crate::porter::{Porter, ServersDoor};
 use crate::restart_token::TokenFile;
+use crate::revocations::Witnesses;
 use crate::stop::Call;
 use crate::turns::{self, Alarm};
-use crate::{Error, Folder, Options, Request, random, revocations};
+use crate::{Error, Folder, Options, Request, random};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
 pub struct Replication {
@@ -33,6 +33,7 @@ pub struct Replication {
     pub callers: UnboundedReceiver<Connection>,
     /// An operator's orders to stop.
     pub(crate) calls: UnboundedReceiver<Call>,
+    pub(crate) witnesses: Witnesses,
     requests: Option<UnboundedSender<Request>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -58,6 +59,9 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// How long a replica whose log needs another release waits to hear that the others have gone on without it.
 const OUTDATED_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a start waits for peers to say who is revoked. They may be down for good, and it may be needed.
+const START_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The consensus thread.
 struct Driver {
@@ -114,13 +118,13 @@ impl Replication {
             }
             Err(error) => return Err(error),
         };
-        let mut peers = BTreeSet::from_iter(saved.seats());
+        let mut peers = Vec::from_iter(saved.seats());
         peers.extend(allback_net::read_lists(&options.peers));
         if peers.is_empty() {
             peers.extend(allback_net::read_lists(&options.join));
         }
-        peers.remove(&config.address);
-        revocations::ask(peers, &security).await;
+        let witnesses = Witnesses::new(config.address.clone(), &peers, security.clone());
+        witnesses.ask(START_PATIENCE).await;
         let token_file = TokenFile::open(&options.dir, &config.address)
             .inspect_err(|error| {
                 tracing::warn!(
@@ -146,14 +150,16 @@ impl Replication {
         let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
         let has_other_seats = Arc::new(AtomicBool::new(false));
         let other_seats = has_other_seats.clone();
+        let porters_witnesses = witnesses.clone();
         let drive = async move {
-            let porter = match Porter::start(listen, security.clone(), door).await {
-                Ok(porter) => porter,
-                Err(error) => {
-                    let _ = listening_out.send(Err(error));
-                    return Ok(());
-                }
-            };
+            let porter =
+                match Porter::start(listen, security.clone(), porters_witnesses, door).await {
+                    Ok(porter) => porter,
+                    Err(error) => {
+                        let _ = listening_out.send(Err(error));
+                        return Ok(());
+                    }
+                };
             let _ = listening_out.send(Ok(()));
             let driver = Driver {
                 consensus: Consensus::new(config, saved, Duration::ZERO),
@@ -196,7 +202,7 @@ impl Replication {
         };
         let threads = vec![spawn("disk", write)?, spawn("consensus", drive)?];
         let replication =
-            Replication { outputs, callers, calls, requests: Some(requests), threads };
+            Replication { outputs, callers, calls, witnesses, requests: Some(requests), threads };
         listening.await.expect("the consensus thread says whether it listens")?;
         Ok(replication)
     }

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use allback_bank::Server;
+use allback_consensus::DiskRoom;
 use allback_protocol::link::Time;
 
 use crate::{Error, Request};
@@ -15,8 +16,9 @@ use crate::{Error, Request};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The log of a bank with small state, and what a job can add until the leader has heard.
 const RESERVE_BYTES: u64 = 512 << 20;
-/// The next snapshot, and the log until that is saved, take this many times the state.
-const RESERVE_STATES: u64 = 4;
+/// The next snapshot, and a log of the usual length until that is saved, take this many times the state. Such a log
+/// only saves the replica work, so no job is failed to keep room for it.
+const AMPLE_STATES: u64 = 4;
 /// When the state has lost so much, and half of itself, a snapshot is worth the files that it frees.
 const SHED_BYTES: u64 = 256 << 20;
 /// The same on a disk that is short of room, where the next job would else begin beside the files of the last.
@@ -25,8 +27,7 @@ const SHED_BYTES_IF_SHORT: u64 = 16 << 20;
 pub(crate) struct Room {
     free_bytes: Arc<AtomicU64>,
     look_at: Time,
-    is_short: bool,
-    is_out: bool,
+    left: DiskRoom,
     /// The most that the state has taken since a snapshot was last hastened for that.
     most_state: u64,
 }
@@ -45,7 +46,7 @@ impl Room {
             }
         };
         thread::Builder::new().name("room".into()).spawn(watch).map_err(Error::System)?;
-        Ok(Room { free_bytes, look_at: Time::ZERO, is_short: false, is_out: false, most_state: 0 })
+        Ok(Room { free_bytes, look_at: Time::ZERO, left: DiskRoom::Ample, most_state: 0 })
     }
 
     /// What to tell consensus, if the disk stands otherwise than it did, or much of it could be freed.
@@ -59,16 +60,16 @@ impl Room {
         if self.has_shed(state) {
             return Some(Request::HastenSnapshot);
         }
-        let reserve = RESERVE_BYTES + RESERVE_STATES * state;
         let unsaved = || server.blobs().iter().map(|it| it.unsaved_bytes() as u64).sum::<u64>();
-        let is_short = free < reserve + bank.blob_bytes() && free < reserve + unsaved();
-        let is_out = free < RESERVE_BYTES.min(state);
-        let is_news = (is_short, is_out) != (self.is_short, self.is_out);
-        if (is_short && !self.is_short) || (is_out && !self.is_out) {
+        // To count what is unsaved takes a look at every blob.
+        let left = match judge(free, state, bank.blob_bytes()) {
+            DiskRoom::Ample => DiskRoom::Ample,
+            _ => judge(free, state, unsaved()),
+        };
+        if left > self.left.max(DiskRoom::Tight) {
             tracing::warn!("this replica's disk is nearly full: {} MiB are free", free >> 20);
         }
-        (self.is_short, self.is_out) = (is_short, is_out);
-        is_news.then_some(Request::Room { is_short, is_out })
+        (std::mem::replace(&mut self.left, left) != left).then_some(Request::Room(left))
     }
 
     /// How much more room a stop needs: for the portable state, and for the log that is made of that.
@@ -79,10 +80,24 @@ impl Room {
 
     /// Whether the state has lost much since this last said so, now that it takes so many `bytes`.
     fn has_shed(&mut self, bytes: u64) -> bool {
-        let much = if self.is_short { SHED_BYTES_IF_SHORT } else { SHED_BYTES };
+        let much = if self.left == DiskRoom::Ample { SHED_BYTES } else { SHED_BYTES_IF_SHORT };
         let has_shed = bytes < self.most_state / 2 && self.most_state - bytes > much;
         self.most_state = if has_shed { bytes } else { self.most_state.max(bytes) };
         has_shed
+    }
+}
+
+/// How a disk stands with so many bytes `free`, for a `state` of that size in memory and so many in `unsaved` blobs.
+fn judge(free: u64, state: u64, unsaved: u64) -> DiskRoom {
+    let has_room_for = |states: u64| free >= RESERVE_BYTES + unsaved + states * state;
+    if has_room_for(AMPLE_STATES) {
+        DiskRoom::Ample
+    } else if has_room_for(1) {
+        DiskRoom::Tight
+    } else if free >= RESERVE_BYTES.min(state) {
+        DiskRoom::Short
+    } else {
+        DiskRoom::Out
     }
 }
 
@@ -92,11 +107,19 @@ pub(crate) fn free_bytes_at(dir: &Path) -> Option<u64> {
 }
 
 #[test]
+fn a_disk_is_short_only_once_the_next_snapshot_would_eat_into_the_reserve() {
+    use DiskRoom::*;
+    let with = |unsaved: u64| move |free: u64| judge(free << 20, 900 << 20, unsaved << 20);
+    assert_eq!([5000, 3880, 1500, 1400, 500].map(with(0)), [Ample, Tight, Tight, Short, Out]);
+    assert_eq!([5000, 2400].map(with(1000)), [Tight, Short]);
+}
+
+#[test]
 fn a_snapshot_is_hastened_once_each_time_that_a_large_state_halves() {
     let mut room = Room::watch(std::env::temp_dir()).unwrap();
     let mut has_shed = |mb: u64| room.has_shed(mb << 20);
     assert_eq!([200, 0, 2000, 1100, 1900].map(&mut has_shed), [false; 5]);
     assert_eq!([900, 900, 10, 0].map(&mut has_shed), [true, false, true, false]);
-    room.is_short = true;
+    room.left = DiskRoom::Tight;
     assert_eq!([100, 0, 10, 0].map(|mb| room.has_shed(mb << 20)), [false, true, false, false]);
 }

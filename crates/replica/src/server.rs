@@ -80,13 +80,14 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
         let mut next_output = None;
         tokio::select! {
             output = replication.outputs.next() => next_output = Some(output),
-            event = hub.next() => server.handle_link_of(hub.role(&event), event, started.elapsed()),
+            event = hub.next() => server.handle_link_of(hub.rights(&event), event, started.elapsed()),
             Some(connection) = replication.callers.recv() => hub.adopt(connection),
             Some(survey) = surveys.next() => {
                 surveys.finish(survey, &mut server).into_iter().for_each(|it| replication.request(it));
             }
             () = alarm.at(server.poll_timeout()) => {}
             Some(hints) = finder.next() => {
+                replication.witnesses.handle_hints(&hints);
                 replication.request(Request::Hints(hints));
                 server.handle_first_bank(finder.join.clone());
             }
@@ -118,7 +119,10 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             let output = next_output.take().or_else(|| replication.outputs.try_next());
             let Some(output) = output else { break };
             match &output {
-                Ok(Output::Seats(seats)) => finder.handle_seats(seats),
+                Ok(Output::Seats(seats)) => {
+                    finder.handle_seats(seats);
+                    replication.witnesses.handle_seats(seats);
+                }
                 Ok(Output::Leaving(leaving)) => notice.handle_progress(*leaving),
                 _ => {}
             }
@@ -158,7 +162,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
         let now = started.elapsed();
         while let Some(event) = hub.try_next() {
-            server.handle_link_of(hub.role(&event), event, now);
+            server.handle_link_of(hub.rights(&event), event, now);
         }
         if now >= server.poll_timeout() {
             server.handle_timeout(now);

@@ -294,7 +294,12 @@ fn a_snapshot_that_would_not_fit_is_left_out_and_a_smaller_one_is_saved() {
     std::thread::scope(|threads| {
         threads.spawn(|| {
             if !mount_small_disk(dir.path()) {
-                return eprintln!("skipped: this user may not mount a file system");
+                // `eprintln!` would be captured.
+                return std::io::Write::write_all(
+                    &mut std::io::stderr(),
+                    b"SKIPPED: a replica's small disk needs root\n",
+                )
+                .unwrap();
             }
             assert_eq!(compact(1, 80 << 20), (None, 2));
             assert_eq!(compact(3, 1 << 20), (Some(3), 1));

@@ -8,7 +8,9 @@
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
 //! - [`Room`] says when a task can start that needs more than one slot, and [`memory`] how many fit.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - It has workers keep a [`reserve`] of slots, so that small jobs start at once.
 //! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
+//! - A capped job's home divides its slots among the banks by [`quota`].
 //! - [`tuning`] has all the constants.
 
 pub mod balance;
@@ -18,7 +20,9 @@ pub mod memory;
 pub mod mixing;
 mod order;
 mod policy;
+pub mod quota;
 mod read_stats;
+pub mod reserve;
 pub mod retry;
 mod room;
 mod soonest;

@@ -114,6 +114,11 @@ impl Tries {
         self.aim = Some((site, risk));
     }
 
+    /// Whether any bank has done so.
+    pub fn are_aimed(&self) -> bool {
+        self.aim.is_some()
+    }
+
     /// Which of the `others` the task should go to, when that is the `best` which the bank `here` has.
     pub fn better_bank(
         &self,
@@ -138,6 +143,11 @@ impl Tries {
     pub fn note_time(&mut self, bank: BankId, now_ms: u64) {
         let last = self.stamp.replace((bank, now_ms)).filter(|(at, _)| *at == bank);
         self.gap_ms += last.map_or(0, |(_, then)| now_ms.saturating_sub(then));
+    }
+
+    /// Forgets the time that has passed since the last error, or before the first.
+    pub fn restart_clock(&mut self) {
+        (self.stamp, self.gap_ms) = (None, 0);
     }
 
     /// Says whether the run that is about to be noted has ended its worker's process.

@@ -103,6 +103,12 @@ impl Room {
         self.extra_slots
     }
 
+    /// Each large task with the slots that it needs, but for the first slot of one that runs.
+    pub fn claims(&self) -> impl Iterator<Item = (usize, u32)> {
+        let waiting = self.line.iter().map(|(task, needs)| (*task, needs.least.slots()));
+        waiting.chain(self.running.iter().map(|it| (it.0, it.1.least.extra_slots.into())))
+    }
+
     /// What a run was started with.
     #[inline]
     pub fn needs(&self, run: usize) -> Needs {

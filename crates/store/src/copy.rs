@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use allback_net::{Connection, Outgoing};
 use allback_protocol::TableId;
@@ -22,14 +23,16 @@ use tokio::time::timeout;
 use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::folder::SavedCopy;
 use crate::given::TableBytes;
-use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::precedence::Putter;
 use crate::runs::CHUNKS_PER_RUN;
 use crate::uplink::{Rank, Sending};
 use crate::vetting;
-use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
+use crate::wire::{
+    Failure, Reply, Request, SAVER_SILENCE, SIGN_OF_LIFE, Save, Step, Wish, recv_reply_within,
+};
 
 /// What a copy is made from.
 pub(crate) enum Original {
@@ -88,12 +91,20 @@ impl Original {
         if let Original::Given(.., putter) = self { *putter } else { None }
     }
 
-    async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
-        let chunk = match self {
-            Original::Given(bytes, manifest, _) => bytes.chunk(manifest, index).await,
-            Original::Saved(copy, _) => copy.read(index).await,
+    /// The first one or more of these `chunks`. Each read of a saved copy waits twice for a core, so it takes all that
+    /// are neighbours.
+    async fn first_of(&self, chunks: &[usize]) -> Result<Vec<Chunk>, Failure> {
+        let first = chunks[0];
+        let bytes = match self {
+            Original::Given(bytes, manifest, _) => {
+                bytes.chunk(manifest, first).await.map(|chunk| vec![chunk])
+            }
+            Original::Saved(copy, _) => {
+                let neighbours = (first..).zip(chunks).take_while(|(a, b)| a == *b).count();
+                copy.read_all(first..first + neighbours).await
+            }
         };
-        chunk.map_err(Failure::Unreadable)
+        Ok((first..).zip(bytes.map_err(Failure::Unreadable)?).collect())
     }
 }
 
@@ -145,7 +156,7 @@ impl Transfer {
                 let (end, mut chunks) =
                     (manifest.chunks().min(first + CHUNKS_PER_WRITE), Vec::new());
                 for index in first..end {
-                    chunks.push((index, self.original.chunk(index).await?));
+                    chunks.extend(self.original.first_of(&[index]).await?);
                 }
                 writer.write(chunks).await?;
                 self.progress.chunks.store(end, Relaxed);
@@ -180,10 +191,15 @@ impl Round<'_> {
     async fn send(&self, to: &mut Outgoing, mut frames: Vec<Bytes>) -> Result<Vec<Bytes>, Failure> {
         let take = || self.chunks.chunks(CHUNKS_PER_RUN).nth(self.taken.fetch_add(1, Relaxed));
         let mut run = take().unwrap_or_default();
-        while let Some(&index) = run.split_off_first() {
-            frames
-                .extend([encode(&Step::Chunk(index)), self.transfer.original.chunk(index).await?]);
+        let mut read = Vec::new().into_iter();
+        while !run.is_empty() {
+            let Some((index, chunk)) = read.next() else {
+                read = self.transfer.original.first_of(run).await?.into_iter();
+                continue;
+            };
+            frames.extend([encode(&Step::Chunk(index)), chunk]);
             self.transfer.progress.chunks.fetch_add(1, Relaxed);
+            run = &run[1..];
             if run.is_empty() {
                 run = take().unwrap_or_default();
             }
@@ -232,13 +248,15 @@ impl Round<'_> {
 }
 
 impl Exchange for LeadStream<'_> {
+    const PATIENCE: Duration = SAVER_SILENCE;
+
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
         let ((from, to), LeadStream(round)) = (on.split(), self);
         let (transfer, mut frames) = (round.transfer, vec![round.request()]);
         let all = transfer.original.manifest().chunks();
         loop {
-            match tokio::try_join!(recv_reply(from), round.lead(to, std::mem::take(&mut frames)))?.0
-            {
+            let reply = recv_reply_within(from, SAVER_SILENCE);
+            match tokio::try_join!(reply, round.lead(to, std::mem::take(&mut frames)))?.0 {
                 Reply::Saved => return Ok(()),
                 Reply::Lacking(chunks) if chunks.iter().all(|&index| index < all) => {
                     transfer.progress.chunks.store(all.saturating_sub(chunks.len()), Relaxed);
@@ -258,6 +276,6 @@ impl Exchange for ExtraStream<'_> {
             frames.push(encode(&Step::End));
             Ok(to.send(&frames).await?)
         };
-        tokio::try_join!(recv_reply(from), send).map(drop)
+        tokio::try_join!(recv_reply_within(from, SAVER_SILENCE), send).map(drop)
     }
 }

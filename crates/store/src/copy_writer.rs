@@ -105,6 +105,9 @@ impl<'a> CopyWriter<'a> {
         };
         let outcome = outcome.map_err(Refusal::from);
         self.node.precedence.note(self.putter, outcome.as_ref().err());
+        if outcome.is_ok() {
+            tracing::debug!("has saved a copy of table {}", self.table);
+        }
         // A copy that came after the disk's last list is handed over to nobody, so it must not count.
         outcome.and(check_open(self.node))
     }

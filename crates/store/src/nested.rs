@@ -74,12 +74,22 @@ impl Store {
 }
 
 impl Shape {
+    /// Has the tables from position `first` on listed again, unless they are. A question that fails is not put back.
+    pub fn relist_from(&mut self, first: usize) {
+        let contains_any = |&at: &usize| self.tables[at].1.nesting > 0;
+        self.unlisted = (first..self.tables.len()).filter(contains_any).collect();
+    }
+
     pub fn position(&mut self, table: TableId, extent: Extent) -> usize {
-        *self.positions.entry(table).or_insert_with(|| {
+        let at = *self.positions.entry(table).or_insert_with(|| {
             self.unlisted.extend((extent.nesting > 0).then_some(self.tables.len()));
             self.tables.push((table, extent, Vec::new()));
             self.tables.len() - 1
-        })
+        });
+        // An outermost table comes without its origin, and may then turn out to be inside another too.
+        let origin = &mut self.tables[at].1.origin;
+        *origin = origin.or(extent.origin);
+        at
     }
 
     /// Home lists a table only after one that contains it.

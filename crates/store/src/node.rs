@@ -27,6 +27,8 @@ use crate::{TableWriter, errands};
 pub(crate) struct StoreState {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
+    /// Whether its worker has been asked to leave.
+    pub has_notice: AtomicBool,
     /// Whether the disk takes no more copies, because its worker is about to leave.
     pub is_closed: AtomicBool,
     /// The temporary folder, as it was before any task could change the working directory.

@@ -21,6 +21,9 @@ pub(crate) struct Peers {
 
 /// One request and its reply.
 pub(crate) trait Exchange {
+    /// How long it waits for a new connection.
+    const PATIENCE: Duration = SERVER_SILENCE;
+
     /// Runs it. After a failure it may be run again, on another connection.
     fn run(&mut self, on: &mut Connection) -> impl Future<Output = Result<(), Failure>> + Send;
 }
@@ -86,7 +89,7 @@ impl Peers {
         self.idle.lock().retain(|(since, _)| now < *since + IDLE_TIME);
     }
 
-    async fn attempt(&self, disk: &Disk, exchange: &mut impl Exchange) -> Result<(), Failure> {
+    async fn attempt<E: Exchange>(&self, disk: &Disk, exchange: &mut E) -> Result<(), Failure> {
         if let Some(connection) = self.take_idle(&disk.address) {
             match self.run(connection, exchange).await {
                 // The peer may only have closed a connection that it thought idle.
@@ -96,7 +99,7 @@ impl Peers {
         }
         // A suspect is tried when nobody else is left, and may only be far away or overloaded.
         let is_suspect = self.suspects.lock().contains_key(&disk.id);
-        let patience = if is_suspect { CLIENT_SILENCE } else { SERVER_SILENCE };
+        let patience = if is_suspect { CLIENT_SILENCE } else { E::PATIENCE };
         let connecting = Box::pin(connect(&disk.address, Service::Tables, &self.security));
         self.run(timeout(patience, connecting).await??, exchange).await
     }

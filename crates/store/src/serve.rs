@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allback_net::{Connection, Listener, Outgoing, Service};
@@ -123,6 +124,8 @@ async fn answer(
         Wish::Errand(order) => {
             busy(outgoing, Box::pin(errands::serve(node, *order)).map(Ok)).await.map(Reply::Errand)
         }
+        // It was ordered before home knew. The copy would not count, and takes time from those that would.
+        Wish::Repair(_) if node.has_notice.load(SeqCst) => Err(Refusal::Leaving.into()),
         Wish::Repair(save) => tokio::select! {
             outcome = arrival::receive(node, table, save, is_trusted, incoming, outgoing) => outcome,
             error = upkeep::given_up(node) => Err(error.into()),

@@ -23,8 +23,10 @@ pub(crate) struct Uplink {
 /// Each goes before those below it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
-    /// Only leaving disks have the table.
+    /// One more disk that goes may take the table's last copy along.
     Rescue,
+    /// A worker waits to leave.
+    HandOver,
     Small,
     Large,
     /// Nobody waits for it.

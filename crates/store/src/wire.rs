@@ -137,6 +137,10 @@ pub(crate) enum Failure {
 
 /// How long a client bears with a silent server.
 pub(crate) const SERVER_SILENCE: Duration = Duration::from_millis(1500);
+/// The same for a copy that is being saved. A reader keeps its chunks and turns to another server, but a copy that is
+/// given up begins anew. If the server was silent for lack of a core, that only takes more of them. This is two leases,
+/// so a worker that stays silent for longer has been fenced.
+pub(crate) const SAVER_SILENCE: Duration = Duration::from_secs(5);
 /// How long a server bears with a client, which has no other server's time to waste.
 pub(crate) const CLIENT_SILENCE: Duration = Duration::from_secs(10);
 pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
@@ -155,7 +159,14 @@ pub(crate) async fn recv(incoming: &mut Incoming, silence: Duration) -> Result<B
 }
 
 pub(crate) async fn recv_reply(incoming: &mut Incoming) -> Result<Reply, Failure> {
-    match decode(&recv(incoming, SERVER_SILENCE).await?)? {
+    recv_reply_within(incoming, SERVER_SILENCE).await
+}
+
+pub(crate) async fn recv_reply_within(
+    incoming: &mut Incoming,
+    silence: Duration,
+) -> Result<Reply, Failure> {
+    match decode(&recv(incoming, silence).await?)? {
         Reply::Refused(refusal) => Err(refusal.into()),
         reply => Ok(reply),
     }

@@ -104,6 +104,11 @@ impl Session {
     }
 
     /// Names the next task that is delivered.
+    /// How many tasks have been delivered.
+    pub fn deliveries(&self) -> u64 {
+        self.deliveries
+    }
+
     pub fn next_delivery(&mut self) -> TaskId {
         self.deliveries += 1;
         TaskId::delivered(self.deliveries - 1)

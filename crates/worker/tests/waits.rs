@@ -59,18 +59,19 @@ impl Story {
         let (scope, depth, priority, family) = Default::default();
         let label =
             Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
-        let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
+        let (tie, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
             has_flushed: false,
+            keeps_failing: false,
             label,
             mark: Default::default(),
-            keyed,
-            is_reader,
+            tie,
             moved,
             needs: is_suspect.then(|| Needs { is_suspect, ..Needs::default() }),
             hindered,
             claim,
+            permits: None,
             tables,
             payload,
         };

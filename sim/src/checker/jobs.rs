@@ -1,5 +1,7 @@
 //! The record of each job: which tasks ran, what was asked of it, and how it ended.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
@@ -8,6 +10,7 @@ use allback_protocol::task::Output;
 use allback_protocol::{JobId, WorkerId, codec};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::costs::Usage;
 use super::{Checker, Trust, VERDICT_LIMIT};
 use crate::TaskNo;
 use crate::program::{ResultName, mark};
@@ -29,7 +32,10 @@ pub(super) struct Job {
     busy_until: Time,
     was_cancelled: bool,
     was_suspended: bool,
+    ends_with_client: bool,
     was_deleted: bool,
+    /// The job whose copy it is being made from, until a client has been told that it is whole.
+    pub half_made_from: Option<JobId>,
     verdict: Option<Verdict>,
     announced_at: Time,
     /// The cluster's [`Checker::orphanings`] when the first of its tasks started.
@@ -37,7 +43,11 @@ pub(super) struct Job {
     /// Whether the premise of its search's race may have failed before a task cancelled that scope.
     pub may_be_refuted: bool,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
-    optional: FxHashSet<TaskNo>,
+    pub optional: FxHashSet<TaskNo>,
+    pub usage: Rc<RefCell<Usage>>,
+    /// That of the jobs which it was resumed from.
+    pub earlier_usage: Vec<Rc<RefCell<Usage>>>,
+    pub last_read: Option<JobStatus>,
 }
 
 pub(crate) fn job_name(root: TaskNo) -> String {
@@ -193,6 +203,10 @@ impl Checker {
         self.job(job).was_cancelled = true;
     }
 
+    pub fn ends_with_client(&mut self, job: JobId) {
+        self.job(job).ends_with_client = true;
+    }
+
     pub fn suspending(&mut self, job: JobId) {
         self.job(job).was_suspended = true;
     }
@@ -207,6 +221,15 @@ impl Checker {
         let past = (completed.clone(), stumbles.clone(), *may_be_refuted);
         let job = self.job(new);
         (job.completed, job.stumbles, job.may_be_refuted) = past;
+        let Job { usage, earlier_usage, .. } = self.job(old);
+        self.job(new).earlier_usage = earlier_usage.iter().chain([&*usage]).cloned().collect();
+    }
+
+    /// Whether a write-off has failed `job`, a copy of `old`, and no resume of it was ever confirmed.
+    pub(super) fn was_lost_half_made(&mut self, job: JobId, old: JobId) -> bool {
+        let Job { verdict, half_made_from, .. } = self.job(job);
+        *half_made_from == Some(old)
+            && matches!(verdict, Some(Verdict::Failed { reason }) if reason.contains("lost with bank"))
     }
 
     pub fn deleting(&mut self, job: JobId) {
@@ -242,6 +265,7 @@ impl Checker {
         if self.trust < if is_done { Trust::Done } else { Trust::Everything } {
             return;
         }
+        self.check_cost(root, status);
         let tasks = self.program.tree(root);
         let unscoped = tasks.iter().filter(|&&task| self.program.scope_of(task).is_none());
         let mut expected: Vec<_> = unscoped.flat_map(|&task| self.program.results(task)).collect();
@@ -302,6 +326,15 @@ impl Checker {
                 self.report.failed += 1;
                 self.report.over_limit += 1;
             }
+            Verdict::Failed { reason } if reason.contains("has been gone") => {
+                let is_fair = job.ends_with_client && self.report.faults > 0;
+                assert!(is_fair, "P6: job {id} failed without cause: {reason}");
+                self.report.failed += 1;
+            }
+            Verdict::Failed { reason } if reason.contains("by its deadline") => {
+                assert!(self.may_be_late(root), "P6: job {id} failed before its time: {reason}");
+                self.report.late_jobs += 1;
+            }
             Verdict::Failed { reason } if reason.contains("lost with bank") => {
                 assert!(
                     self.may_have_lost_work(root),
@@ -360,9 +393,18 @@ impl Checker {
         job.is_some_and(|job| job.verdict == Some(Verdict::Done))
     }
 
+    /// When the job that began with `root` had its verdict.
+    pub fn announced_at(&self, root: TaskNo) -> Time {
+        self.jobs[&self.submitted[&root]].announced_at
+    }
+
     pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {
         let wait = |job: &Job| job.announced_at.saturating_sub(job.busy_until.max(since));
         self.jobs.values().map(wait).max().unwrap_or_default()
+    }
+
+    pub(super) fn has_verdict(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|job| job.verdict.is_some())
     }
 
     pub(super) fn has_completed(&self, job: JobId, task: TaskNo) -> bool {

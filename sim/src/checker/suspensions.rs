@@ -62,12 +62,19 @@ impl Checker {
     }
 
     /// A copy of `old` is being made into `new`, which has had no task yet when this is first said.
-    pub fn resuming(&mut self, root: TaskNo, old: JobId, new: JobId) {
-        if self.job_of(root) != Some(new) {
+    pub fn resuming(&mut self, root: TaskNo, old: JobId, new: JobId, is_whole: bool) {
+        let earlier = self.job_of(root);
+        if earlier != Some(new) {
+            // Such a job has nothing that the copy lacks, and it would keep the repeat from its name.
+            if let Some(earlier) = earlier.filter(|&it| self.was_lost_half_made(it, old)) {
+                self.deleting(earlier);
+            }
+            self.job(new).half_made_from = Some(old);
             self.report.resumed += 1;
             self.inherit(old, new);
             self.inherit_bounds(old, new);
         }
+        self.job(new).half_made_from.take_if(|_| is_whole);
         self.submitted(root, new);
     }
 }

@@ -15,7 +15,6 @@ use allback_worker::Outcome;
 use super::{Identity, Table};
 use crate::checker::bounds::bound;
 use crate::checker::{Hold, job_name};
-use crate::program::kind_of;
 use crate::{Mission, ms};
 
 /// A mission, and what its client has written down about it.
@@ -75,7 +74,7 @@ impl Identity {
                         self.delete(job.id).await;
                     }
                 }
-                if let Some(Answer::Status(status, _)) = self.ask_at(id, &Query::Status).await {
+                if let Some(Answer::Status(status, ..)) = self.ask_at(id, &Query::Status).await {
                     for name in status.pins {
                         self.unpin(name).await;
                     }
@@ -101,6 +100,14 @@ impl Identity {
             self.submit(mission, table.as_slice()).await?;
         }
         drop(table);
+        for (time, options) in &mission.updates {
+            self.sleep(*time).await;
+            let wish = self.shared.checker().wishing(mission.root, options);
+            let request = Request::Update(job, options.clone().into());
+            if let (_, Outcome::Ok) = self.request_of_home(request, &[]).await {
+                self.shared.checker().granted(mission.root, wish, true);
+            }
+        }
         let job = self.suspend_now_and_then(mission.root, job, &notes).await?;
         if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
@@ -113,6 +120,9 @@ impl Identity {
         }
 
         let asked_at = self.shared.now();
+        if mission.options.patience_ms().is_some() {
+            self.ask(Query::Attend(job)).await;
+        }
         let mut outputs = Vec::new();
         if mission.streams {
             outputs = self.outputs(job).await?;
@@ -156,10 +166,11 @@ impl Identity {
 
     async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {
         self.shared.checker().submitting(mission.root);
+        let wish = self.shared.checker().wishing(mission.root, &mission.options);
         let request = Request::Submit {
             name: job_name(mission.root),
             type_name: "task".into(),
-            kind: kind_of(mission.root),
+            kind: self.shared.kind_of(mission.root),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
             // Its tables have no bytes, so they are all alike.
             likeness: Some(Default::default()),
@@ -168,10 +179,17 @@ impl Identity {
             parks: mission.retries_at.is_some(),
             call: Some(self.shared.draw_mark().0.into()),
             extra_slots: 0,
+            sticky: self.shared.sticky_key(mission.root),
+            options: mission.options.clone().into(),
         };
         match self.request_of_home(request, tables).await.1 {
             Outcome::Job(job) => {
                 self.shared.checker().submitted(mission.root, job);
+                self.shared.checker().granted(mission.root, wish, false);
+                mission
+                    .options
+                    .patience_ms()
+                    .inspect(|_| self.shared.checker().ends_with_client(job));
                 Some(job)
             }
             other => {

@@ -161,7 +161,11 @@ impl Identity {
         tables: &BTreeMap<TableId, Table>,
     ) -> Option<JobId> {
         let Some(Page::Job(record)) = copy.pages.first() else { return None };
-        let mut loader = Loader::new(Head { copy: copy.id, job: (**record).clone() });
+        let mut loader = Loader::new(Head {
+            copy: copy.id,
+            job: (**record).clone(),
+            options: Default::default(),
+        });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         self.shared.checker().deleting(copy.cut.job);
         let mut catch_up = async |loader: &mut Loader| {
@@ -173,7 +177,7 @@ impl Identity {
                 };
                 use resumption::Progress::{Ended, Loading, Whole};
                 if let Loading { job: new, .. } | Whole(new) | Ended(new) = progress {
-                    self.shared.checker().resuming(root, copy.cut.job, new);
+                    self.shared.checker().resuming(root, copy.cut.job, new, progress == Whole(new));
                     job = Some(new);
                 }
                 loader.handle(progress);
@@ -182,7 +186,7 @@ impl Identity {
         };
         catch_up(&mut loader).await?;
         for mut page in copy.pages.iter().cloned() {
-            page.visit_tables(|table| *table = id_of(&tables[table]));
+            page.renumber_tables(|table| id_of(&tables[&table]));
             loader.add(page);
             catch_up(&mut loader).await?;
         }
@@ -209,6 +213,6 @@ fn id_of(table: &Table) -> TableId {
 
 fn tables_of(pages: &[Page]) -> BTreeSet<TableId> {
     let mut tables = BTreeSet::new();
-    pages.iter().for_each(|page| page.clone().visit_tables(|table| _ = tables.insert(*table)));
+    pages.iter().for_each(|page| page.clone().visit_tables(|table| _ = tables.insert(table)));
     tables
 }

@@ -24,7 +24,7 @@ const FRESH: Duration = Duration::from_secs(1);
 /// How often the other banks are asked, while the one that was thought to be home has no leader.
 const SEARCH_EVERY: Duration = Duration::from_millis(200);
 /// How long to wait if banks point to each other, as they do while a shelf or a job is on its way.
-const IN_TRANSIT: Duration = Duration::from_millis(20);
+pub(super) const IN_TRANSIT: Duration = Duration::from_millis(20);
 /// A call that waits for a bank says so this often.
 pub(super) const WARN_EVERY: Duration = Duration::from_secs(5);
 

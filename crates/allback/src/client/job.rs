@@ -9,6 +9,7 @@ use allback_protocol::goal::{self, GoalKey};
 use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId};
@@ -66,7 +67,7 @@ impl<T> Lemma<T> {
 /// A result whose tables the client does not hold yet, so that a fence voids nothing of it.
 #[doc(hidden)]
 #[derive(Clone)]
-pub struct Unread(Job, Output);
+pub struct Unread(pub(super) Job, pub(super) Output);
 
 impl Unread {
     /// Whether reading it waits for the cluster.
@@ -96,12 +97,15 @@ impl Job {
             verdict,
             submitted_unix_ms,
             elapsed_ms,
+            slot_seconds: 0.0,
+            unfinished: 1,
             tally,
             counters,
             bounds,
             results,
             shared,
             parked: Default::default(),
+            settings: Default::default(),
         };
         Job::new(client, status)
     }
@@ -150,6 +154,13 @@ impl Job {
         self.client.request(Request::Cancel(self.id), Handles::new()).map(drop)
     }
 
+    /// Changes its weight, its most slots or its deadline, unless it has ended. When this returns, that is saved.
+    ///
+    /// Workers hear of it in a moment. No task that runs is stopped for a lower limit.
+    pub fn update(&self, options: JobOptions) -> Result<(), Error> {
+        self.client.request(Request::Update(self.id, options.into()), Handles::new()).map(drop)
+    }
+
     /// Has its [parked](Client::parking_failures) tasks run again, with all of their tries.
     pub fn retry(&self) -> Result<(), Error> {
         self.client.request(Request::Retry(self.id), Handles::new()).map(drop)
@@ -159,7 +170,7 @@ impl Job {
     /// `allback_prover::Program` has put. Each task that starts from then on runs in that, if it has the task's
     /// type in the same shape and version.
     pub fn retry_with(&self, program: &TableRef) -> Result<(), Error> {
-        let (job, table, extent) = (self.id, program.id(), program.extent());
+        let (job, table, extent) = (self.id, program.account(), program.extent());
         let tables = [program.handle.clone()].into_iter().collect();
         self.client.request(Request::SetProgram { job, table, extent }, tables)?;
         std::thread::sleep(NEWS_LAG);
@@ -205,7 +216,7 @@ impl Job {
     /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
     /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.whole_outputs().map(|output| payload::result_to_json(&output?.payload))
+        self.whole_outputs().map(|output| to_json(&output?))
     }
 
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
@@ -253,14 +264,14 @@ impl Job {
     /// Like [`Job::best`], for a program that does not know the result's type.
     pub fn best_json(&self, name: &str) -> Result<Option<Best<serde_json::Value>>, Error> {
         let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
-        Ok(Some(Best { value, result: payload::result_to_json(&result.payload)? }))
+        Ok(Some(Best { value, result: to_json(&result)? }))
     }
 
     fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
         one_job(answer).inspect(|status| self.latest.lock().clone_from(status))
     }
 
-    fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
+    pub(super) fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
         crate::error::check_name(name)?;
         match self.client.ask(Query::Best { job: self.id, name: name.into() })? {
             Answer::Outputs(mut page) => Ok(page
@@ -288,7 +299,11 @@ impl Job {
     }
 
     /// Asks for all at once, since each may have to come from another bank.
-    fn keep(&self, identity: &Arc<Identity>, tables: &[TableId]) -> Result<Handles, Error> {
+    pub(super) fn keep(
+        &self,
+        identity: &Arc<Identity>,
+        tables: &[TableId],
+    ) -> Result<Handles, Error> {
         let (home, mut answers) = (self.client.locate(Matter::Jobs(self.id.home()))?, Vec::new());
         for &table in tables {
             let request = forward(home, &Request::KeepOutput { job: self.id, table })?;
@@ -330,7 +345,7 @@ impl Job {
         if known.is_some() { Ok(known) } else { Ok(self.wait()?.verdict) }
     }
 
-    fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
+    pub(super) fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
         let job = self.id;
         let open = |answer| if let Answer::Outputs(page) = answer { Some(page) } else { None };
         read_pages(self.client.clone(), move |from| Query::Outputs { job, from }, open)
@@ -356,4 +371,8 @@ fn read_pages<T>(
         }
     });
     pages.flatten()
+}
+
+fn to_json(result: &Output) -> Result<serde_json::Value, Error> {
+    payload::result_to_json(&result.payload, &result.tables)
 }

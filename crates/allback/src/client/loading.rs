@@ -27,7 +27,8 @@ impl<'a> Load<'a> {
     /// Finds out what has come of a copy under `job.name`. It changes nothing before the first page is added.
     pub fn new(client: &'a Client, copy: u64, job: records::Job) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
-        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job }));
+        let options = (*client.2).clone();
+        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job, options }));
         let mut load = Load { client, name, loader };
         load.catch_up(&Handles::new())?;
         Ok(load)
@@ -55,9 +56,8 @@ impl<'a> Load<'a> {
         table: impl Fn(TableId) -> Option<Handle>,
     ) -> Result<(), Error> {
         let mut named = HashMap::new();
-        page.visit_tables(|id| {
-            let new = named.entry(*id).or_insert_with(|| table(*id));
-            *id = new.as_ref().map_or(*id, Handle::table);
+        page.renumber_tables(|old| {
+            named.entry(old).or_insert_with(|| table(old)).as_ref().map_or(old, Handle::table)
         });
         let Some(tables) = named.into_values().collect() else {
             return self.abandon().and(Err(unsound("a table is missing")));

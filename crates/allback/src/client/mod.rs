@@ -1,7 +1,10 @@
 //! Submits jobs, and watches them and the cluster.
 
+mod awaited;
 mod background;
+mod download;
 mod drain;
+mod farewell;
 mod homes;
 mod job;
 mod lists;
@@ -9,14 +12,13 @@ mod loading;
 mod logs;
 mod removal;
 mod resume;
+mod run;
 mod succession;
 mod suspend;
 mod watch;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_net::Security;
@@ -26,20 +28,25 @@ use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
-use allback_protocol::task::Kind;
+use allback_protocol::task::{Kind, StickyKey};
 use allback_protocol::{BankId, JobId, codec};
 use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::sync::watch::Sender as Watched;
+use tokio::time::{sleep, timeout};
 
+pub use self::awaited::Awaited;
 use self::background::Background;
-use self::homes::{Homes, until_at_home};
+pub use self::download::Downloaded;
+use self::homes::{Homes, IN_TRANSIT, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
+pub use self::run::RunOutcome;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
 use crate::error::check_name;
@@ -55,7 +62,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>, OnFailure);
+pub struct Client(Arc<ClientState>, OnFailure, Arc<JobOptions>);
 
 /// What the jobs that a client submits do with a task that is given up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +75,7 @@ struct ClientState {
     /// Made when first needed: a client that uses no table needs no identity.
     succession: Mutex<Option<Succession>>,
     /// Set only while `succession` is locked.
-    has_left: AtomicBool,
+    has_left: Watched<bool>,
     banks: Banks,
     homes: Homes,
     options: ClientOptions,
@@ -108,6 +115,7 @@ impl Client {
                 background,
             }),
             OnFailure::Fail,
+            Arc::default(),
         ))
     }
 
@@ -116,7 +124,7 @@ impl Client {
     pub fn reconnect(&self) -> Result<Client, Error> {
         let options = self.0.options.clone();
         Client::connect(ClientOptions { join: self.0.first_bank_addresses(), ..options })
-            .map(|new| Client(new.0, self.1))
+            .map(|new| Client(new.0, self.1, self.2.clone()))
     }
 
     // Gains: one bad task costs only itself, and not the hours of its search. Off by default, since a
@@ -125,7 +133,22 @@ impl Client {
     /// The same client, but a job that it submits [parks](JobStatus::parked) each task that is given up, and
     /// goes on with the rest. It cannot be done until those are [retried](Job::retry).
     pub fn parking_failures(&self) -> Client {
-        Client(self.0.clone(), OnFailure::Park)
+        Client(self.0.clone(), OnFailure::Park, self.2.clone())
+    }
+
+    /// The same client, but each job that it submits or resumes gets these settings.
+    ///
+    /// Unless they name an owner, a new job belongs to `ALLBACK_OWNER`, or else to the name of the client's
+    /// credential. A repeated submission changes no setting: [`Job::update`] does.
+    ///
+    /// ```no_run
+    /// # fn serve(client: allback::Client) -> Result<(), allback::Error> {
+    /// let acme = client.with_job_options(allback::JobOptions::new().owner("acme").max_slots(64));
+    /// let job = acme.submit_json("acme/proof", "goal", "{}")?;
+    /// # Ok(()) }
+    /// ```
+    pub fn with_job_options(&self, options: JobOptions) -> Client {
+        Client(self.0.clone(), self.1, options.into())
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -150,15 +173,28 @@ impl Client {
     /// Like [`Client::submit`], for a task type that this program knows only by name.
     pub fn submit_json(&self, name: &str, type_name: &str, json: &str) -> Result<Job, Error> {
         serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
-        payload::check_size(json.as_bytes(), &Handles::new())?;
-        let task = (type_name, Kind::of_json(type_name), 0);
-        self.submit_encoded(name, task, json.as_bytes(), (Handles::new(), None), false, new_call()?)
+        crate::table::check_size(json.as_bytes(), &Handles::new())?;
+        let task = (type_name, Kind::of_json(type_name), 0, None);
+        let (payload, tables) = (json.as_bytes(), (Handles::new(), None));
+        let submission = self.submit_encoded(name, task, payload, tables, false, new_call()?)?;
+        self.0.background.wait(submission)
     }
 
     /// Whether some live worker could run `task` now: one that has its type, in this shape.
     pub fn can_run<T: Task>(&self, task: &T) -> Result<bool, Error> {
         let query = Query::CanRun(shape::type_of(task)?.1);
         self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
+    }
+
+    /// Whether some live worker could run the `other` task, and none `task`. That is never said while a bank is
+    /// silent, since the workers for `task` may be its own.
+    #[doc(hidden)]
+    pub fn can_run_only<T: Task, U: Task>(&self, other: &T, task: &U) -> Result<bool, Error> {
+        if self.can_run(task)? || !self.can_run(other)? {
+            return Ok(false);
+        }
+        let answers = self.query_every_bank(Query::CanRun(shape::type_of(task)?.1))?;
+        Ok(answers.iter().all(|(_, answer)| matches!(answer, Some(Answer::CanRun(false)))))
     }
 
     /// The job that was submitted under `name`, by any client.
@@ -256,7 +292,8 @@ impl Client {
     /// Keeps a table under a name until it is unpinned, in place of any other of that name.
     pub fn pin(&self, name: &str, table: &TableRef) -> Result<(), Error> {
         check_name(name)?;
-        let request = Request::Pin { name: name.into(), table: table.id(), extent: table.extent() };
+        let request =
+            Request::Pin { name: name.into(), table: table.account(), extent: table.extent() };
         self.request(request, [table.handle.clone()].into_iter().collect()).map(drop)
     }
 
@@ -290,7 +327,7 @@ impl Client {
     /// with [`Error::Fenced`], while jobs and the cluster can still be watched.
     pub fn leave(&self) {
         let mut succession = self.0.succession.lock();
-        self.0.has_left.store(true, Relaxed);
+        self.0.has_left.send_replace(true);
         *succession = None;
     }
 
@@ -316,9 +353,22 @@ impl Client {
         keeps_lemmas: bool,
         call: u64,
     ) -> Result<Job, Error> {
+        self.0.background.wait(self.prepare_submission(name, task, keeps_lemmas, call)?)
+    }
+
+    /// The part of that which blocks. The future does the rest, which waits for the name's home.
+    #[doc(hidden)]
+    pub fn prepare_submission<T: Task>(
+        &self,
+        name: &str,
+        task: &T,
+        keeps_lemmas: bool,
+        call: u64,
+    ) -> Result<impl Future<Output = Result<Job, Error>> + Send + use<T>, Error> {
         let (payload, tables) = payload::encode_first_task(task)?;
         let (type_name, kind) = shape::type_of(task)?;
-        let first = (type_name, kind, crate::task::extra_slots(task)?);
+        let sticky = task.sticky_key().map(StickyKey::of);
+        let first = (&*type_name, kind, crate::task::extra_slots(task)?, sticky);
         let likeness = self.likeness_of(task, &tables)?;
         self.submit_encoded(name, first, &payload, (tables, likeness), keeps_lemmas, call)
     }
@@ -342,48 +392,64 @@ impl Client {
     fn submit_encoded(
         &self,
         name: &str,
-        (type_name, kind, extra_slots): (&str, Kind, u16),
+        (type_name, kind, extra_slots, sticky): (&str, Kind, u16, Option<StickyKey>),
         payload: &[u8],
         (tables, likeness): (Handles, Option<Likeness>),
         keeps_lemmas: bool,
         call: u64,
-    ) -> Result<Job, Error> {
+    ) -> Result<impl Future<Output = Result<Job, Error>> + Send + use<>, Error> {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
-        match self.request(
-            Request::Submit {
-                name: name.into(),
-                type_name,
-                kind,
-                tables: ids,
-                likeness,
-                payload,
-                keeps_lemmas,
-                parks: self.1 == OnFailure::Park,
-                call: Some(call),
-                extra_slots,
-            },
-            tables,
-        )? {
-            Outcome::Job(id) => Ok(Job::submitted(self, id, name)),
-            _ => Err(Error::Protocol),
-        }
+        let owner = std::env::var("ALLBACK_OWNER").ok().filter(|owner| !owner.is_empty());
+        let options = JobOptions::clone(&self.2).of_client(owner, self.0.security.name()).into();
+        let request = Request::Submit {
+            name: name.into(),
+            type_name,
+            kind,
+            tables: ids,
+            likeness,
+            payload,
+            keeps_lemmas,
+            parks: self.1 == OnFailure::Park,
+            call: Some(call),
+            extra_slots,
+            sticky,
+            options,
+        };
+        let (client, name) = (self.clone(), name.to_owned());
+        Ok(async move {
+            let Outcome::Job(id) = client.send(request, tables).await? else {
+                return Err(Error::Protocol);
+            };
+            run::attend(&client, id);
+            Ok(Job::submitted(&client, id, &name))
+        })
+    }
+
+    fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
+        self.0.background.wait(self.send(request, tables))
     }
 
     /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
-    fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
+    async fn send(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
         if let Some(matter) = request.matter().filter(|_| request.needs_identity()) {
-            return self.once(|identity| {
-                until_at_home(|| {
-                    let located = self.locate(matter.clone())?;
-                    let outcome = identity.request(forward(located, &request)?, tables.clone())?;
-                    self.await_witness(located.0, &matter).and(Ok(outcome))
-                })
-            });
+            let identity = self.identity()?;
+            loop {
+                let attempt = async {
+                    let located = self.0.homes.locate(matter.clone()).await?;
+                    let outcome =
+                        identity.send(forward(located, &request)?, tables.clone()).await?;
+                    self.await_witness(located.0, &matter).await.and(Ok(outcome))
+                };
+                match attempt.await {
+                    Err(Error::Refused(Refusal::Elsewhere(_))) => sleep(IN_TRANSIT).await,
+                    result => return self.explain_fence(result),
+                }
+            }
         }
         self.check_may_change()?;
-        match self.ask(Query::Request(request.into()))? {
+        match self.0.homes.ask(Query::Request(request.into())).await? {
             Answer::Reply(Reply::Ok) => Ok(Outcome::Ok),
             Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
             Answer::Reply(Reply::Resumption(progress)) => Ok(Outcome::Resumption(progress)),
@@ -392,14 +458,14 @@ impl Client {
     }
 
     /// Waits until a write-off of `home` would list a name that it has just taken.
-    fn await_witness(&self, home: BankId, matter: &Matter) -> Result<(), Error> {
+    async fn await_witness(&self, home: BankId, matter: &Matter) -> Result<(), Error> {
         if home == BankId::FIRST || !matches!(matter, Matter::Name(_)) {
             return Ok(());
         }
-        match self.0.background.wait(self.0.homes.ask_at(home, Query::Witnessed(matter.clone()))) {
+        match self.0.homes.ask_at(home, Query::Witnessed(matter.clone())).await {
             // The request has been served, and must not be made again at the next home.
             Err(Error::Refused(Refusal::Elsewhere(_))) => {
-                match self.membership()?.removals.get(&home) {
+                match removal::membership(&self.0.banks).await?.removals.get(&home) {
                     Some(removal) if removal.is_loss() => Err(Refusal::Lost(home).into()),
                     _ => Ok(()),
                 }
@@ -411,7 +477,11 @@ impl Client {
     /// Makes a call that cannot outlive its identity. If that ends because the cluster is no longer the
     /// one that it was, the error says so.
     fn once<T>(&self, call: impl FnOnce(&Arc<Identity>) -> Result<T, Error>) -> Result<T, Error> {
-        match call(&self.identity()?) {
+        self.explain_fence(call(&self.identity()?))
+    }
+
+    fn explain_fence<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        match result {
             Err(Error::Fenced) => self.0.banks.first.check().and(Err(Error::Fenced)),
             result => result,
         }
@@ -420,7 +490,7 @@ impl Client {
     /// Starts over under the next identity whenever the present one is fenced.
     fn through_fences<T>(
         &self,
-        attempt: impl Fn(&Arc<Identity>) -> Result<T, Error>,
+        mut attempt: impl FnMut(&Arc<Identity>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         loop {
             match attempt(&self.identity()?) {
@@ -434,7 +504,7 @@ impl Client {
         self.0.banks.first.check()?;
         match self.0.security.credential().role {
             Role::Watcher => Err(Refusal::NotAllowed(Role::Watcher).into()),
-            _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),
+            _ if *self.0.has_left.borrow() => Err(Error::Fenced),
             _ => Ok(()),
         }
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use allback_protocol::BankId;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Credential;
+use allback_protocol::kind::Kind;
 use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Order, Removal, WrittenOff};
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
@@ -12,6 +13,7 @@ use allback_worker::Handles;
 use super::Client;
 use super::watch::PATIENCE;
 use crate::Error;
+use crate::node::Banks;
 
 /// How often to ask how far a removal has come.
 const POLL: Duration = Duration::from_millis(100);
@@ -58,6 +60,12 @@ impl Client {
         self.order(Order::WriteOffBytes(lost))
     }
 
+    /// Drops the clean-ups that wait because no worker has their type, which has this `fingerprint`. Their objects are left
+    /// behind, each with a `cleanup_failed` event. No job's task is dropped, nor a clean-up that falls due later.
+    pub fn write_off_cleanups(&self, fingerprint: u64) -> Result<(), Error> {
+        self.order(Order::WriteOffCleanups(Kind(fingerprint)))
+    }
+
     /// Has every node turn away the holders of a credential, while jobs run. **This cannot be undone.**
     ///
     /// Their workers are fenced, and their tasks run again elsewhere. Their jobs carry on.
@@ -85,17 +93,7 @@ impl Client {
     ///
     /// While the first bank is down, this is what another has last heard from it.
     pub fn membership(&self) -> Result<Membership, Error> {
-        let banks = self.0.banks.clone();
-        let answer = self.0.background.run(async move {
-            match tokio::time::timeout(PATIENCE, banks.first.try_ask(Query::Membership)).await {
-                Ok(answer) => answer,
-                Err(_) => Ok(banks.ask_any(Query::Membership).await?.1),
-            }
-        });
-        match answer? {
-            Answer::Membership(membership) => Ok(membership),
-            _ => Err(Error::Protocol),
-        }
+        self.0.background.wait(membership(&self.0.banks))
     }
 
     /// Waits until the removal of `bank` is complete, and gives its last stage. `each_look` is told
@@ -120,4 +118,14 @@ impl Client {
     fn order(&self, order: Order) -> Result<(), Error> {
         self.request(Request::Remove(order), Handles::new()).map(drop)
     }
+}
+
+/// As the first bank has it, or any other if that does not answer.
+pub(super) async fn membership(banks: &Banks) -> Result<Membership, Error> {
+    let answer = match tokio::time::timeout(PATIENCE, banks.first.try_ask(Query::Membership)).await
+    {
+        Ok(answer) => answer?,
+        Err(_) => banks.ask_any(Query::Membership).await?.1,
+    };
+    if let Answer::Membership(membership) = answer { Ok(membership) } else { Err(Error::Protocol) }
 }

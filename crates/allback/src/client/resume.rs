@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
-use allback_protocol::kind::{Kind, SHIPPED};
+use allback_protocol::settings::{JobOptions, JobSettings};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::{BankId, TableId};
@@ -65,7 +66,7 @@ fn resume(
     let Some(Page::Job(mut record)) = next_page(client, saved)? else {
         return Err(Error::NotResumed("its copy does not begin with a job".into()));
     };
-    if program.is_some() && record.first_task.kind != Kind::of(SHIPPED) {
+    if program.is_some() && !record.first_task.kind.is_shipped(&record.first_task.type_name) {
         return Err(Refusal::NotShipped.into());
     }
     record.name = name.clone().unwrap_or(record.name);
@@ -73,6 +74,7 @@ fn resume(
     if let Some(job) = load.job().filter(|_| load.is_whole()) {
         return program.iter().try_for_each(|it| mend(&job, it)).map(|()| job);
     }
+    check_deadline(record.settings.clone(), &client.2)?;
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
     let old_ids = index.tables.iter().map(|it| TableId::new(BankId(it.id.0), it.id.1));
@@ -92,6 +94,18 @@ fn resume(
     }
     let job = load.finish()?;
     program.iter().try_for_each(|_| job.retry()).map(|()| job)
+}
+
+/// A job whose deadline has passed would fail at once. By then all of its tables would have been copied, and the
+/// suspended job that it replaces would be gone, with its results and its cost.
+fn check_deadline(settings: JobSettings, options: &JobOptions) -> Result<(), Error> {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    if settings.with(options, now_ms)?.deadline_unix_ms.is_some_and(|at| at <= now_ms) {
+        return Err(Error::NotResumed(
+            "its deadline has passed: give it a new one, or none".into(),
+        ));
+    }
+    Ok(())
 }
 
 /// For a job that was resumed before. If that has failed, its verdict must not pass for that of the new program.

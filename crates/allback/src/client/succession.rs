@@ -15,6 +15,7 @@ use allback_store::Role;
 use parking_lot::Mutex;
 
 use super::ClientState;
+use super::farewell::farewell;
 use crate::node::{Banks, Identity, Node, Post};
 use crate::{Error, TableOptions};
 
@@ -51,6 +52,7 @@ impl Succession {
         let fences = Arc::new(AtomicU64::new(0));
         let succession = Succession { current: current.clone(), fences: fences.clone(), left };
         let (banks, first_bank) = (client.banks.clone(), client.banks.first.clone());
+        let security = client.security.clone();
         client.background.runtime.spawn(async move {
             loop {
                 let (own, mut next) = (post.bank, BankId::FIRST);
@@ -58,6 +60,7 @@ impl Succession {
                     driven = node.drive(&identity, &mut post) => driven,
                     other = way_out(&identity, own, &banks) => {
                         next = other;
+                        tokio::spawn(farewell(&identity, &post, security.clone()));
                         Ok(())
                     }
                     // Calls that wait then fail, and learn why when they ask for the next identity.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
 use allback_protocol::wait;
@@ -23,14 +24,20 @@ impl Client {
         let answers = self.query_every_bank(Query::Status)?;
         let mut status =
             ClusterStatus { banks: Vec::new(), unreachable: Vec::new(), waits: self.leaderless() };
+        let mut disks = Vec::new();
         for (bank, answer) in answers {
             match answer {
-                Some(Answer::Status(bank, waits)) => {
+                Some(Answer::Status(bank, waits, known)) => {
+                    disks.push(*known);
                     status.banks.push(*bank);
                     status.waits.extend(waits);
                 }
                 _ => status.unreachable.push(bank),
             }
+        }
+        let outdated = Vec::from_iter(KnownDisks::outdated(&disks));
+        for bank in status.banks.iter_mut().filter(|it| outdated.contains(&it.id)) {
+            bank.tables_short = bank.tables_short.max(bank.tables_live.min(1));
         }
         wait::tidy(&mut status.waits);
         Ok(status)
@@ -86,6 +93,9 @@ impl Client {
     /// One bank's events are in order. Those of different banks are only roughly so.
     /// Unless `follow`, a bank that does not answer is left out, with a warning in the log.
     pub fn events(&self, follow: bool) -> Box<dyn Iterator<Item = Result<Event, Error>> + Send> {
+        if self.0.security.is_confined() {
+            return Box::new(std::iter::once(Err(crate::Refusal::Confined.into())));
+        }
         if follow {
             return Box::new(self.follow_events());
         }
@@ -233,7 +243,8 @@ async fn follow(bank: Queries, pages: mpsc::Sender<Vec<Event>>) {
         if missed > 0 {
             let bank = page[0].bank;
             tracing::warn!(
-                "{missed} events are missing: bank {bank} forgot them before they were read"
+                "{missed} events are missing: their reader fell behind bank {bank} by over the limit of {}",
+                allback_protocol::limits::MAX_EVENTS
             );
         }
         last = page.last().cloned();

@@ -7,14 +7,14 @@ use allback_worker::Handles;
 use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
 use super::reread;
-use crate::Task;
+use crate::shape::TaskType;
 use crate::survey::{Survey, is_hash_table};
 use crate::table::with_tables;
 
 /// A task with its hash tables sorted, if each is read as one: neither a repeated member nor that order changes anything.
 ///
 /// One that is not may be a column of keys, which must stay in step with a column of values.
-pub(super) fn sorted<T: Task>(
+pub(super) fn sorted<T: TaskType>(
     task: &T,
     payload: &[u8],
     tables: &mut Handles,

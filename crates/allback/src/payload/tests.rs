@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 use serde_json::json;
 
 use super::*;
-use crate::{Context, TableRef, TaskError};
+use crate::{Context, TableRef, Task, TaskError};
 
 #[derive(Serialize, Deserialize)]
 struct With<T>(T);
@@ -551,7 +551,7 @@ fn a_map_of_texts_is_known_for_a_map() {
 fn a_result_is_accepted_only_as_deep_as_it_can_be_read() {
     let deepest = term(MAX_RESULT_LEVELS);
     assert_eq!(read::<Term>(&deepest).unwrap(), deepest);
-    result_to_json(&encode_result(&deepest).unwrap().payload).unwrap();
+    result_to_json(&encode_result(&deepest).unwrap().payload, &[]).unwrap();
     for depth in [MAX_RESULT_LEVELS + 1, 3000] {
         assert!(matches!(encode_result(&term(depth)), Err(Error::OverLimit(Limit::ResultLevels))));
     }
@@ -600,7 +600,7 @@ fn json_spells_out_the_numbers_that_it_cannot_hold() {
     let result = (f64::INFINITY, [f32::NEG_INFINITY], f64::NAN, u128::MAX, i128::MIN, 0.1, 7_u128);
     let (most, least) = (u128::MAX.to_string(), i128::MIN.to_string());
     assert_eq!(
-        result_to_json(&encode_result(&result).unwrap().payload).unwrap(),
+        result_to_json(&encode_result(&result).unwrap().payload, &[]).unwrap(),
         json!(["inf", ["-inf"], "NaN", most, least, 0.1, 7])
     );
     assert!(read::<serde_json::Value>(&[f64::INFINITY]).is_err());
@@ -681,7 +681,7 @@ fn a_json_value_takes_no_number_for_null_though_serde_reads_it_from_a_copy() {
 
 #[test]
 fn a_float_in_json_keeps_its_last_bit() {
-    let float: f64 = decode_json(b"0.9662636808280649").unwrap();
+    let float: f64 = decode_json(b"0.9662636808280649", &mut Default::default()).unwrap();
     assert_eq!(float, 0.9662636808280649);
 }
 
@@ -693,7 +693,7 @@ fn a_result_with_keys_of_any_type_can_be_shown() {
     let payload = encode_result(&result).unwrap().payload;
     type Read = (Map<(i32, i32), i32>, Map<i32, i32>, Map<Option<String>, i32>);
     assert_eq!(decode_result::<Read>(&payload, Handles::new()).unwrap().0, result.0);
-    let shown = result_to_json(&payload).unwrap();
+    let shown = result_to_json(&payload, &[]).unwrap();
     assert_eq!(shown, json!([{"[1,2]": 3}, {"7": 8}, {"null": 1, "\"null\"": 2}]));
 }
 

@@ -7,57 +7,80 @@ mod layout;
 mod trace;
 
 use std::any::TypeId;
+use std::borrow::Cow;
 
 use allback_protocol::kind::{Kind, SHIPPED};
+use allback_protocol::pool;
 use allback_worker::{Handle, Handles};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::layout::Layout;
 use self::trace::Graph;
-use crate::table::with_tables;
-use crate::{Error, Task};
+use crate::Error;
+use crate::error::check_pool;
+use crate::table::{TableRef, with_tables};
 
-/// The name of a task's type, and its kind.
-pub(crate) fn type_of<T: Task>(task: &T) -> Result<(&str, Kind), Error> {
-    match task.as_dynamic() {
-        Some(task) if task.shape == SHIPPED => Ok((SHIPPED, const { Kind::of(SHIPPED) })),
-        Some(task) => Ok((&task.name, Kind::new(&task.name, &task.shape))),
-        None => Ok((T::NAME, kind_of::<T>()?)),
-    }
+/// What names a task's type. Every [`Task`](crate::Task) has this, and the code that encodes tasks needs no more,
+/// so it does not depend on the code that runs them.
+pub(crate) trait TaskType: Serialize + DeserializeOwned + 'static {
+    const TYPE_NAME: &'static str;
+    const TYPE_VERSION: u32;
+
+    /// The name and the shape of a type that is known only at run time.
+    fn dynamic_type(&self) -> Option<(&str, &str)>;
+
+    fn asked_pool(&self) -> Option<&str>;
+
+    /// The text and the tables of a task in JSON.
+    fn as_json(&self) -> Option<(&[u8], &[TableRef])>;
+}
+
+/// The name under which banks list a task's type, and its kind. Both depend on its pool.
+pub(crate) fn type_of<T: TaskType>(task: &T) -> Result<(Cow<'_, str>, Kind), Error> {
+    let (name, kind) = match task.dynamic_type() {
+        Some((_, SHIPPED)) => (SHIPPED, const { Kind::of(SHIPPED) }),
+        Some((name, shape)) => (name, Kind::new(name, shape)),
+        None => (T::TYPE_NAME, kind_of::<T>()?),
+    };
+    let pool = task.asked_pool().map_or(Ok(pool::DEFAULT), check_pool)?;
+    Ok((pool::join(name, pool), kind.in_pool(pool)))
 }
 
 /// The kind of a Rust type.
-pub(crate) fn kind_of<T: Task>() -> Result<Kind, Error> {
+pub(crate) fn kind_of<T: TaskType>() -> Result<Kind, Error> {
     Ok(known::<T>()?.0)
 }
 
-pub(crate) fn layout_of<T: Task>(task: &T) -> Result<&'static Layout, Error> {
-    if task.as_dynamic().is_some() { Ok(&layout::UNKNOWN) } else { Ok(known::<T>()?.1) }
+pub(crate) fn layout_of<T: TaskType>(task: &T) -> Result<&'static Layout, Error> {
+    if task.dynamic_type().is_some() { Ok(&layout::UNKNOWN) } else { Ok(known::<T>()?.1) }
 }
 
 /// A type is traced once.
-fn known<T: Task>() -> Result<(Kind, &'static Layout), Error> {
+fn known<T: TaskType>() -> Result<(Kind, &'static Layout), Error> {
     static KNOWN: Mutex<FxHashMap<TypeId, (Kind, &Layout)>> =
         Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
     if let Some(&known) = KNOWN.lock().get(&TypeId::of::<T>()) {
         return Ok(known);
     }
     let graph = graph::<T>();
-    let kind = Kind::new(T::NAME, &with_version::<T>(&graph)?);
+    let kind = Kind::new(T::TYPE_NAME, &with_version::<T>(&graph)?);
     Ok(*KNOWN.lock().entry(TypeId::of::<T>()).or_insert_with(|| (kind, graph.layout())))
 }
 
 /// All that tells a type from others of its name.
-pub(crate) fn describe<T: Task>() -> Result<String, Error> {
+pub(crate) fn describe<T: TaskType>() -> Result<String, Error> {
     with_version::<T>(&graph::<T>())
 }
 
-fn with_version<T: Task>(graph: &Graph) -> Result<String, Error> {
+fn with_version<T: TaskType>(graph: &Graph) -> Result<String, Error> {
     match graph.text() {
-        (shape, false) if T::VERSION == 0 => Err(Error::Untraceable { name: T::NAME, shape }),
-        (shape, _) => Ok(format!("version {} of {shape}", T::VERSION)),
+        (shape, false) if T::TYPE_VERSION == 0 => {
+            Err(Error::Untraceable { name: T::TYPE_NAME, shape })
+        }
+        (shape, _) => Ok(format!("version {} of {shape}", T::TYPE_VERSION)),
     }
 }
 
@@ -79,7 +102,7 @@ mod tests {
     use serde::{Deserialize, Serialize};
 
     use super::*;
-    use crate::{Context, TableRef, TaskError};
+    use crate::{Context, TableRef, Task, TaskError};
 
     fn whole<T: DeserializeOwned>() -> String {
         let (text, is_whole) = graph::<T>().text();

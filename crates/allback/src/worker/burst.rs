@@ -12,7 +12,7 @@ use allback_protocol::mark::Mark;
 use allback_protocol::task::Label;
 use allback_worker::{Call, Effects, Handle, Run, Worker};
 
-use super::memory::Brake;
+use super::memory::brake::Brake;
 use super::stack::{FULL_BYTES, Packed, Stack};
 
 /// A burst ends when it has this many counters, so that a harvest always fits in a commit.

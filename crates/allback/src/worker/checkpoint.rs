@@ -14,8 +14,9 @@ impl Context {
     /// Only while it [is draining](Context::is_draining) does the run end here: this then gives
     /// [`Error::Cancelled`], and `rest` runs elsewhere. Pass any error on.
     ///
-    /// It stays the same task, with its scope, depth, priority, slots, tries and [flushed](Context::flush) names. A
+    /// It stays the same task, with its scope, depth, priority, slots, sticky key, tries and [flushed](Context::flush) names. A
     /// [limit](Context::limit) ends if anything has taken effect, since the task that it names would do that again.
+    /// It keeps its [pool](Task::pool) unless `rest` names one.
     /// `rest` gets no [results](Context::results) of a scope, so it must hold what it needs of those.
     ///
     /// ```no_run
@@ -47,6 +48,11 @@ impl Context {
         }
         self.check_mapped()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
+        if rest.pool().is_none() {
+            let kind = heir.label.kind;
+            heir.label.kind =
+                self.with_own_run(|it, run, _| it.checkpoints().in_pool_of(run, kind));
+        }
         self.release_repeats();
         let has_children = !self.children().is_empty() || self.spending.sent_children > 0;
         if has_children
@@ -58,7 +64,7 @@ impl Context {
         let mut effects = std::mem::take(&mut self.effects);
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
         self.label = Label { kind: heir.label.kind, ..self.label };
-        heir.label = self.label;
+        (heir.label, heir.place) = (self.label, Place::Anywhere);
         self.spending.note_checkpoint();
 
         let answer = self.identity.begin_asking(|worker, now| {

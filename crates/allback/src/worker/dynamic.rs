@@ -15,7 +15,7 @@ pub struct DynamicTask {
     /// It is empty in a task that is running.
     #[serde(skip)]
     pub shape: String,
-    /// Means whatever its type says. A first task that was submitted in JSON has that text here.
+    /// Means whatever its type says. A task [in JSON](DynamicTask::JSON) has that text here.
     #[serde(with = "serde_bytes")]
     pub arguments: Vec<u8>,
     /// The tables that it refers to.
@@ -45,6 +45,22 @@ impl DynamicTask {
     /// worker that has added a type of this name, as `allback_prover::allow_programs` does.
     pub const SHIPPED: &str = allback_protocol::kind::SHIPPED;
 
+    /// A task that has this as its `shape` has JSON as its `arguments`. Any type of its name reads that, or else fails.
+    /// A zero byte in it stands for the next of its `tables`, which only a Rust type can be given.
+    pub const JSON: &str = allback_protocol::kind::JSON;
+
+    /// A task of a type that this program knows only by name, in any language.
+    pub fn json(name: &str, json: &str) -> DynamicTask {
+        let (name, shape) = (name.into(), DynamicTask::JSON.into());
+        DynamicTask { name, shape, arguments: json.into(), ..DynamicTask::default() }
+    }
+
+    /// The same task, in this [pool](Task::pool) or in none.
+    pub fn with_pool(self, pool: Option<String>) -> Prioritized {
+        let priority = self.priority.into();
+        self.with_priority(priority).with_pool(pool)
+    }
+
     /// The name and arguments in an encoded one.
     pub(super) fn peek(payload: &[u8]) -> Option<(&str, &[u8])> {
         postcard::from_bytes(payload).ok()
@@ -52,11 +68,11 @@ impl DynamicTask {
 
     /// The same task, with a [float](Task::float_priority) in place of its priority.
     pub fn with_priority(self, priority: f64) -> Prioritized {
-        Prioritized { task: self, priority, slots: 1 }
+        Prioritized { task: self, priority, slots: 1, sticky_key: None, pool: None }
     }
 }
 
-/// A [`DynamicTask`] whose priority is a float, and which may take several slots.
+/// A [`DynamicTask`] whose priority is a float, and which may have the other options of a [`Task`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Prioritized {
@@ -65,12 +81,26 @@ pub struct Prioritized {
     priority: f64,
     #[serde(skip)]
     slots: u32,
+    #[serde(skip)]
+    sticky_key: Option<u64>,
+    #[serde(skip)]
+    pool: Option<String>,
 }
 
 impl Prioritized {
     /// The same task, which takes so many [slots](Task::slots).
     pub fn with_slots(self, slots: u32) -> Prioritized {
         Prioritized { slots, ..self }
+    }
+
+    /// The same task, with this [sticky key](Task::sticky_key) or none.
+    pub fn with_sticky_key(self, sticky_key: Option<u64>) -> Prioritized {
+        Prioritized { sticky_key, ..self }
+    }
+
+    /// The same task, in this [pool](Task::pool) or in none.
+    pub fn with_pool(self, pool: Option<String>) -> Prioritized {
+        Prioritized { pool, ..self }
     }
 }
 
@@ -83,6 +113,14 @@ impl Task for Prioritized {
 
     fn slots(&self) -> u32 {
         self.slots
+    }
+
+    fn sticky_key(&self) -> Option<u64> {
+        self.sticky_key
+    }
+
+    fn pool(&self) -> Option<&str> {
+        self.pool.as_deref()
     }
 
     fn float_priority(&self) -> f64 {

@@ -8,9 +8,9 @@ use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
+use crate::Error;
 use crate::node::Identity;
-use crate::shape::{self, Layout};
-use crate::{Error, Task};
+use crate::shape::{self, Layout, TaskType};
 
 /// The task types that one thread has spawned. Rust has no statics for each type, or this would be one.
 pub(super) struct Kinds {
@@ -33,8 +33,12 @@ impl Kinds {
     }
 
     #[inline(always)] // Part of every tiny task.
-    pub fn of<T: Task>(&mut self, task: &T, identity: &Arc<Identity>) -> Result<Spawned, Error> {
-        if task.as_dynamic().is_some() {
+    pub fn of<T: TaskType>(
+        &mut self,
+        task: &T,
+        identity: &Arc<Identity>,
+    ) -> Result<Spawned, Error> {
+        if task.dynamic_type().is_some() || task.asked_pool().is_some() {
             return self.look_up(task, identity);
         }
         let id = TypeId::of::<T>();
@@ -54,9 +58,13 @@ impl Kinds {
     }
 
     #[inline(never)]
-    fn look_up(&mut self, task: &impl Task, identity: &Arc<Identity>) -> Result<Spawned, Error> {
+    fn look_up(
+        &mut self,
+        task: &impl TaskType,
+        identity: &Arc<Identity>,
+    ) -> Result<Spawned, Error> {
         let (name, kind) = shape::type_of(task)?;
-        crate::error::check_name(name)?;
+        crate::error::check_name(&name)?;
         let layout = shape::layout_of(task)?;
         Ok(*self.by_kind.entry(kind).or_insert_with(|| {
             identity.with(|state, now| {

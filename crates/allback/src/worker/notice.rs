@@ -85,7 +85,7 @@ impl Notice {
             return tracing::info!("the cluster is stopped, and needs its data folders to go on");
         }
         tracing::info!("draining");
-        let copies = self.store.copies();
+        let copies = self.store.give_notice();
         identity.with(|state, _| {
             state.worker.departure().await_orphans();
             state.worker.departure().give_notice(copies);

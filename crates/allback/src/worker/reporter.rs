@@ -5,17 +5,17 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback_protocol::JobId;
 use allback_protocol::activity::{LONG_RUNS, LongRun, Machine, Report};
+use procfs::{Current, CurrentSI, KernelStats, Meminfo};
 
 use super::handlers::Handlers;
 use super::log::Log;
-use super::pool::large_stack;
 use crate::node::Identity;
+use crate::thread_stacks::large_stack;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks make a report.
@@ -152,26 +152,20 @@ struct CpuTimes {
 
 impl CpuTimes {
     fn read() -> Option<CpuTimes> {
-        let stat = fs::read_to_string("/proc/stat").ok()?;
-        let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
-        let words = lines.next()?.split_whitespace();
-        // The later figures, for guests, are counted in the first two as well.
-        let ticks: Vec<u64> = words.filter_map(|word| word.parse().ok()).take(8).collect();
-        let (idle, waiting_for_disks) = (ticks.get(3)?, ticks.get(4)?);
-        let cores = lines.count() as u32;
-        Some(CpuTimes { cores, all: ticks.iter().sum(), idle: idle + waiting_for_disks })
+        let KernelStats { total, cpu_time, .. } = KernelStats::current().ok()?;
+        let idle = total.idle + total.iowait?;
+        // The time of guests is a part of `user` and `nice`.
+        let busy =
+            total.user + total.nice + total.system + total.irq? + total.softirq? + total.steal?;
+        Some(CpuTimes { cores: cpu_time.len() as u32, all: idle + busy, idle })
     }
 }
 
 fn measure_machine(before: CpuTimes) -> Option<Machine> {
-    let (now, memory) = (CpuTimes::read()?, fs::read_to_string("/proc/meminfo").ok()?);
-    let bytes = |name: &str| {
-        let rest = memory.lines().find_map(|line| line.strip_prefix(name))?;
-        Some(rest.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-    };
+    let (now, memory) = (CpuTimes::read()?, Meminfo::current().ok()?);
     let (all, idle) = (now.all.saturating_sub(before.all), now.idle.saturating_sub(before.idle));
     let cpu_percent = (100 * all.saturating_sub(idle)).checked_div(all)? as u8;
-    let memory_bytes = bytes("MemTotal:")?;
-    let used_bytes = memory_bytes.saturating_sub(bytes("MemAvailable:")?);
+    let memory_bytes = memory.mem_total;
+    let used_bytes = memory_bytes.saturating_sub(memory.mem_available?);
     Some(Machine { cores: now.cores, cpu_percent, memory_bytes, used_bytes })
 }

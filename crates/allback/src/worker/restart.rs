@@ -97,6 +97,18 @@ pub(super) fn former_post() -> Option<Post> {
     (pid == std::process::id()).then_some(post)
 }
 
+/// It runs before `main`. Threads and processes that a program starts ahead of its worker, such as the first
+/// prover, would otherwise inherit the blocked signals, and no SIGTERM would ever end them or their children.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = release_after_restart;
+
+extern "C" fn release_after_restart() {
+    if former_post().is_some() {
+        super::signals::release();
+    }
+}
+
 /// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
 pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
     command.env(POST, serde_json::json!([std::process::id(), post]).to_string());

@@ -70,17 +70,10 @@ pub(super) fn hold_for_restart() {
     }
 }
 
-/// It runs before `main`. Threads and processes that a program starts ahead of its worker, such as the first
-/// prover, would otherwise inherit the block, and no SIGTERM would ever end them or their children.
-#[used]
-#[unsafe(link_section = ".init_array")]
-static AT_LOAD: extern "C" fn() = release_after_restart;
-
-extern "C" fn release_after_restart() {
-    if super::restart::former_post().is_some() {
-        note_from_now_on();
-        mask(libc::SIG_UNBLOCK);
-    }
+/// Undoes [`hold_for_restart`], in the process that has restarted.
+pub(super) fn release() {
+    note_from_now_on();
+    mask(libc::SIG_UNBLOCK);
 }
 
 fn note_from_now_on() {

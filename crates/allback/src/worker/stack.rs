@@ -4,8 +4,8 @@ use allback_protocol::mark::Mark;
 use allback_protocol::task::{Kind, Label, Place};
 use allback_worker::{Call, Handle, Handles, Payload};
 
-use crate::shape::Layout;
-use crate::{Error, Task, payload};
+use crate::shape::{Layout, TaskType};
+use crate::{Error, payload};
 
 /// A stack is unpacked when it has this much, so that one always fits in a commit.
 pub(super) const FULL_BYTES: usize = 32 << 10;
@@ -64,7 +64,7 @@ impl Stack {
 
     /// Encodes a child, and pushes it unless `check` refuses its tables.
     #[inline(always)] // Part of every tiny task.
-    pub fn push<T: Task>(
+    pub fn push<T: TaskType>(
         &mut self,
         task: &T,
         layout: &'static Layout,

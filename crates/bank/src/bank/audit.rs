@@ -105,6 +105,8 @@ impl Bank {
             ("bytes of jobs", self.jobs.bytes()),
             ("parts of jobs", self.parts.remembered()),
             ("names", self.names.remembered(&self.directory)),
+            ("settings of jobs", self.settings.remembered()),
+            ("heavy jobs", self.heavy.jobs().len()),
             ("loads", self.loads.jobs().len()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
@@ -126,6 +128,7 @@ impl Bank {
             ("jobs with parked tasks", self.queues.set_aside.parked().count()),
             ("early payloads", self.early_payloads.remembered()),
             ("windows", self.windows.remembered()),
+            ("counts of unfinished tasks", self.unfinished.remembered()),
             ("suspensions", self.suspensions.remembered()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]

@@ -20,17 +20,19 @@ const MAX_NAMES: usize = 200;
 /// By the name of their type. That is empty if the bank does not know it, and for the rarest of very many.
 pub(crate) fn waiting_tasks(bank: &Bank) -> BTreeMap<String, u64> {
     let known = other_banks(&bank.directory).map(|it| &it.types).chain([bank.queues.known()]);
-    let spawned = bank.identities.live.values().map(|it| &it.named);
-    let names = BTreeMap::from_iter(spawned.chain(known).flat_map(|types| types.iter()));
+    let names = BTreeMap::from_iter(bank.identities.named().chain(known.flat_map(|it| it.iter())));
     let mut counts = BTreeMap::<&str, f64>::new();
     for queue in bank.queues.waiting() {
         let jobs = queue.jobs(&bank.parts);
         let sharers = jobs.clone().count();
         for (job, tasks) in jobs {
+            // More workers would not help a job beyond its most slots.
+            let most = bank.settings.get(job).and_then(|it| it.max_slots);
+            let usable = most.map_or(1.0, |most| (f64::from(most) / tasks.len() as f64).min(1.0));
             for (kind, count) in by_kind(tasks, sharers) {
                 let name =
                     names.get(&kind).copied().or_else(|| bank.jobs.get(job)?.name_of_type(kind));
-                *counts.entry(name.unwrap_or_default()).or_default() += count;
+                *counts.entry(name.unwrap_or_default()).or_default() += count * usable;
             }
         }
     }
@@ -44,8 +46,14 @@ pub(crate) fn waiting_tasks(bank: &Bank) -> BTreeMap<String, u64> {
     named
 }
 
+/// How many tasks wait for their job to be given slots. No worker should be kept for those.
+pub(crate) fn paused_tasks(bank: &Bank) -> usize {
+    let of = |job| bank.queues.waiting().filter_map(move |queue| queue.of(&bank.parts, job));
+    bank.settings.paused().flat_map(of).map(TaskQueue::len).sum()
+}
+
 /// Those on disk are taken to be like those in memory.
-fn by_kind(tasks: &TaskQueue, sharers: usize) -> BTreeMap<Kind, f64> {
+pub(super) fn by_kind(tasks: &TaskQueue, sharers: usize) -> BTreeMap<Kind, f64> {
     let (levels, in_memory) = (tasks.levels(), tasks.holdings().len().max(1));
     let affordable = SAMPLE_BYTES * in_memory / levels.task_bytes().max(1);
     let count = (SAMPLE.min(affordable) / sharers).max(1);

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use allback_protocol::BankId;
+use allback_protocol::limits::MAX_EVENTS;
 use allback_protocol::status::{Event, EventKind, Fence};
 use serde::{Deserialize, Serialize};
 
-const REMEMBERED: usize = 20_000;
 const FENCES_REMEMBERED: usize = 8;
 
 /// A bank's latest events.
@@ -47,7 +47,7 @@ impl Events {
     pub(super) fn push(&mut self, kind: EventKind) {
         let seq = self.count();
         self.latest.push_back(Event { bank: self.bank, seq, unix_ms: self.unix_ms, kind });
-        if self.latest.len() > REMEMBERED {
+        if self.latest.len() > MAX_EVENTS {
             self.latest.pop_front();
             self.forgotten += 1;
         }

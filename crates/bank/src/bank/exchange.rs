@@ -73,6 +73,7 @@ impl Bank {
         super::suspend::note_arrival(self, &item);
         match item {
             Item::Suspension(cut, message) => super::suspend::handle(self, from, cut, *message),
+            Item::Settings(job, message) => super::settings::handle(self, from, job, *message),
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
@@ -83,6 +84,8 @@ impl Bank {
             Item::ForgetGoals(job) => _ = self.forget_goals(job),
             Item::SeenKeys(message) => message.handle(self),
             Item::Windows(news) => _ = self.windows.hear(from, news),
+            Item::Cost(job, slot_us) => super::cost::send_home(self, job, slot_us),
+            Item::Unfinished(changes) => self.unfinished.hear(from, &changes),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::Names(message) => self.names.handle(self.id, from, message),
             Item::TaskReport(report) if report.early.is_some() => self.take_early(*report),

@@ -19,6 +19,9 @@ use super::task::Task;
 pub(crate) struct HeldTasks {
     by_id: HashMap<TaskId, Task, BuildHasherDefault<InOrder>>,
     delivered: u64,
+    /// How many of those this entry has made. Zero between entries.
+    #[serde(default)]
+    delivered_in_entry: u64,
     logged: u64,
     /// The serial numbers under which the worker has claimed some.
     claims: BTreeMap<TaskId, u64>,
@@ -27,9 +30,14 @@ pub(crate) struct HeldTasks {
     #[serde(default)]
     large: BTreeSet<TaskId>,
     sizes: SizesByJob,
+    /// How many each job has.
+    #[serde(default)]
+    counts: SizesByJob,
     /// How many are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
     keyed: u32,
+    #[serde(default)]
+    sticky: u32,
     #[serde(default)]
     trail: u64,
 }
@@ -65,6 +73,15 @@ impl HeldTasks {
         self.delivered
     }
 
+    /// The numbers of the deliveries that this entry has made.
+    pub(super) fn delivered_in_entry(&self) -> std::ops::Range<u64> {
+        self.delivered - self.delivered_in_entry..self.delivered
+    }
+
+    pub(super) fn end_entry(&mut self) {
+        self.delivered_in_entry = 0;
+    }
+
     /// A hash of all the tasks that it has ever held, in their order, for the [checksum](super::checksum).
     pub(super) fn trail(&self) -> u64 {
         self.trail
@@ -85,8 +102,22 @@ impl HeldTasks {
         self.keyed
     }
 
-    pub(super) fn sizes(&self) -> &SizesByJob {
+    pub fn sticky(&self) -> u32 {
+        self.sticky
+    }
+
+    pub fn sizes(&self) -> &SizesByJob {
         &self.sizes
+    }
+
+    pub fn counts(&self) -> &SizesByJob {
+        &self.counts
+    }
+
+    /// An older release kept no counts.
+    pub(super) fn recount(&mut self) {
+        self.counts = SizesByJob::default();
+        self.by_id.values().for_each(|task| self.counts.add((task.job(), 1)));
     }
 
     pub(super) fn troubled(&self) -> impl Iterator<Item = &Task> {
@@ -94,7 +125,7 @@ impl HeldTasks {
     }
 
     /// Those that need more than any one slot.
-    pub(super) fn large(&self) -> impl Iterator<Item = &Task> {
+    pub fn large(&self) -> impl Iterator<Item = &Task> {
         self.large.iter().filter_map(|id| self.get(id))
     }
 
@@ -104,6 +135,7 @@ impl HeldTasks {
         self.keyed += u32::from(keyed);
         self.insert(TaskId::delivered(self.delivered), task);
         self.delivered += 1;
+        self.delivered_in_entry += 1;
     }
 
     /// The same for a task that it has borrowed, and may have run already.
@@ -124,9 +156,11 @@ impl HeldTasks {
             self.trail = (self.trail.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         }
         self.sizes.add(task.memory_size());
+        self.counts.add((task.job(), 1));
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
+        self.sticky += u32::from(task.is_sticky());
         self.by_id.insert(id, task);
     }
 
@@ -136,6 +170,7 @@ impl HeldTasks {
         self.hindered.remove(&id);
         self.large.remove(&id);
         self.sizes.remove(task.memory_size());
+        self.counts.remove((task.job(), 1));
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;
             if *members.get() == 0 {
@@ -143,6 +178,7 @@ impl HeldTasks {
             }
         }
         self.keyed -= u32::from(task.keyed);
+        self.sticky -= u32::from(task.is_sticky());
         Some(task)
     }
 
@@ -151,6 +187,11 @@ impl HeldTasks {
             let (runs, Hindrance { reason, .. }) = (held.hindered(), Hindrance::new(task, reason));
             held.history.get_or_insert_default().hindered = (runs.saturating_add(1), reason);
         }
+    }
+
+    /// The jobs that these tasks are of.
+    pub fn jobs(&self) -> impl Iterator<Item = AccountId> {
+        self.sizes.iter().map(|(job, _)| job)
     }
 
     /// Those of `accounts` that are the job or scope of one of these tasks.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_credit::Ledger;
+use allback_protocol::settings::Stake;
 use allback_protocol::task::Label;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
@@ -142,6 +143,28 @@ impl JobParts {
         result
     }
 
+    /// A job's claim on slots. A bank knows it before it has any of the job's tasks.
+    pub fn stake(&self, job: JobId) -> Stake {
+        self.rosters.stake(job)
+    }
+
+    /// For how many more slots the tasks of a job may be handed out, if it is capped.
+    pub fn room(&self, job: JobId) -> Option<u32> {
+        self.rosters.room(job)
+    }
+
+    /// Sets both. This does not stir it.
+    pub(super) fn set_claim(&mut self, job: JobId, stake: Stake, room: Option<u32>) {
+        let queues = self.by_job.get(&job).into_iter().flat_map(|part| &part.queues);
+        let queues = queues.filter(|(_, tasks)| tasks.len() > 0).map(|(&queue, _)| queue);
+        self.rosters.set(job, (stake, room), queues);
+    }
+
+    /// The jobs whose parts this entry has changed so far. Some come more than once.
+    pub(super) fn changed(&self) -> &[JobId] {
+        &self.changed
+    }
+
     /// The parts that have something, in the order of their jobs.
     pub fn with(&self, list: Has) -> impl Iterator<Item = (JobId, &JobPart)> + Clone {
         let listed = self.lists.range((list, JobId::new(BankId::FIRST, 0))..);
@@ -218,6 +241,7 @@ impl JobParts {
             + self.members.len()
             + self.spilled.len()
             + self.still.len()
+            + self.rosters.remembered()
             + self.scrap.bytes()
     }
 

@@ -3,7 +3,7 @@
 //! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
 //! share of each table that its results refer to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::bound::PROGRAM;
@@ -13,6 +13,7 @@ use allback_protocol::limits::{
 };
 use allback_protocol::mark::Mark;
 use allback_protocol::nesting::Extent;
+use allback_protocol::settings::JobSettings;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
@@ -24,6 +25,7 @@ use super::marks;
 use super::offers::Offers;
 use super::outputs::{OutputFiles, Outputs};
 use super::resume::Resumed;
+use super::settings::Allotments;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -47,6 +49,9 @@ pub(crate) struct Jobs {
     running: usize,
     #[serde(default)]
     last_began_ms: u64,
+    /// Those without a verdict that have a `patience_ms`.
+    #[serde(default)]
+    awaited: BTreeSet<JobId>,
     /// Those whose bounds this entry has changed. Empty between entries.
     news: Vec<JobId>,
 }
@@ -63,6 +68,9 @@ pub(crate) struct Job {
     #[serde(default)]
     marks: Mark,
     tally: Tally,
+    /// Its [cost](super::cost), in microseconds of a slot.
+    #[serde(default)]
+    slot_us: u64,
     counters: Counters,
     outputs: Outputs,
     offers: Offers,
@@ -76,6 +84,13 @@ pub(crate) struct Job {
     began_ms: Option<u64>,
     #[serde(default)]
     resumed: Option<Resumed>,
+    /// For how long its client may be away, if it is to end with that.
+    #[serde(default)]
+    patience_ms: Option<u64>,
+    #[serde(default)]
+    pub settings: JobSettings,
+    #[serde(default)]
+    pub(super) allotments: Allotments,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -121,7 +136,7 @@ impl FirstTask {
         let is_alike = likeness.is_some() && self.likeness == *likeness;
         // A shipped task's likeness is that of the whole task. Its payload has the size of its program,
         // which may differ in a repeat.
-        let is_shipped_again = is_alike && *kind == Kind::of(allback_protocol::kind::SHIPPED);
+        let is_shipped_again = is_alike && kind.is_shipped(type_name);
         (&self.type_name, self.kind) == (type_name, *kind)
             && (self.keeps_lemmas, self.parks) == (*keeps_lemmas, *parks)
             && (is_shipped_again
@@ -157,8 +172,10 @@ impl Job {
             unix_ms,
             marks,
             tally,
+            slot_us,
             ref counters,
             shared,
+            ref settings,
             // These have pages of their own, or follow from the rest.
             outputs: _,
             offers: _,
@@ -167,6 +184,9 @@ impl Job {
             phase: _,
             began_ms: _,
             resumed: _,
+            allotments: _,
+            // Its client has been told that it was suspended, and will not wait where it is resumed.
+            patience_ms: _,
         } = self;
         let &FirstTask {
             ref type_name,
@@ -184,10 +204,12 @@ impl Job {
             first_task: records::FirstTask { type_name, kind, payload, likeness, call },
             keeps_lemmas,
             parks,
+            settings: settings.clone(),
             submitted_unix_ms: unix_ms.0,
             age_ms: self.age_ms(now_ms),
             marks,
             tally,
+            slot_us,
             counters: counters.counters().map(|(name, counter)| (name.into(), counter)).collect(),
             shared,
         }
@@ -237,9 +259,12 @@ impl Job {
         JobStatus {
             id,
             name: self.name.clone(),
+            settings: self.settings.clone(),
             verdict: self.verdict().cloned(),
             submitted_unix_ms,
             elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
+            slot_seconds: self.slot_us as f64 / 1e6,
+            unfinished: 0,
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: bounds.map(|it| (it.name.clone(), it.score)).collect(),
@@ -253,11 +278,12 @@ impl Job {
     pub fn status_bytes(&self) -> usize {
         let reason = self.verdict().and_then(Verdict::reason).unwrap_or_default();
         let bounds = self.offers.bounds().map(|bound| 16 + bound.name.len()).sum::<usize>();
-        self.name.len() + reason.len() + self.counters.bytes() + bounds
+        self.name.len() + self.settings.owner.len() + reason.len() + self.counters.bytes() + bounds
     }
 
     fn bytes(&self) -> usize {
-        let names = 2 * self.name.len() + self.first_task.type_name.len();
+        let names =
+            2 * self.name.len() + self.settings.owner.len() + self.first_task.type_name.len();
         let task = self.first_task.payload.len() + 8 * self.first_task.tables.len();
         JOB_BYTES + names + task + self.grown_bytes()
     }
@@ -281,6 +307,7 @@ impl Job {
         self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
+        self.slot_us = self.slot_us.saturating_add(report.slot_us);
         if report.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
             return Some(Limit::JobResults);
         }
@@ -298,13 +325,22 @@ impl Job {
 
     /// The name of its first task's type, if that is of this kind.
     pub(super) fn name_of_type(&self, kind: Kind) -> Option<&str> {
-        self.first_task.kind.has_same_name(kind).then_some(&self.first_task.type_name)
+        let FirstTask { kind: first, type_name, .. } = &self.first_task;
+        // All shipped programs have one shape, so any other kind is that of another pool.
+        let is_it =
+            if first.is_shipped(type_name) { *first == kind } else { first.has_same_name(kind) };
+        is_it.then_some(type_name)
     }
 }
 
 impl Jobs {
     pub fn get(&self, id: JobId) -> Option<&Job> {
         self.by_id.get(&id)
+    }
+
+    /// A job that has no verdict. Its owner must stay as it is.
+    pub(super) fn running_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.by_id.get_mut(&id).filter(|job| job.verdict().is_none())
     }
 
     pub fn contains(&self, id: JobId) -> bool {
@@ -358,7 +394,7 @@ impl Jobs {
     /// How many jobs, tables and bounds there are to look through.
     pub(super) fn items(&self) -> usize {
         let inside = self.by_id.values().map(|job| job.tables.len() + job.offers.bounds().len());
-        self.by_id.len() + self.by_name.len() + inside.sum::<usize>()
+        self.by_id.len() + self.by_name.len() + self.awaited.len() + inside.sum::<usize>()
     }
 
     /// Every share that a result holds, with the name of its job.
@@ -412,7 +448,14 @@ impl Jobs {
     }
 
     /// Adds a job that was [admitted](Jobs::admit).
-    pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask, unix_ms: u64) {
+    pub(super) fn open(
+        &mut self,
+        id: JobId,
+        name: String,
+        first_task: FirstTask,
+        settings: JobSettings,
+        unix_ms: u64,
+    ) {
         self.by_name.insert(name.clone(), id);
         let (tally, counters, outputs, offers, shared, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
@@ -423,6 +466,7 @@ impl Jobs {
             phase,
             unix_ms: (unix_ms, None),
             tally,
+            slot_us: 0,
             counters,
             outputs,
             offers,
@@ -431,6 +475,9 @@ impl Jobs {
             tables,
             began_ms: None,
             resumed: None,
+            patience_ms: None,
+            settings,
+            allotments: Allotments::default(),
         };
         self.bytes += job.bytes();
         self.running += 1;
@@ -448,6 +495,7 @@ impl Jobs {
         self.by_name.remove(&job.name);
         self.bytes -= job.bytes();
         self.running -= usize::from(job.verdict().is_none());
+        self.awaited.remove(&id);
         Some(job)
     }
 
@@ -456,6 +504,7 @@ impl Jobs {
         self.by_name.insert(job.name.clone(), id);
         self.bytes += job.bytes();
         self.running += usize::from(job.verdict().is_none());
+        self.awaited.extend((job.patience_ms.is_some() && job.verdict().is_none()).then_some(id));
         self.by_id.insert(id, job);
         self.news.push(id);
     }
@@ -473,6 +522,20 @@ impl Jobs {
     /// While any job runs, how long ago the last was submitted.
     pub(super) fn least_age_ms(&self, now_ms: u64) -> Option<u64> {
         (self.running > 0).then(|| now_ms - self.last_began_ms)
+    }
+
+    /// Has a new job end with its client.
+    pub(super) fn set_patience(&mut self, id: JobId, patience_ms: u64) {
+        self.by_id.entry(id).and_modify(|job| job.patience_ms = Some(patience_ms));
+        self.awaited.insert(id);
+    }
+
+    /// The running jobs that end with their clients, each with its patience and its age.
+    pub fn awaited(&self, now_ms: u64) -> impl Iterator<Item = (JobId, u64, u64)> {
+        self.awaited.iter().filter_map(move |&id| {
+            let job = self.get(id).filter(|job| job.fate().is_none())?;
+            Some((id, job.patience_ms?, job.age_ms(now_ms)))
+        })
     }
 
     pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
@@ -501,6 +564,10 @@ impl Jobs {
 
     pub(super) fn count_shared(&mut self, id: JobId, more: SharedTally) {
         self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
+    }
+
+    pub(super) fn add_cost(&mut self, id: JobId, slot_us: u64) {
+        self.by_id.entry(id).and_modify(|job| job.slot_us = job.slot_us.saturating_add(slot_us));
     }
 
     /// Adds to the sum of a job that is open.
@@ -533,6 +600,7 @@ impl Jobs {
         };
         (job.phase, job.unix_ms.1) = (Phase::Over(verdict.clone()), Some(unix_ms));
         self.running -= 1;
+        self.awaited.remove(&id);
         Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
     }
 
@@ -571,7 +639,7 @@ impl Programs<'_> {
     /// Swaps the new program's share in `shares` for that of the one before. A job that has ended takes none.
     pub fn set(self, id: JobId, extent: Extent, shares: &mut Vec<Share>) -> Result<(), Refusal> {
         let job = self.0.get(id).ok_or(Refusal::NoSuchJob)?;
-        if job.first_task.kind != Kind::of(allback_protocol::kind::SHIPPED) {
+        if !job.first_task.kind.is_shipped(&job.first_task.type_name) {
             return Err(Refusal::NotShipped);
         } else if job.verdict().is_none() {
             let table = shares.pop().ok_or(Refusal::NoSuchTable)?;
@@ -621,7 +689,7 @@ mod tests {
 
     fn one_job() -> (Jobs, JobId) {
         let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
-        jobs.open(id, "job".into(), first_task(1), 0);
+        jobs.open(id, "job".into(), first_task(1), JobSettings::default(), 0);
         (jobs, id)
     }
 
@@ -650,7 +718,7 @@ mod tests {
     fn a_call_that_is_tried_again_does_not_start_its_deleted_job_anew() {
         let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
         let task = |call| FirstTask { call: Some(call), ..first_task(1) };
-        jobs.open(id, "job".into(), task(7), 0);
+        jobs.open(id, "job".into(), task(7), JobSettings::default(), 0);
         jobs.close(id, 0).unwrap();
         assert!(jobs.delete(id).is_ok());
         let admit = |call| jobs.admit("job", &task(call), &Rules::default());

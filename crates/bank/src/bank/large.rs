@@ -35,7 +35,9 @@ impl Identities {
         // A large task that lets small ones go first is not counted in its worker's load.
         let crowded = self.live.iter().filter(|(_, it)| it.free_slots() <= 0);
         crowded
-            .filter(|(_, it)| it.tasks.large().any(|task| has_room(task, it)))
+            .filter(|(_, it)| {
+                it.tasks.large().any(|task| task.sticks_to().is_none() && has_room(task, it))
+            })
             .map(|(&id, _)| id)
             .collect()
     }
@@ -65,8 +67,11 @@ impl Identities {
         let first = allback_protocol::fleet::mix(position) as usize % queues.len().max(1);
         queues.rotate_left(first);
         for tasks in queues {
-            while let Some(task) = tasks.pop_ready(parts, windows) {
-                let Some(worker) = self.soonest_for(&task, standings) else {
+            while let Some(mut task) = tasks.pop_ready(parts, windows) {
+                let meant_for = task.history.as_mut().and_then(|it| it.meant_for.take());
+                let fits = |it: &Identity| it.prospect(&task).is_some();
+                let meant_for = meant_for.filter(|worker| self.live.get(worker).is_some_and(fits));
+                let Some(worker) = meant_for.or_else(|| self.soonest_for(&task, standings)) else {
                     tasks.put_back(parts, task);
                     break;
                 };

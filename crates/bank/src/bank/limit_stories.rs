@@ -99,6 +99,8 @@ fn submission(name: usize) -> Request {
         parks: false,
         call: None,
         extra_slots: 0,
+        sticky: None,
+        options: Default::default(),
     }
 }
 
@@ -1072,4 +1074,35 @@ fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_el
         [((elsewhere.into(), job), (0, 0))]
     );
     assert_eq!(story.bank.queues.len(&story.bank.parts), kinds.len() - 1);
+}
+
+#[test]
+fn a_frontier_in_hundreds_of_small_queues_goes_to_disk_and_comes_back() {
+    const LIMIT: usize = 32 << 20;
+    for (types, jobs) in [(400, 1), (1, 400)] {
+        let mut story = Story::new(Rules::default());
+        story.apply(Command::SpillAbove(Some(LIMIT / 4)));
+        story.apply(Command::SpillSmallAbove(Some(LIMIT / 8 * 3)));
+        let kinds = Vec::from_iter((0..types).map(|n| Kind::of(&format!("t{n}"))));
+        let types = kinds.iter().map(|&kind| (kind, "t")).collect();
+        story.apply(Command::Join(Profile { types, ..stranger() }));
+        let (bank, born) = (&mut story.bank, story.worker);
+        let mut shares = Vec::from_iter((0..jobs).map(|_| bank.ledger.open()));
+        for _ in 0..60 {
+            for (n, &kind) in kinds.iter().cycle().take(4000).enumerate() {
+                let share = bank.ledger.split(&mut shares[n % jobs]);
+                bank.place_here(Place::Anywhere, Task::first(share, kind, vec![], &[0; 200], born));
+            }
+            bank.apply(&[]);
+            assert!(bank.frontier().bytes() < LIMIT / 2);
+        }
+        let on_disk: usize = bank.frontier().disk_sizes().map(|(_, bytes)| bytes).sum();
+        assert!(on_disk < 4 << 30, "its files count for {on_disk} bytes");
+
+        let mut found = bank.identities.live.values().map(|it| it.tasks.len()).sum::<usize>();
+        for queue in Vec::from_iter(bank.queues.waiting()) {
+            found += std::iter::from_fn(|| queue.pop_next(&mut bank.parts)).count();
+        }
+        assert_eq!(found, 60 * 4000);
+    }
 }

@@ -50,7 +50,7 @@ impl Rig {
     fn spill(&mut self, units: usize) {
         let (job, queue) = (self.job.account(), self.bank.queues.common());
         self.bank.parts.change_queue(job, queue, |it, members| {
-            it.move_to_disk(Budget::new(units), 2, members)
+            it.move_to_disk(&mut Budget::new(units), units.div_ceil(64), 2, members)
         });
     }
 

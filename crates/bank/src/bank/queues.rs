@@ -7,7 +7,7 @@
 //! Every entry visits every queue, and tasks may have any number of kinds that no worker knows. So only a
 //! few of those get queues of their own, and the rest share one until a worker brings a new type.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::size::{Class, Sizes};
@@ -22,11 +22,14 @@ use super::identities::{Identities, Identity};
 use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
+use super::sticky::Sticky;
 use super::task::Task;
 use super::windows::Windows;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
+/// Writing a file takes about as long as moving so many tasks into it.
+const FILE_UNITS: usize = 256;
 /// So many kinds that no worker knows are sure to have queues of their own.
 const UNKNOWN_KINDS: usize = 64;
 
@@ -47,6 +50,9 @@ pub(crate) struct Queues {
     /// The types that all workers of this bank know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
+    /// Whether all workers of the default pool have the same types in it, in every bank.
+    #[serde(default)]
+    pub is_default_pool_alike: bool,
     common: ReadyQueue,
     by_kind: BTreeMap<Kind, ReadyQueue>,
     #[serde(default)]
@@ -55,12 +61,20 @@ pub(crate) struct Queues {
     unsorted: ReadyQueue,
     /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
     displaced: Vec<ReadyQueue>,
+    /// The kinds whose clean-ups among those are dropped as they move.
+    #[serde(default)]
+    written_off: BTreeSet<Kind>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
+    /// Beyond this many, so do those of queues that make only small files.
+    #[serde(default)]
+    spill_small_above: Option<usize>,
     /// Whether a worker or a route has changed in this entry.
     is_stale: bool,
     #[serde(default)]
     pub(super) set_aside: SetAside,
+    #[serde(default)]
+    pub(super) sticky: Sticky,
 }
 
 impl Queues {
@@ -155,6 +169,14 @@ impl Queues {
         known.map(|(_, tasks)| tasks).chain([self.common])
     }
 
+    /// The same, each with the slots that one of its tasks takes.
+    pub(super) fn runnable_by_slots(&self) -> impl Iterator<Item = (u32, ReadyQueue)> {
+        let known = self.by_class().filter(|&(class, _)| self.can_run(class));
+        known
+            .map(|(class, it)| (class.size.map_or(1, |size| size.slots()), it))
+            .chain([(1, self.common)])
+    }
+
     /// The others.
     pub(super) fn unmatched(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
         self.by_class().filter(|&(class, _)| !self.can_run(class))
@@ -167,21 +189,21 @@ impl Queues {
 
     /// All but those that are set aside.
     pub(super) fn waiting(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.in_place().chain(self.displaced.iter().copied())
+        self.in_place().chain(self.displaced.iter().copied()).chain(self.sticky.all())
     }
 
     /// All but those that are displaced.
     pub(super) fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.in_place().chain(self.set_aside.iter())
+        self.in_place().chain(self.set_aside.iter()).chain(self.sticky.staying())
     }
 
-    /// Those that are neither.
+    /// Those that are neither, and not sticky.
     pub(super) fn in_place(&self) -> impl Iterator<Item = ReadyQueue> {
         self.by_class().map(|(_, tasks)| tasks).chain([self.common, self.unsorted])
     }
 
     /// The queues that small tasks are handed out from, each with its kind unless it is the common one.
-    pub(super) fn small(&self) -> impl Iterator<Item = (Option<Kind>, ReadyQueue)> {
+    pub fn small(&self) -> impl Iterator<Item = (Option<Kind>, ReadyQueue)> {
         let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (Some(kind), tasks));
         by_kind.chain([(None, self.common)])
     }
@@ -194,6 +216,22 @@ impl Queues {
         self.displaced.splice(..0, self.set_aside.take_parked(job));
     }
 
+    /// Has the clean-ups of this kind sorted out of the queues in which tasks wait for a worker that matches.
+    pub(super) fn write_off_cleanups(&mut self, parts: &mut JobParts, kind: Kind) {
+        if !self.known_anywhere.contains(&kind) {
+            self.written_off.insert(kind);
+            self.displaced.extend(self.by_kind.remove(&kind));
+            self.displaced.push(std::mem::replace(&mut self.unsorted, ReadyQueue::new(parts)));
+        }
+    }
+
+    /// Whether a displaced task is one of those. A worker that has come meanwhile still gets it.
+    pub(super) fn is_written_off(&self, task: &Task) -> bool {
+        task.is_cleanup()
+            && self.written_off.contains(&task.kind)
+            && !self.can_run_anywhere(task.class())
+    }
+
     /// Displaces the tasks whose pause is over.
     pub(super) fn end_pauses(&mut self, now_ms: u64) {
         // The last moves first, so in a long outage the oldest would never move if these went there.
@@ -201,8 +239,12 @@ impl Queues {
     }
 
     pub(super) fn push(&mut self, parts: &mut JobParts, task: Task) {
-        let class = task.class();
-        let queue = self.of_class(class).unwrap_or_else(|| {
+        self.queue_for(parts, task.class()).push(parts, task);
+    }
+
+    /// Where such tasks are to wait.
+    pub(super) fn queue_for(&mut self, parts: &mut JobParts, class: Class) -> ReadyQueue {
+        self.of_class(class).unwrap_or_else(|| {
             let queues = if class.size.is_some() { self.large.len() } else { self.by_kind.len() };
             let has_room = queues < self.known_anywhere.len() + UNKNOWN_KINDS;
             match class.size {
@@ -210,8 +252,7 @@ impl Queues {
                 Some(_) => *self.large.entry(class).or_insert(ReadyQueue::new(parts)),
                 None => *self.by_kind.entry(class.kind).or_insert(ReadyQueue::new(parts)),
             }
-        });
-        queue.push(parts, task);
+        })
     }
 
     /// The next task of a job, from whichever queue has one.
@@ -266,6 +307,7 @@ impl Queues {
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
+        self.sticky.reconsider();
         let is_less_common = self.count_types(identities, directory);
         let is_larger = self.count_sizes(identities, directory);
         if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty(parts) {
@@ -283,12 +325,17 @@ impl Queues {
         }
     }
 
+    /// Whether tasks wait here that only this worker may have.
+    pub fn wait_for(&self, worker: WorkerId) -> bool {
+        self.sticky.wait_for(worker)
+    }
+
     pub fn has_displaced(&self) -> bool {
         !self.displaced.is_empty()
     }
 
     pub(super) fn is_displaced(&self, queue: ReadyQueue) -> bool {
-        self.displaced.contains(&queue)
+        self.displaced.contains(&queue) || self.sticky.is_moving(queue)
     }
 
     pub(super) fn pop_displaced(
@@ -297,6 +344,9 @@ impl Queues {
         budget: &mut Budget,
     ) -> Option<Task> {
         while self.displaced.pop_if(|tasks| tasks.is_empty(parts)).is_some() {}
+        if self.displaced.is_empty() {
+            self.written_off.clear();
+        }
         self.displaced.last()?.pop_to_move(parts, budget)
     }
 
@@ -308,28 +358,45 @@ impl Queues {
         self.spill_above = bytes;
     }
 
-    /// Whether [`Queues::spill`] would move tasks to disk.
-    pub(super) fn must_spill(&self, parts: &JobParts, cancelled: &Cancelled) -> bool {
-        self.next_to_spill(parts, cancelled).is_some()
+    pub fn spill_small_above(&self) -> Option<usize> {
+        self.spill_small_above
     }
 
-    /// Moves one run of tasks to disk, if too many wait in memory. Or else frees some of the disk that is taken by
+    pub(super) fn set_spill_small_above(&mut self, bytes: Option<usize>) {
+        self.spill_small_above = bytes;
+    }
+
+    /// Whether [`Queues::spill`] would move tasks to disk.
+    pub(super) fn must_spill(&self, parts: &JobParts, cancelled: &Cancelled) -> bool {
+        !self.next_to_spill(parts, cancelled).is_empty()
+    }
+
+    /// Moves tasks to disk, if too many wait in memory. Or else frees some of the disk that is taken by
     /// tasks which have been read.
     pub(super) fn spill(
         &self,
         parts: &mut JobParts,
         cancelled: &Cancelled,
-        budget: Budget,
+        mut budget: Budget,
         turn: u64,
     ) {
-        if let Some((job, queue)) = self.next_to_spill(parts, cancelled) {
+        let mut due = self.next_to_spill(parts, cancelled);
+        let is_idle = due.is_empty();
+        // Little enough that what was read and is not needed yet does not call for the next spill.
+        let most_refill = budget.left().div_ceil(64);
+        while !budget.is_spent()
+            && let Some((_, job, queue)) = due.pop()
+        {
             // No worker is about to ask for tasks that are set aside. They are spread over dozens of queues, and
             // half of one at a time would make many small runs, each of which takes memory too.
             let keep_one_in = if self.set_aside.iter().any(|it| it == queue) { 8 } else { 2 };
             parts.change_queue(job, queue, |tasks, members| {
-                tasks.move_to_disk(budget, keep_one_in, members)
+                tasks.move_to_disk(&mut budget, most_refill, keep_one_in, members)
             });
-        } else if let Some((job, queue)) = parts.spilled_in_turn(turn)
+            budget.spend(FILE_UNITS, 0);
+        }
+        if is_idle
+            && let Some((job, queue)) = parts.spilled_in_turn(turn)
             && !self.is_displaced(queue)
             && !parts.is_still(job)
         {
@@ -337,23 +404,39 @@ impl Queues {
         }
     }
 
-    /// The job that has more in one queue than any has in any, and that queue.
+    /// What is to go to disk in this entry, as bytes in memory, job and queue, with the first at the end.
+    ///
+    /// That is the largest, unless its file would be tiny. But memory can fill with hundreds of small ones, of many
+    /// types or jobs. Then it is as many as it takes, since one for each entry would not keep up.
     fn next_to_spill(
         &self,
         parts: &JobParts,
         cancelled: &Cancelled,
-    ) -> Option<(JobId, ReadyQueue)> {
-        let most = self.spill_above.filter(|&most| parts.queued_bytes() > most)?;
-        let (mut total, mut largest) = (0, None);
+    ) -> Vec<(usize, JobId, ReadyQueue)> {
+        let Some(most) = self.spill_above.filter(|&most| parts.queued_bytes() > most) else {
+            return Vec::new();
+        };
+        let (mut total, mut movable) = (0, BinaryHeap::new());
         for queue in self.staying() {
             for (job, tasks) in queue.jobs(parts).filter(|(job, _)| !cancelled.contains(job)) {
                 total += tasks.bytes() + tasks.cleanup_bytes();
-                if tasks.bytes() >= most / SMALLEST_PART && tasks.holdings().len() >= 2 {
-                    largest = largest.max(Some((tasks.bytes(), job, queue)));
+                if tasks.bytes() > 0 && tasks.holdings().len() >= 2 {
+                    movable.push((tasks.bytes(), job, queue));
                 }
             }
         }
-        largest.filter(|_| total > most).map(|(_, job, queue)| (job, queue))
+        let movable_bytes: usize = movable.iter().map(|&(bytes, ..)| bytes).sum();
+        let mut excess = self.spill_small_above.map_or(0, |it| movable_bytes.saturating_sub(it));
+        let mut due = Vec::new();
+        while let Some(next @ (bytes, ..)) = movable.pop()
+            && (excess > 0 || due.is_empty() && total > most && bytes >= most / SMALLEST_PART)
+        {
+            // Half of it stays in memory.
+            excess = excess.saturating_sub(bytes / 2);
+            due.push(next);
+        }
+        due.reverse();
+        due
     }
 
     /// Says whether any is new.
@@ -385,6 +468,10 @@ impl Queues {
         let mut takers: Vec<_> = workers(identities).map(|(_, it)| &it.profile.types).collect();
         takers.dedup();
         self.known = takers.iter().flat_map(|types| types.iter()).collect();
+        let all = takers.iter().copied().chain(other_banks(directory).map(|route| &route.types));
+        let mut all = all.filter(|types| types.unpooled().next().is_some());
+        self.is_default_pool_alike =
+            all.next().is_some_and(|first| all.all(|it| it.unpooled().eq(first.unpooled())));
         if takers.is_empty() {
             takers.extend(other_banks(directory).map(|route| &route.types));
         }

@@ -5,9 +5,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::JobId;
+use allback_protocol::settings::Stake;
 use allback_protocol::task::Label;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use super::job_part::JobParts;
 use super::levels::{End, Level};
 use super::task::Task;
 use super::task_queue::TaskQueue;
+use super::turns::Turns;
 use super::windows::Windows;
 
 /// Names a queue. All of its tasks can thus be given another purpose in one step, however many jobs they are of.
@@ -30,13 +31,22 @@ pub(super) struct Rosters {
     by_queue: BTreeMap<ReadyQueue, Roster>,
     /// How many queues there have been.
     made: u64,
+    /// How often a job has entered the turns of any.
+    #[serde(default)]
+    entered: u64,
+    /// Those that are not the default.
+    #[serde(default)]
+    stakes: BTreeMap<JobId, Stake>,
+    /// For how many more slots tasks of each capped job may be handed out in this entry.
+    #[serde(default)]
+    room: BTreeMap<JobId, u32>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Roster {
     jobs: BTreeSet<JobId>,
-    /// The job that was served last.
-    turn: Option<JobId>,
+    /// Those of them that have room. Thousands may be paused, and every task would have to pass them.
+    turns: Turns,
     tasks: usize,
 }
 
@@ -48,15 +58,54 @@ impl Rosters {
             Entry::Occupied(roster) => roster,
             vacant => vacant.insert_entry(Roster::default()),
         };
-        let Roster { jobs, tasks, .. } = roster.get_mut();
+        let Roster { jobs, turns, tasks } = roster.get_mut();
+        let stake = || self.stakes.get(&job).copied().unwrap_or_default();
         *tasks = *tasks + now - before;
         if *tasks == 0 {
             roster.remove();
         } else if before == 0 {
             jobs.insert(job);
+            if self.room.get(&job) != Some(&0) {
+                self.entered += 1;
+                turns.enter(job, stake(), self.entered);
+            }
         } else if now == 0 {
             jobs.remove(&job);
+            turns.leave(job, stake());
         }
+    }
+
+    pub fn stake(&self, job: JobId) -> Stake {
+        self.stakes.get(&job).copied().unwrap_or_default()
+    }
+
+    /// For how many more slots tasks of a capped job may be handed out.
+    pub fn room(&self, job: JobId) -> Option<u32> {
+        self.room.get(&job).copied()
+    }
+
+    /// Sets the stake of a job that has tasks in these `queues`, and its room if it is capped.
+    pub fn set(
+        &mut self,
+        job: JobId,
+        (stake, room): (Stake, Option<u32>),
+        queues: impl Iterator<Item = ReadyQueue>,
+    ) {
+        let (old_stake, old_room) = (self.stakes.remove(&job), self.room.remove(&job));
+        self.stakes.extend((stake != Stake::default()).then_some((job, stake)));
+        self.room.extend(room.map(|room| (job, room)));
+        let entry = |stake, room| (room != Some(0)).then_some(stake);
+        let (old, new) = (entry(old_stake.unwrap_or_default(), old_room), entry(stake, room));
+        for queue in queues.take_while(|_| old != new) {
+            let Some(Roster { turns, .. }) = self.by_queue.get_mut(&queue) else { continue };
+            old.inspect(|&stake| turns.leave(job, stake));
+            self.entered += 1;
+            new.inspect(|&stake| turns.enter(job, stake, self.entered));
+        }
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.stakes.len() + self.room.len()
     }
 }
 
@@ -76,7 +125,7 @@ impl ReadyQueue {
 
     /// How many tasks may be handed out.
     pub fn ready(self, parts: &JobParts, windows: &Windows) -> usize {
-        let held = windows.news().held_back().filter_map(|job| self.of(parts, job));
+        let held = windows.held_back().filter_map(|job| self.of(parts, job));
         self.len(parts).saturating_sub(held.map(TaskQueue::len).sum())
     }
 
@@ -89,6 +138,11 @@ impl ReadyQueue {
     pub fn jobs(self, parts: &JobParts) -> impl Iterator<Item = (JobId, &TaskQueue)> + Clone {
         let jobs = self.roster(parts).into_iter().flat_map(|roster| &roster.jobs);
         jobs.filter_map(move |&job| Some((job, self.of(parts, job)?)))
+    }
+
+    /// The jobs of each owner that may have a turn.
+    pub fn by_owner(self, parts: &JobParts) -> impl Iterator<Item = impl Iterator<Item = JobId>> {
+        self.roster(parts).into_iter().flat_map(|roster| roster.turns.by_owner())
     }
 
     /// Whether a task with this label is in memory.
@@ -107,8 +161,13 @@ impl ReadyQueue {
         });
     }
 
+    /// Takes any job's next task, even if that may not run now.
     pub(super) fn pop_next(self, parts: &mut JobParts) -> Option<Task> {
-        self.pop_in_turn(parts, End::Next, |_| true)
+        self.pop_in_turn(parts, |parts, job| self.pop(parts, job, End::Next)).or_else(|| {
+            let is_full = |job: &&JobId| parts.rosters.room.get(job) == Some(&0);
+            let job = *self.roster(parts)?.jobs.iter().find(is_full)?;
+            self.pop(parts, job, End::Next)
+        })
     }
 
     pub(super) fn pop_next_of(self, parts: &mut JobParts, job: JobId) -> Option<Task> {
@@ -118,26 +177,51 @@ impl ReadyQueue {
 
     /// Takes the task that a worker should have next.
     pub(super) fn pop_ready(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
-        self.pop_in_turn(parts, End::Next, |job| !windows.is_shut(job))
+        self.pop_in_turn(parts, |parts, job| self.pop_ready_of(parts, windows, job))
+    }
+
+    /// The same for one job, out of turn.
+    pub(super) fn pop_ready_of(
+        self,
+        parts: &mut JobParts,
+        windows: &Windows,
+        job: JobId,
+    ) -> Option<Task> {
+        let task = (!windows.is_shut(job)).then(|| self.pop(parts, job, End::Next))??;
+        let Some(room) = parts.rosters.room.get(&job) else { return Some(task) };
+        let Some(rest) = room.checked_sub(task.needs().least.slots()) else {
+            self.push(parts, task);
+            return None;
+        };
+        parts.set_claim(job, parts.stake(job), Some(rest));
+        Some(task)
     }
 
     /// Takes the task that another bank should have next.
     pub(super) fn pop_spare(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
-        self.pop_in_turn(parts, End::Spare, |job| !windows.is_shut(job))
+        self.pop_in_turn(parts, |parts, job| {
+            (!windows.is_shut(job)).then(|| self.pop(parts, job, End::Spare))?
+        })
     }
 
     /// Undoes [`ReadyQueue::pop_ready`], so that the task's job has the next turn again.
     pub(super) fn put_back(self, parts: &mut JobParts, task: Task) {
-        let job = task.job();
+        let (job, stake) = (task.job(), parts.stake(task.job()));
+        let room = parts.rosters.room.get(&job).map(|room| room + task.needs().least.slots());
+        parts.set_claim(job, stake, room);
         self.push(parts, task);
         let roster = parts.rosters.by_queue.get_mut(&self).expect("it has just got a task");
-        roster.turn = roster.jobs.range(..job).next_back().copied();
+        roster.turns.put_first(job, stake.owner);
     }
 
     /// See [`TaskQueue::pop_to_move`]. One job moves at a time, or each would have a blob in memory.
     pub(super) fn pop_to_move(self, parts: &mut JobParts, budget: &mut Budget) -> Option<Task> {
-        let job = *self.roster(parts)?.jobs.last()?;
+        let job = self.next_to_move(parts)?;
         parts.change_queue(job, self, |tasks, members| tasks.pop_to_move(budget, members))
+    }
+
+    pub(super) fn next_to_move(self, parts: &JobParts) -> Option<JobId> {
+        self.roster(parts)?.jobs.last().copied()
     }
 
     /// Takes a task with this label, unless an earlier run of it may have left something behind.
@@ -158,18 +242,24 @@ impl ReadyQueue {
         parts.change_queue(job, self, |tasks, members| tasks.pop(end, members))
     }
 
+    /// Gives each job its turn, until `pop` finds a task.
     fn pop_in_turn(
         self,
         parts: &mut JobParts,
-        end: End,
-        may_go: impl Fn(JobId) -> bool,
+        pop: impl Fn(&mut JobParts, JobId) -> Option<Task>,
     ) -> Option<Task> {
-        (0..self.roster(parts)?.jobs.len()).find_map(|_| {
-            let Roster { jobs, turn, .. } = parts.rosters.by_queue.get_mut(&self)?;
-            let later = turn.and_then(|turn| jobs.range((Excluded(turn), Unbounded)).next());
-            *turn = later.or(jobs.first()).copied();
-            let job = turn.filter(|&job| may_go(job))?;
-            self.pop(parts, job, end)
+        if let Some(job) = self.roster(parts)?.turns.only() {
+            return pop(parts, job);
+        }
+        let serve = |parts: &mut JobParts, job| {
+            let stake = parts.stake(job);
+            parts.rosters.by_queue.get_mut(&self)?.turns.serve(job, stake);
+            pop(parts, job)
+        };
+        let first = self.roster(parts)?.turns.iter().next()?;
+        serve(parts, first).or_else(|| {
+            let others = self.roster(parts)?.turns.iter().filter(|&job| job != first);
+            Vec::from_iter(others).into_iter().find_map(|job| serve(parts, job))
         })
     }
 }

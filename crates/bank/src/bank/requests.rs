@@ -6,8 +6,9 @@ use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
 use allback_protocol::names::{Matter, Name};
 use allback_protocol::nesting::Extent;
+use allback_protocol::settings::{JobOptions, JobSettings};
 use allback_protocol::status::Verdict;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Place, StickyKey};
 use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
 
 use super::homes::forwarding::{self, Envelope};
@@ -16,7 +17,7 @@ use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect, homes, resume};
+use super::{Bank, Effect, homes, resume, settings};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -51,9 +52,9 @@ impl Bank {
         self.identities.committing(worker).replies = replies;
     }
 
-    pub(super) fn serve_reader(&mut self, request: Request) -> Effect {
+    pub(super) fn serve_reader(&mut self, only_owner: Option<&str>, request: Request) -> Effect {
         let nobody = WorkerId::reader(self.id);
-        let served = self.serve_at_home(nobody, request, u64::MAX, &mut Vec::new());
+        let served = self.serve_at_home((nobody, only_owner), request, u64::MAX, &mut Vec::new());
         Effect::Replied(served.map_or_else(Reply::Refused, |(reply, _)| reply))
     }
 
@@ -100,12 +101,13 @@ impl Bank {
     /// refused or a repeat, and gives the share that was asked for.
     pub(super) fn serve_at_home(
         &mut self,
-        client: WorkerId,
-        request: Request,
+        (client, only_owner): (WorkerId, Option<&str>),
+        mut request: Request,
         made_by: u64,
         shares: &mut Vec<Share>,
     ) -> Result<(Reply, Option<Share>), Refusal> {
         homes::check(self, request.matter().unwrap_or(Matter::Jobs(BankId::FIRST)))?;
+        only_owner.map_or(Ok(()), |owner| settings::confine(self, owner, &mut request))?;
         let with = |share: Share, extent| (Reply::Table(share.account(), extent), Some(share));
         let reply = match request {
             Request::Submit {
@@ -119,6 +121,8 @@ impl Bank {
                 parks,
                 call,
                 extra_slots,
+                sticky,
+                options,
             } => {
                 let tables = tables.to_vec();
                 let task = FirstTask {
@@ -131,7 +135,7 @@ impl Bank {
                     parks,
                     call,
                 };
-                self.submit(client, name, task, extra_slots, shares)?
+                self.submit(client, name, task, (extra_slots, sticky), &options, shares)?
             }
             Request::Cancel(job)
             | Request::Retry(job)
@@ -147,6 +151,7 @@ impl Bank {
             }
             Request::Retry(job) => self.retry_parked(job)?,
             Request::SetProgram { job, extent, .. } => {
+                super::suspend::check_changeable(self, job)?;
                 self.jobs.programs().set(job, extent, shares)?;
                 self.parts.stir(job);
                 Reply::Ok
@@ -155,6 +160,7 @@ impl Bank {
                 let (share, extent) = self.jobs.programs().split(job, &mut self.ledger)?;
                 return Ok(with(share, extent));
             }
+            Request::Update(job, options) => settings::update(self, job, &options)?,
             Request::Delete(job) => self.delete(job)?,
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
@@ -198,12 +204,15 @@ impl Bank {
         client: WorkerId,
         name: String,
         first_task: FirstTask,
-        extra_slots: u16,
+        (extra_slots, sticky): (u16, Option<StickyKey>),
+        options: &JobOptions,
         shares: &mut Vec<Share>,
     ) -> Result<Reply, Refusal> {
         if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
-            return Ok(Reply::Job(id));
+            let is_own = self.jobs.get(id).is_none_or(|it| options.fit_owner(&it.settings.owner));
+            return if is_own { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
         }
+        let settings = JobSettings::new(options, self.events.unix_ms)?;
         // A modest job is never failed for its lemmas, so those that are kept could grow without end.
         if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
             return Err(Refusal::OverLimit(Limit::Lemmas));
@@ -211,11 +220,13 @@ impl Bank {
         let tables = std::mem::take(shares);
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
-                .with_extra_slots(extra_slots);
+                .with_wishes(extra_slots, sticky);
         let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
         self.names.add(self.id, Name::Job(name.clone()));
-        self.jobs.open(id, name, first_task, self.events.unix_ms);
+        self.jobs.open(id, name, first_task, settings, self.events.unix_ms);
+        settings::adopt(self, id);
+        options.patience_ms().inspect(|&ms| self.jobs.set_patience(id, ms));
         self.jobs.start_clock(id, self.clock.now_ms());
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);

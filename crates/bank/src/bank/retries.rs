@@ -24,6 +24,10 @@ use super::task_report::{Failure, TaskReport};
 /// A worker is sent so many tasks to try again beyond twice what it wants. What it holds cannot go to disk.
 const SPARE_ROOM: u32 = 256;
 
+/// A sticky task is tried again on its own worker after so many errors. Any more, and it goes to others like any
+/// task, since only that can tell a bad task from a sick worker.
+const STICKY_ERRORS: u32 = 2;
+
 /// What is next for a task that has failed, once it is out of the queue or channel that it is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Next {
@@ -64,12 +68,20 @@ impl Bank {
         if self.cancelled.covers(&task.label()) {
             return self.drop_task(task);
         }
-        let (sort, now_ms) = (task.sort(), self.clock.now_ms());
+        let (sort, job, now_ms) = (task.sort(), task.job(), self.clock.now_ms());
         let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
+        let sticks = task.sticks_to().is_some() && cost == Cost::Run;
         let history = task.history.get_or_insert_default();
+        if sticks && blame == Blame::Task && history.errors < STICKY_ERRORS {
+            // These weigh nothing, or one sick worker could get a task given up.
+            (history.errors, history.error) = (history.errors + 1, line);
+            let until_ms = history.tries.next_at(history.errors, false, now_ms);
+            self.count_requeued(&mut task);
+            return self.queues.set_aside.pause(&mut self.parts, task, until_ms);
+        }
         match blame {
             Blame::Nobody | Blame::Final | Blame::Leftovers => {}
-            Blame::Slowness => self.standings.note_late(site, sort, now_ms),
+            Blame::Slowness => self.standings.note_late(site, sort, job, now_ms),
             _ if history.tries.reflects_on(site) => {
                 self.standings.note_failure(site, sort, &line, now_ms)
             }
@@ -95,6 +107,10 @@ impl Bank {
                 }
             }
             Blame::Task => {
+                // A crash that it was once suspected of says nothing of how long the outage behind this error has lasted.
+                if history.errors == 0 && cost == Cost::Run {
+                    history.tries.restart_clock();
+                }
                 history.errors = history.errors.saturating_add(1);
                 history.tries.note_time(self.id, now_ms);
                 weighed = history.tries.note_error(site, repute, ran_ms.into());
@@ -210,7 +226,12 @@ impl Bank {
             let fits = !task.is_large() || it.prospect(&task).is_some();
             fits && want > 0 && keyed.saturating_sub(SPARE_ROOM) / 2 < want && it.takes(&task)
         });
-        match identity.filter(|_| !self.windows.is_shut(task.job())) {
+        // A try in a worse place proves nothing. A capped job is nearly always held back, and its task would be tried for ever.
+        let is_held_back = self.windows.is_shut(task.job());
+        let meant_for =
+            best.map(|(.., worker, _)| worker).filter(|_| is_held_back && identity.is_some());
+        task.history.get_or_insert_default().meant_for = meant_for;
+        match identity.filter(|_| !is_held_back) {
             Some(identity) => {
                 (task.since, task.is_reader) = (self.events.now(), false);
                 // As a keyed task, it is the last that its worker sheds.

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 
 use allback_credit::{Credit, Issuer, Ledger, Return, Share};
 use allback_protocol::message::Lane;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Channels, Item};
@@ -25,6 +25,8 @@ pub(super) struct Sums {
 struct Owed {
     counts: BTreeMap<AccountId, TaskReport>,
     returns: BTreeMap<(AccountId, Issuer), Return>,
+    #[serde(default)]
+    slot_us: BTreeMap<JobId, u64>,
 }
 
 impl Sums {
@@ -38,9 +40,16 @@ impl Sums {
                 sum.get_mut().tally.merge(report.tally);
                 sum.get_mut().counters.merge(&report.counters);
                 sum.get_mut().has_overflowed |= report.has_overflowed;
+                sum.get_mut().slot_us = sum.get().slot_us.saturating_add(report.slot_us);
                 report.discard(ledger);
             }
         }
+    }
+
+    /// Takes a job's [cost](super::cost) that is in no report.
+    pub fn add_cost(&mut self, home: BankId, job: JobId, slot_us: u64) {
+        let sum = self.by_bank.entry(home).or_default().slot_us.entry(job).or_default();
+        *sum = sum.saturating_add(slot_us);
     }
 
     /// Takes credit that cannot go to its issuer for now.
@@ -62,6 +71,10 @@ impl Sums {
     pub fn send(&mut self, ledger: &mut Ledger, directory: &Directory, channels: &mut Channels) {
         for (bank, owed) in self.by_bank.extract_if(.., |&bank, _| can_send(bank, directory)) {
             let mut channel = channels.with(bank);
+            // These go first, so that they are home before the credit that gives a cancelled job its verdict.
+            for (job, slot_us) in owed.slot_us {
+                channel.push(Lane::Credit, &Item::Cost(job, slot_us));
+            }
             let counts = owed.counts.into_values().map(|report| Item::TaskReport(Box::new(report)));
             let items = counts.chain(owed.returns.into_values().map(Item::Return));
             items.for_each(|item| channel.push(Lane::Credit, &item));

@@ -27,7 +27,7 @@ pub(super) type CleanupJobs = BTreeMap<Kind, Share>;
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
     pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
-        let share = self.ledger.open();
+        let share = self.ledger.open_unique();
         self.catalog.open(share.account());
         contents
             .into_iter()
@@ -217,7 +217,11 @@ impl Bank {
         // What is left of a user's job ends here too, if its home was written off.
         let is_lost = self.directory.is_lost(report.share.account().home());
         if let Some(failure) = report.failure.take().filter(|_| !is_lost) {
-            self.events.push(EventKind::CleanupFailed { error: failure.error });
+            let loss = report.ending.map(|_| {
+                "all that was spawned by the clean-ups of one type that fell due together is dropped: "
+            });
+            let error = format!("{}{}", loss.unwrap_or_default(), failure.error);
+            self.events.push(EventKind::CleanupFailed { error });
         }
         report.discard(&mut self.ledger);
     }

@@ -11,10 +11,11 @@ use allback_protocol::size::{Class, Needs};
 use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
 use allback_protocol::suspension::records;
-use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
+use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn, StickyKey, Tie};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, ScopeId, TaskId, WorkerId};
 use allback_sched::retry::Tries;
+use allback_sched::tuning::FREE_TRIES;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -96,7 +97,7 @@ pub(crate) struct History {
     /// How many runs were stopped through no fault of its own, and what stopped the last.
     pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
-    /// The kind that a first task in JSON had until it flushed. Its payload is still JSON.
+    /// The kind that a task in JSON had until it flushed. Its payload is still JSON.
     pub json_kind: Option<Kind>,
     /// Whether it is a table's clean-up, and not just a descendant of one. Few are, so this is kept here.
     pub is_cleanup: bool,
@@ -109,6 +110,9 @@ pub(crate) struct History {
     pub tries: Tries,
     #[serde(default)]
     pub next: Option<Next>,
+    /// The worker for its next try, if its job was held back when that was due.
+    #[serde(default)]
+    pub meant_for: Option<WorkerId>,
     #[serde(default)]
     pub replacement: Option<Replacement>,
     /// Whether it is kept from workers that are on trial, since it has been moved away from a slow one.
@@ -124,6 +128,9 @@ pub(crate) struct History {
     /// The nonce of the last worker that was fenced while it held it, and its id there.
     #[serde(default)]
     pub last_fence: Option<(u64, TaskId)>,
+    /// Its key, if it is [sticky](super::sticky). Few are, so this is kept here.
+    #[serde(default)]
+    pub sticky: Option<StickyKey>,
 }
 
 /// A task, and where it would like to run.
@@ -213,6 +220,18 @@ impl<J> Task<J> {
         self.history.is_some() && self.needs().is_large()
     }
 
+    pub fn is_sticky(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.sticky.is_some())
+    }
+
+    /// The key at whose worker it must run. A task that has been sent away, or stopped for its memory, or may have
+    /// crashed a worker is let go, since it might never finish there. So is one whose tries are aimed, since an error
+    /// counts only where its try was meant to be, and it would be tried there for ever.
+    pub fn sticks_to(&self) -> Option<StickyKey> {
+        let history = self.history.as_ref().filter(|it| !it.tries.are_aimed())?;
+        history.sticky.filter(|_| !self.born.away && history.needs.stops == 0 && !self.is_suspect())
+    }
+
     pub fn class(&self) -> Class {
         Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
     }
@@ -249,6 +268,7 @@ impl<J> Task<J> {
 impl History {
     fn record(&self) -> records::History {
         let &History {
+            meant_for: _,
             ref flushed,
             json_kind,
             needs,
@@ -257,6 +277,7 @@ impl History {
             next,
             replacement,
             ref error,
+            sticky,
             // These are of its tries on this cluster's machines.
             errors: _,
             fences: _,
@@ -276,6 +297,7 @@ impl History {
             needs: Needs { is_suspect, ..needs },
             is_given_up: replacement == Some(Replacement::Due),
             parked: (next == Some(Next::Pardon)).then(|| error.clone()),
+            sticky,
         }
     }
 }
@@ -308,12 +330,14 @@ impl Task {
             payload: spawn.payload.into(),
             history: None,
         }
-        .with_extra_slots(extra_slots)
+        .with_wishes(extra_slots, spawn.place.sticky())
     }
 
-    pub fn with_extra_slots(mut self, extra_slots: u16) -> Task {
-        if extra_slots > 0 {
-            self.history.get_or_insert_default().needs.least.extra_slots = extra_slots;
+    #[inline]
+    pub fn with_wishes(mut self, extra_slots: u16, sticky: Option<StickyKey>) -> Task {
+        if extra_slots > 0 || sticky.is_some() {
+            let history = self.history.get_or_insert_default();
+            (history.needs.least.extra_slots, history.sticky) = (extra_slots, sticky);
         }
         self
     }
@@ -386,7 +410,7 @@ impl Task {
         self.history.as_ref().map_or(0, |history| history.flushed.len())
     }
 
-    /// Keeps a first task in JSON to the version that a worker with these `types` has. Another would
+    /// Keeps a task in JSON to the version that a worker with these `types` has. Another would
     /// give the names that this one flushes to other children.
     pub fn keep_to_version(&mut self, types: &TaskTypes) {
         if let Some(own) = types.reader_of_json(self.kind) {
@@ -407,8 +431,12 @@ impl Task {
         Delivery {
             label: Label { kind, ..self.label() },
             mark: self.mark,
-            keyed: self.keyed,
-            is_reader: self.is_reader && self.keyed,
+            tie: match (self.keyed, self.is_reader) {
+                _ if self.sticks_to().is_some() => Tie::Sticky,
+                (true, true) => Tie::Reader,
+                (true, false) => Tie::Key,
+                (false, _) => Tie::None,
+            },
             moved: self.born.worker() != to,
             needs: self.is_large().then(|| self.needs()),
             is_given_up: self
@@ -416,8 +444,13 @@ impl Task {
                 .as_ref()
                 .is_some_and(|it| it.replacement == Some(Replacement::Due)),
             has_flushed: self.flushes() > 0,
+            keeps_failing: self
+                .history
+                .as_ref()
+                .is_some_and(|it| it.errors.saturating_add(it.hindered.0) >= FREE_TRIES),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
+            permits: None,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
             payload: &self.payload,
         }

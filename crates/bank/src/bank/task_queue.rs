@@ -144,17 +144,18 @@ impl TaskQueue {
         self.pop_from_memory(End::Next, members)
     }
 
-    /// Moves the worst tasks to disk: as many as `budget` lets it, but one in `keep_one_in` stays.
+    /// Moves the worst tasks to disk: as many as `budget` lets it, but one in `keep_one_in` stays. Later they are
+    /// read back with a budget of at most `most_refill` at a time.
     ///
     /// Clean-ups stay, since what is on disk is dropped unread if its job is cancelled.
     pub(super) fn move_to_disk(
         &mut self,
-        mut budget: Budget,
+        budget: &mut Budget,
+        most_refill: usize,
         keep_one_in: usize,
         members: &mut MembersOf,
     ) {
-        // Little enough that what was read and is not needed yet does not call for the next spill.
-        self.refill = budget.left().div_ceil(64);
+        let units = budget.left();
         let most = self.holdings.len() - self.holdings.len().div_ceil(keep_one_in);
         let (mut worst, mut cleanups) = (Vec::new(), Vec::new());
         while !budget.is_spent()
@@ -169,6 +170,8 @@ impl TaskQueue {
             worst.push(task);
         }
         cleanups.into_iter().for_each(|task| self.push(task, members));
+        // If a small queue read back all that it has just written, it would have to write that again.
+        self.refill = most_refill.min((units - budget.left()).div_ceil(2));
         if !worst.is_empty() {
             self.spill.get_or_insert_default().write(worst);
         }

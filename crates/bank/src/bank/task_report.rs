@@ -23,6 +23,9 @@ pub(crate) struct TaskReport {
     #[serde(default)]
     pub marks: Mark,
     pub tally: Tally,
+    /// What it adds to its job's [cost](super::cost), in microseconds of a slot.
+    #[serde(default)]
+    pub slot_us: u64,
     pub counters: Counters,
     pub outputs: Vec<Output>,
     /// A share for each reference in `outputs`.
@@ -33,9 +36,9 @@ pub(crate) struct TaskReport {
     pub failure: Option<Failure>,
     /// For a scope, or for a job whose tasks a bank has begun to drop.
     pub ending: Option<Ending>,
-    /// Whether it is from tasks that ended after a cancellation of their scope on their own worker, or from one
-    /// that would have cancelled it if its bank had not known better.
-    pub is_second: bool,
+    /// Whether its results are [expendable](super::expendable).
+    #[serde(alias = "is_second")]
+    pub is_expendable: bool,
     /// If it is not to be filed on arrival, because its run may yet turn out not to count.
     pub early: Option<Early>,
 }
@@ -71,13 +74,14 @@ impl TaskReport {
             share,
             marks: Mark::ZERO,
             tally,
+            slot_us: 0,
             counters,
             outputs,
             tables,
             has_overflowed: false,
             failure: None,
             ending: None,
-            is_second: false,
+            is_expendable: false,
             early: None,
         }
     }

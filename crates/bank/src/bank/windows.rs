@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use allback_protocol::window::WindowNews;
+use allback_protocol::window::{Pause, WindowNews};
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ use super::directory::Directory;
 use super::job_part::Has;
 
 /// A channel may always have this much, since nobody knows what a link carries after a rest or an outage.
-/// The slowest that is no fault needs half a second for it.
-const LEAST_CHANNEL_BYTES: usize = 1 << 20;
+/// The slowest that is no fault needs a quarter of a second for it.
+const LEAST_CHANNEL_BYTES: usize = 512 << 10;
 /// The goals and waits that have arrived may be the work of so many entries.
 const ARRIVED_ENTRIES: usize = 16;
 
@@ -31,6 +31,9 @@ pub(crate) struct Windows {
     news: WindowNews,
     /// What each bank has last said of the bytes that have arrived there, if anything. This one is among them.
     said: BTreeMap<BankId, WindowNews>,
+    /// The capped jobs of which this bank has no permit to spare.
+    #[serde(default)]
+    without_permits: BTreeSet<JobId>,
 }
 
 impl Windows {
@@ -38,9 +41,20 @@ impl Windows {
         &self.news
     }
 
-    /// Whether that is so, or the job is paused. Either way its tasks are not handed out.
+    /// Whether that is so, or the job is paused, or has all the slots that it may. In each case its tasks are not handed out.
     pub fn is_shut(&self, job: JobId) -> bool {
-        self.news.holds_back(job)
+        self.news.holds_back(job) || self.without_permits.contains(&job)
+    }
+
+    /// Each such job, once.
+    pub fn held_back(&self) -> impl Iterator<Item = JobId> {
+        let others = self.news.held_back().filter(|job| !self.without_permits.contains(job));
+        self.without_permits.iter().copied().chain(others)
+    }
+
+    pub(super) fn set_without_permits(&mut self, job: JobId, has_none: bool) {
+        self.without_permits.remove(&job);
+        self.without_permits.extend(has_none.then_some(job));
     }
 
     pub(super) fn set_crowded(&mut self, jobs: Vec<JobId>) {
@@ -120,5 +134,7 @@ pub(super) fn review(bank: &mut Bank) {
         bank.broadcast(&Item::Windows(news));
     }
     bank.windows.conclude(bank.id, bank.pauses.jobs().collect(), &bank.channels, &bank.directory);
-    bank.windows.news.paused = bank.suspensions.paused(bank.clock.now_ms());
+    let mut paused = BTreeMap::from_iter(bank.settings.paused().map(|job| (job, Pause::Draining)));
+    paused.extend(bank.suspensions.paused(bank.clock.now_ms()));
+    bank.windows.news.paused = Vec::from_iter(paused);
 }

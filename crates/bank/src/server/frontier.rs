@@ -1,13 +1,17 @@
 //! Holds the frontier against the leader's limits, and against the room on every replica's disk.
 
+use allback_protocol::link::Time;
+
 use super::proposals::Proposals;
 use super::{ServerState, Settings};
+use crate::bank::unfinished;
 use crate::command::{Command, Shortage};
 
 /// A smaller frontier is not what has filled a disk.
 const LARGE_BYTES: usize = 64 << 20;
 /// The size of the tasks in memory wavers with each that comes or goes. Up to so much is no growth.
 const WAVER_BYTES: u64 = 16 << 20;
+const COUNT_INTERVAL: Time = Time::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct FrontierWatch {
@@ -15,6 +19,8 @@ pub(super) struct FrontierWatch {
     on_disk: Growth,
     /// Of the tasks in memory, which are in the log and the snapshots, since one was found out of room.
     in_memory: Growth,
+    /// When the homes of jobs are next told how many tasks are here.
+    count_at: Time,
 }
 
 /// The least that a size has been while it was watched.
@@ -22,12 +28,27 @@ pub(super) struct FrontierWatch {
 struct Growth(Option<u64>);
 
 impl FrontierWatch {
+    /// Now and then, tells the homes of jobs how many of their tasks are here.
+    pub fn tell_homes(&mut self, state: &ServerState, proposals: &mut Proposals, now: Time) {
+        if now >= self.count_at {
+            self.count_at = now + COUNT_INTERVAL;
+            for (home, changes) in unfinished::changes(&state.bank) {
+                proposals.push(&Command::Unfinished { home, changes });
+            }
+        }
+    }
+
     /// The work of each tick.
     pub fn tend(&mut self, state: &ServerState, proposals: &mut Proposals) {
         let Settings { frontier_mb, frontier_disk_mb, spill_above, .. } = state.config.settings;
         let bank = &state.bank;
         if bank.queues.spill_above() != spill_above {
             proposals.push(&Command::SpillAbove(spill_above));
+        }
+        // As late as is safe: however small a file is, it counts 1 MiB toward the limit on disk.
+        let small_above = spill_above.map(|it| it.max(((frontier_mb as usize) << 20) / 8 * 3));
+        if bank.queues.spill_small_above() != small_above {
+            proposals.push(&Command::SpillSmallAbove(small_above));
         }
         let crowded = bank.frontier().crowded_jobs((frontier_mb as usize) << 20);
         if crowded != bank.windows.news().crowded {

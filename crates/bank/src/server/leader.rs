@@ -37,10 +37,13 @@ pub(super) struct Leader {
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Rebalancing,
+    pub reserves: super::reserve::Reserves,
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,
+    pub absences: super::deserted::Absences,
     pub reports: Reports,
+    pub past_owners: super::confined::PastOwners,
     /// Only the first bank's is told anything.
     pub planner: Planner,
     /// While the banks have uneven numbers of workers: when to ask some to move.

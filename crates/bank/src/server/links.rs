@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
-use allback_protocol::credential::{Credential, Role};
+use allback_protocol::credential::{Credential, Rights, Role};
 use allback_protocol::dialer::{GIVE_UP, LONGEST_SILENCE};
 use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
@@ -22,7 +22,7 @@ pub(super) struct Links {
 
 struct Link {
     hello: Hello,
-    role: Role,
+    rights: Rights,
     standing: Standing,
     heard_at: Time,
     /// For how long this replica has listened to it in vain.
@@ -60,11 +60,11 @@ impl Link {
 }
 
 impl Links {
-    pub fn open(&mut self, link: LinkId, hello: Hello, role: Role, now: Time) {
+    pub fn open(&mut self, link: LinkId, hello: Hello, rights: Rights, now: Time) {
         let (standing, silent_for) = (Standing::Waiting, Duration::ZERO);
         self.open.insert(
             link,
-            Link { hello, role, standing, heard_at: now, silent_for, assured_at: now },
+            Link { hello, rights, standing, heard_at: now, silent_for, assured_at: now },
         );
     }
 
@@ -87,7 +87,12 @@ impl Links {
     }
 
     pub fn role(&self, link: LinkId) -> Role {
-        self.open.get(&link).map_or(Role::Watcher, |link| link.role)
+        self.open.get(&link).map_or(Role::Watcher, |link| link.rights.role)
+    }
+
+    /// If the caller is confined: the one owner that it may act for.
+    pub fn only_owner(&self, link: LinkId) -> Option<&str> {
+        self.open.get(&link)?.rights.only_owner.as_deref()
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::summary::{JobSummary, MAX_JOBS, QueueSummary};
@@ -14,6 +15,7 @@ use fastrand::Rng;
 
 use super::ServerState;
 use super::leader::Leader;
+use super::reserve::Reserves;
 use crate::Bank;
 use crate::command::Command;
 
@@ -62,7 +64,8 @@ impl Leader {
         if summaries.is_empty() {
             return;
         }
-        let mut jobs: Vec<_> = offers(&state.bank, &mut state.random).into_values().collect();
+        let offers = offers(&state.bank, &self.reserves, &mut state.random);
+        let mut jobs: Vec<_> = offers.into_values().collect();
         state.random.shuffle(&mut jobs);
         for offers in jobs.into_iter().take(JOBS_PER_LOOK) {
             for (from, pass) in mixing::grant(offers, summaries) {
@@ -77,7 +80,7 @@ impl Leader {
 }
 
 /// What could be passed on, job by job.
-fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
+fn offers(bank: &Bank, reserves: &Reserves, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
     for stock in bank
         .queues
@@ -85,6 +88,7 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
         .flat_map(|queue| {
             let jobs =
                 queue.jobs(&bank.parts).filter_map(|(job, it)| Some((job, it.len(), it.best()?.0)));
+            let jobs = jobs.filter(|it| !bank.heavy.is_light(it.0) || !reserves.serves(queue));
             stocks_of_ready_queue(jobs.collect(), random)
         })
         .filter(|stock| !bank.windows.is_shut(stock.job))
@@ -93,8 +97,15 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     }
     // A summary does not say of which types its tasks are.
     let are_alike = !bank.queues.is_mixed(&bank.directory);
-    for (&worker, identity) in bank.identities.live.iter().filter(|_| are_alike) {
-        for stock in identity.summary.1.stocks.iter().filter(|stock| stock.tasks > 1) {
+    // One machine with a model must not end the mixing among all the others.
+    let is_usual = |types: &TaskTypes| {
+        are_alike
+            || bank.queues.is_default_pool_alike && types.unpooled().count() == types.iter().len()
+    };
+    let usual = bank.identities.live.iter().filter(|(_, it)| is_usual(&it.profile.types));
+    for (&worker, identity) in usual {
+        let can_pass = |stock: &&JobSummary| stock.tasks > 1 && !bank.windows.is_shut(stock.job);
+        for stock in identity.summary.1.stocks.iter().filter(can_pass) {
             offers.entry(stock.job).or_default().push(Offer { from: Some(worker), stock: *stock });
         }
     }

@@ -7,10 +7,13 @@ mod activity;
 mod admission;
 mod attendance;
 mod balance;
+mod briefings;
 #[cfg(test)]
 mod caller_stories;
 mod cancellations;
+mod confined;
 mod deals;
+mod deserted;
 mod doubt;
 mod drains;
 mod duplicate_banks;
@@ -34,6 +37,7 @@ mod queries;
 mod readers;
 mod relocation;
 mod removals;
+mod reserve;
 mod spread;
 mod stalls;
 mod stragglers;
@@ -47,7 +51,7 @@ use std::time::Duration;
 use allback_protocol::blob::Blob;
 use allback_protocol::codec::{self, Malformed};
 use allback_protocol::commit::Refusal;
-use allback_protocol::credential::{self, Credential};
+use allback_protocol::credential::{Credential, Rights};
 use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::limits::{
     DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB, MAX_HELLO_BYTES, MAX_LABEL_BYTES,
@@ -224,6 +228,7 @@ impl Server {
                 + leader.feeds.remembered()
                 + leader.readers.waiting.len()
                 + leader.placer.remembered()
+                + leader.reserves.remembered()
         })
     }
 
@@ -296,7 +301,7 @@ impl Server {
 
     /// If it leads, what it would answer a reader from the state as it is. Some queries must wait.
     pub fn answer_at_once(&mut self, query: &Query, now: Time) -> Option<Answer> {
-        self.leader.as_mut()?.answer(&self.state, query, now)
+        self.leader.as_mut()?.answer(&self.state, query, None, now)
     }
 
     /// Reads all the state, which takes seconds.
@@ -309,7 +314,8 @@ impl Server {
         let (Some(leader), Inquiry { link, id, account }) = (&self.leader, inquiry) else { return };
         let none =
             || Explanation { unreachable: vec![self.state.bank.id], ..Explanation::new(account) };
-        let answer = leader.complete(&self.state, explanation.unwrap_or_else(none));
+        let mut answer = leader.complete(&self.state, explanation.unwrap_or_else(none));
+        queries::view(leader, &self.state, link).inspect(|view| view.trim(&mut answer));
         self.state.links.send(link, &FromBank::Answer { id, answer });
     }
 
@@ -415,15 +421,15 @@ impl Server {
         self.handle_link_of(Credential::PLAIN_TEXT.role, event, now);
     }
 
-    /// Takes what happened on a link whose other end has proved to have `role`.
-    pub fn handle_link_of(&mut self, role: credential::Role, event: LinkEvent, now: Time) {
+    /// Takes what happened on a link whose other end has proved to have these `rights`.
+    pub fn handle_link_of(&mut self, rights: impl Into<Rights>, event: LinkEvent, now: Time) {
         match (&event, &mut self.leader) {
             (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
-                self.handle_frame(*link, role, frame, now)
+                self.handle_frame(*link, rights.into(), frame, now)
             }
             // The caller's pings wait behind this frame, so it stands for them.
             (LinkEvent::Progress(link @ LinkId::Accepted(_)), _) => {
-                self.handle_frame(*link, role, &codec::encode(&ToBank::Ping), now)
+                self.handle_frame(*link, rights.into(), &codec::encode(&ToBank::Ping), now)
             }
             (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.state.links.close(*link),
             (_, Some(leader)) => leader.handle_dialed(&mut self.state, &event, now),
@@ -431,8 +437,8 @@ impl Server {
         }
     }
 
-    fn handle_frame(&mut self, link: LinkId, role: credential::Role, frame: &[u8], now: Time) {
-        let state = &mut self.state;
+    fn handle_frame(&mut self, link: LinkId, rights: Rights, frame: &[u8], now: Time) {
+        let (state, role) = (&mut self.state, rights.role);
         if !role.may_send_frame(frame) {
             return state.links.refuse(link, format_args!("a frame too large for the role {role}"));
         }
@@ -462,7 +468,7 @@ impl Server {
             }
             (_, Ok(ToBank::Hello(hello)), leader) => {
                 state.guide(link, &hello.caller);
-                state.links.open(link, hello, role, now);
+                state.links.open(link, hello, rights, now);
                 state.links.send(link, &FromBank::Replicas(state.addresses()));
                 state.last_word().iter().for_each(|word| _ = state.links.send(link, word));
                 if let Some(leader) = leader {
@@ -562,7 +568,7 @@ impl Server {
 impl ServerState {
     /// Whether the bank may deal with others: it is listed and, if it was restored, knows that.
     fn is_open(&self) -> bool {
-        self.bank.directory.get(self.bank.id).is_some() && self.bank.lineage == Some(self.lineage)
+        self.bank.directory.get(self.bank.id).is_some() && self.bank.has_noted(self.lineage)
     }
 
     fn unix_ms(&self, now: Time) -> u64 {

@@ -114,7 +114,12 @@ impl Proposals {
     }
 
     /// Takes a reader's request, unless too many are gathering. Unlike commits, any number may come on one link.
-    pub fn request(&mut self, link: LinkId, id: u64, request: Request) -> bool {
+    pub fn request(
+        &mut self,
+        (link, id): (LinkId, u64),
+        only_owner: Option<&str>,
+        request: Request,
+    ) -> bool {
         let gathering: usize = self.gathering.iter().map(|it| it.untrusted_bytes).sum();
         let is_own = |it: &Waiter| matches!(it, Waiter::Request(from, _) if *from == link);
         let mut waiters = self.gathering.iter().rev().flat_map(|it| &it.waiters);
@@ -125,7 +130,11 @@ impl Proposals {
         }
         let next_entry = self.next_entry();
         let before = next_entry.commands.len();
-        codec::append(&mut next_entry.commands, &Command::Request(request));
+        let command = match only_owner {
+            Some(owner) => Command::ConfinedRequest(owner.into(), request),
+            None => Command::Request(request),
+        };
+        codec::append(&mut next_entry.commands, &command);
         next_entry.untrusted_bytes += (next_entry.commands.len() - before).max(LEAST_REQUEST_BYTES);
         next_entry.callers += u32::from(!next_entry.waiters.last().is_some_and(is_own));
         next_entry.waiters.push(Waiter::Request(link, id));
@@ -183,6 +192,11 @@ impl Proposals {
             }
             None => Time::MAX,
         }
+    }
+
+    /// How many entries must be applied until all that has been pushed is.
+    pub fn unapplied(&self) -> u64 {
+        (self.in_flight.len() + self.gathering.len()) as u64
     }
 
     pub fn lingers_until(&self) -> Time {

@@ -13,6 +13,7 @@ use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus}
 use allback_protocol::tables::DiskId;
 use allback_protocol::{BankId, codec};
 
+use super::confined::View;
 use super::leader::Leader;
 use super::proposals::Waiter;
 use super::readers::Inquiry;
@@ -56,7 +57,7 @@ pub(super) fn take(
         }
         Query::Request(request) => {
             // It calls again, and repeats all that has no answer.
-            if !leader.proposals.request(link, id, *request) {
+            if !leader.proposals.request((link, id), links.only_owner(link), *request) {
                 links.close(link);
             }
         }
@@ -64,6 +65,19 @@ pub(super) fn take(
         Query::Explain(account) => leader.proposals.wait(Waiter::Explain(link, id, account)),
         query => leader.readers.unconfirmed.push((link, id, query)),
     }
+}
+
+/// What the reader on `link` may see, if it is confined.
+pub(super) fn view<'a>(
+    leader: &'a Leader,
+    state: &'a ServerState,
+    link: LinkId,
+) -> Option<View<'a>> {
+    Some(View {
+        bank: &state.bank,
+        past: &leader.past_owners,
+        owner: state.links.only_owner(link)?,
+    })
 }
 
 impl Leader {
@@ -109,14 +123,17 @@ impl Leader {
                 Query::Drain(_) | Query::Reliance(_) if !role.may_remove() => {
                     Some(Answer::Refused(Refusal::NotAllowed(role)))
                 }
-                _ => self.answer(state, query, now),
+                _ => view(self, state, link)
+                    .and_then(|view| view.screen(query))
+                    .or_else(|| self.answer(state, query, state.links.only_owner(link), now)),
             };
-            let Some(answer) = answer else {
+            let Some(mut answer) = answer else {
                 if let &Query::Referral { wish: Some(bank), .. } = query {
                     self.readers.wishes.insert(bank);
                 }
                 return true;
             };
+            view(self, state, link).inspect(|view| view.trim(&mut answer));
             self.workers.give_notice(state, &answer);
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
             let bytes = bytes.max(LEAST_ANSWER_BYTES);
@@ -156,7 +173,13 @@ impl Leader {
         Answer::Explanation(explanation)
     }
 
-    pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
+    pub fn answer(
+        &mut self,
+        state: &ServerState,
+        query: &Query,
+        only_owner: Option<&str>,
+        now: Time,
+    ) -> Option<Answer> {
         let bank = &state.bank;
         if let Err(refusal) = self.check_home(bank, query).and_then(|()| admit(bank, query)) {
             return Some(Answer::Refused(refusal));
@@ -219,11 +242,14 @@ impl Leader {
             }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {
-                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))
+                let disks = super::tables::known_disks(self, bank).into();
+                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None), disks)
             }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
-                let rest = jobs.from(*from).take(PAGE_ITEMS);
+                let is_shown = |owner: &str| only_owner.is_none_or(|only| only == owner);
+                let rest = jobs.from(*from).filter(|(_, job)| is_shown(&job.settings.owner));
+                let rest = rest.take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
                 Answer::Jobs(
                     page.filter_map(|(id, _)| bank.job_status(id, false)).map(aged).collect(),
@@ -232,10 +258,12 @@ impl Leader {
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
-            Query::Job { job, wait: true } if jobs.is_open(*job) => {
+            Query::Job { job, wait: true } | Query::Attend(job) if jobs.is_open(*job) => {
                 return None;
             }
-            Query::Job { job, .. } => Answer::Jobs(status(*job).into_iter().collect()),
+            Query::Job { job, .. } | Query::Attend(job) => {
+                Answer::Jobs(status(*job).into_iter().collect())
+            }
             Query::Outputs { job: id, from } => {
                 let Some(job) = jobs.get(*id) else { return Some(Answer::Jobs(Vec::new())) };
                 if *from >= job.outputs().len() && job.verdict().is_none() {
@@ -329,7 +357,7 @@ impl Leader {
             replicas: state.replicas.clone(),
             position: bank.position,
             trades: !self.doubts(),
-            tasks_surplus: (bank.queues.len(&bank.parts)
+            tasks_surplus: (bank.queues.len(&bank.parts) - crate::bank::census::paused_tasks(bank)
                 + bank.parts.unplaced().map(|it| it.len()).sum::<usize>())
                 as u64,
             tasks_waiting: crate::bank::census::waiting_tasks(bank),

@@ -1,6 +1,7 @@
 //! Connects the placer to the log, and to the workers of every bank.
 
 use allback_catalog::Action;
+use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
 use allback_protocol::tables::{Answer, FromCatalog, ToCatalog};
@@ -131,4 +132,16 @@ impl Leader {
 fn meeting_place(table: TableId, own: &Bank, feeds: &Feeds) -> Option<WorkerId> {
     let key = Spread::key_of(table);
     feeds.worker_for(fleet::bank_for(key, own.directory.openness(), false).unwrap_or(own.id), key)
+}
+
+pub(super) fn known_disks(leader: &Leader, own: &Bank) -> KnownDisks {
+    let with_disks = own.identities.live.iter().filter(|(_, it)| it.profile.disk.is_some());
+    let counted = leader.disk_lists.values().filter_map(|list| {
+        Some((list.iter().map(|&(worker, _)| worker).max()?, list.len() as u32))
+    });
+    KnownDisks {
+        next: WorkerId { bank: own.id, serial: own.identities.joined() },
+        own: with_disks.map(|(worker, _)| worker.serial).collect(),
+        counted: counted.collect(),
+    }
 }

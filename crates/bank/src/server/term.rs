@@ -36,7 +36,9 @@ impl Leader {
             feeds: Feeds::new(bank),
             cancellations: Default::default(),
             readers: Readers::default(),
+            absences: Default::default(),
             reports: Default::default(),
+            past_owners: Default::default(),
             planner: Planner::default(),
             relocate_at: None,
             frontier: Default::default(),
@@ -45,6 +47,7 @@ impl Leader {
             stalls: Default::default(),
             hand_over: Default::default(),
             lookups: Default::default(),
+            reserves: Default::default(),
             duplicate_banks: Default::default(),
             duplicate_disks: Default::default(),
             placer: Placer::new(bank.id, config.settings.copies, random.u64(..), now),
@@ -59,7 +62,7 @@ impl Leader {
                 .proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
-        if bank.lineage != Some(*lineage) {
+        if !bank.has_noted(*lineage) {
             leader.proposals.push(&Command::Lineage(*lineage));
         }
         if leader.doubts() {
@@ -126,12 +129,18 @@ impl Leader {
         }
         self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
         self.update_peers(state, now);
+        let briefings = effects.iter().filter_map(|effect| match *effect {
+            Effect::Settings(job, _) => Some(job),
+            _ => None,
+        });
+        self.workers.brief(state, &Vec::from_iter(briefings));
         self.update_workers(state, now);
         state.links.update_readers(state.bank.revoked());
         self.answer_queries(state, now);
         for effect in effects {
             match effect {
                 Effect::Replied(_) => {}
+                Effect::Settings(job, owner) => self.past_owners.note(&state.bank, job, owner),
                 Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),
@@ -140,6 +149,8 @@ impl Leader {
             }
         }
         self.serve_placer(state, now);
+        self.reserves.handle_applied(&state.bank);
+        self.reserves.plan(state, &mut self.workers, &mut self.proposals, now);
         self.balance.is_stale = true;
         self.rebalance(state, now);
     }
@@ -157,6 +168,7 @@ impl Leader {
             self.count_leases(state, listened);
             self.workers.move_workers(state);
             self.frontier.tend(state, &mut self.proposals);
+            self.frontier.tell_homes(state, &mut self.proposals, now);
             self.homes.tend(state, &mut self.proposals, now);
             self.feeds.publish(&state.bank, now);
             self.update_disk_lists(&state.bank, now);
@@ -168,6 +180,7 @@ impl Leader {
             self.tend_retirements(state, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
+            self.reserves.handle_tick();
             self.mix(state, now);
             self.peers.offer_strays(state, now);
             self.workers.move_large_tasks(state);
@@ -175,6 +188,7 @@ impl Leader {
             self.outgrown.tend(&state.bank, &mut self.proposals, now);
             self.reports.expire(now);
             self.answer_held_back(state, now);
+            self.absences.tend(state, &self.readers, &mut self.proposals, listened);
             self.placer.handle_timeout(&state.bank.catalog, now);
             self.serve_placer(state, now);
             self.balance.is_stale = true;
@@ -186,6 +200,7 @@ impl Leader {
             self.update_workers(state, now);
         }
         self.peers.dial_peers(state, now);
+        self.reserves.plan(state, &mut self.workers, &mut self.proposals, now);
         self.rebalance(state, now);
     }
 
@@ -195,6 +210,7 @@ impl Leader {
             self.proposals.poll_timeout(bank),
             self.balance.poll_timeout(),
             self.feeds.poll_timeout(),
+            self.reserves.poll_timeout(),
         ];
         dialers.chain(others).fold(self.deliveries_due, Time::min)
     }

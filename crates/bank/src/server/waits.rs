@@ -24,6 +24,7 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     waits.extend(state.bank.unmatched(only));
     let troubles = state.bank.parked_jobs().chain(state.bank.troubles());
     let troubles = state.bank.loads.unfinished().map(|job| (job, Need::RestOfCopy)).chain(troubles);
+    let troubles = troubles.chain(crate::bank::settings::needs(&state.bank));
     let troubles = troubles.filter(|(job, _)| only.is_none_or(|it| it == *job));
     for (job, need) in troubles.take(MAX_TROUBLED) {
         waits.push(Wait { bank: state.bank.id, account: Some(job), need });

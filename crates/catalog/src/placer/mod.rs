@@ -220,7 +220,7 @@ impl Placer {
     pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {
             Change::Saved(copies) => {
-                self.repairs.finish(copies.table);
+                copies.disks.iter().for_each(|&disk| self.repairs.finish(copies.table, disk));
                 self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {

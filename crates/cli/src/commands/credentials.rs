@@ -28,6 +28,9 @@ pub struct MakeArgs {
     /// What the added credential allows
     #[arg(long, requires = "add", value_parser = role_parser())]
     role: Option<Role>,
+    /// Limit that client or watcher to the jobs whose owner is NAME, and to pins named NAME/...
+    #[arg(long, requires = "add")]
+    own_jobs: bool,
 }
 
 #[derive(clap::Args)]
@@ -38,9 +41,12 @@ pub struct RevokeArgs {
     client: ClientOptions,
 }
 
-pub fn make(MakeArgs { dir, add, role }: MakeArgs, out: Output) -> Result<Exit> {
+pub fn make(MakeArgs { dir, add, role, own_jobs }: MakeArgs, out: Output) -> Result<Exit> {
     if let Some((name, role)) = add.zip(role) {
-        let folder = allback_net::add_credential(&dir, &name, role)?;
+        let folder = match own_jobs {
+            true => allback_net::add_confined_credential(&dir, &name, role)?,
+            false => allback_net::add_credential(&dir, &name, role)?,
+        };
         let credential = allback_net::read_credential(&folder)?;
         let text = format!("Wrote {credential} to {}.", folder.display());
         out.print(json!({ "credentials": folder, "role": role }), text)?;

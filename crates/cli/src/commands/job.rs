@@ -1,4 +1,4 @@
-//! `allback submit`, `wait`, `logs`, `retry`, `cancel` and `delete`.
+//! `allback submit`, `wait`, `logs`, `update`, `retry`, `cancel` and `delete`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
-use allback::{Client, ClientOptions, Job};
+use allback::{Client, ClientOptions, DynamicTask, Job};
 use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result, bail};
@@ -15,6 +15,7 @@ use indicatif::HumanCount;
 use serde_json::{Value, json};
 
 use super::parse_time;
+use super::settings::{self, SettingsArgs};
 use crate::exit::Exit;
 use crate::interrupt::with_client;
 use crate::output::{self, Output};
@@ -37,6 +38,9 @@ pub struct SubmitArgs {
     /// That task, as JSON
     #[arg(default_value = "null")]
     payload: String,
+    /// Run that task in this pool of workers. Its children do not inherit that
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
@@ -45,6 +49,11 @@ pub struct SubmitArgs {
     /// What to do with a task that keeps erring or crashing
     #[arg(long, value_enum, default_value = "fail")]
     on_failure: OnFailure,
+    /// Whose job it is. Slots are shared among owners first [default: the credential's name]
+    #[arg(long, env = "ALLBACK_OWNER", value_name = "NAME")]
+    owner: Option<String>,
+    #[command(flatten)]
+    settings: SettingsArgs,
     /// Send this along, for workers with --allow-programs to run: a Python file with the modules
     /// beside it, a folder of Python, or an executable prover. See docs/programs.md
     #[arg(long, value_name = "PATH")]
@@ -52,6 +61,15 @@ pub struct SubmitArgs {
     /// Start the program by these words instead, in the folder that has its files
     #[arg(last = true, requires = "program")]
     command: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(mut_group("settings", |group| group.required(true)))]
+pub struct UpdateArgs {
+    #[command(flatten)]
+    job: Name,
+    #[command(flatten)]
+    settings: SettingsArgs,
 }
 
 #[derive(clap::Args)]
@@ -113,8 +131,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
     with_client(args.job.client, move |client| {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;
+        let owner = args.owner.filter(|owner| !owner.is_empty());
+        let client = client.with_job_options(args.settings.options(owner));
         let client = &match args.on_failure {
-            OnFailure::Fail => client.clone(),
+            OnFailure::Fail => client,
             OnFailure::Park => client.parking_failures(),
         };
         let job = match program {
@@ -130,6 +150,7 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
                         json.clone().into(),
                         Vec::new(),
                     );
+                    let task = task.with_pool(args.pool.clone());
                     match client.submit_in_call(&args.job.name, &task, false, call) {
                         // That has voided the program's table, which can be put anew.
                         Err(allback::Error::Fenced) => {}
@@ -137,7 +158,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
                     }
                 }
             }
-            None => client.submit_json(&args.job.name, &args.task, &args.payload)?,
+            None => {
+                let task = DynamicTask::json(&args.task, &args.payload).with_pool(args.pool);
+                client.submit(&args.job.name, &task)?
+            }
         };
         // Watching needs no identity, so a wait of days has no lease to keep.
         client.leave();
@@ -193,6 +217,15 @@ pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
         let job = find(client, &name)?;
         job.cancel()?;
         show(&job.wait()?, out)?;
+        Ok(Exit::Success)
+    })
+}
+
+pub fn update(UpdateArgs { job, settings }: UpdateArgs, out: Output) -> Result<Exit> {
+    with_client(job.client, move |client| {
+        let job = find(client, &job.name)?;
+        job.update(settings.options(None))?;
+        show(&job.status()?, out)?;
         Ok(Exit::Success)
     })
 }
@@ -269,6 +302,7 @@ pub fn to_text(job: &JobStatus) -> String {
         ("results", job.results),
     ];
     let if_any = [
+        ("tasks unfinished", job.unfinished),
         ("tasks parked", job.parked.tasks),
         ("runs replaced", tally.replaced.into()),
         ("shared goals", job.shared.goals),
@@ -282,14 +316,18 @@ pub fn to_text(job: &JobStatus) -> String {
         job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
-    let rows = output::table(counts.chain(counters).chain(bounds));
+    let cost = ["  slot-seconds".into(), format!("{:.3}", job.slot_seconds)];
+    let rows = output::table(
+        settings::rows(&job.settings).chain(counts).chain([cost]).chain(counters).chain(bounds),
+    );
     let parked = job.parked.reasons.iter().map(|reason| format!("\nparked: {}", indented(reason)));
     let parked = String::from_iter(parked);
     format!("job {}: {}\n{rows}{parked}", one_line(&job.name), indented(state(job)))
 }
 
 pub fn state(job: &JobStatus) -> String {
-    job.verdict.as_ref().map_or("running".into(), Verdict::to_string)
+    let unfinished = if job.settings.is_paused() { "paused" } else { "running" };
+    job.verdict.as_ref().map_or(unfinished.into(), Verdict::to_string)
 }
 
 /// `verdict` is one word, or null while the job runs.

@@ -34,7 +34,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => {
                 bail!("{} is in use by another cluster", path.display())
             }
-            other => other?,
+            other => other.with_context(|| format!("cannot lock a file in {}", path.display()))?,
         }
         let _ = fs::remove_file(path.join(DESCRIPTION));
         Ok(Folder { path, _lock: lock, _temporary: temporary })

@@ -7,6 +7,7 @@ mod machines;
 mod nodes;
 mod os;
 mod ports;
+mod seal;
 mod shield;
 mod stop;
 mod supervisor;
@@ -35,6 +36,7 @@ use self::logs::LogCutter;
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
+pub use self::seal::Seal;
 pub use self::shield::Shield;
 pub use self::stop::{security_for_orders, stop_cluster};
 pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
@@ -76,6 +78,9 @@ pub struct Options {
     /// Whether the workers here only keep tables, and others run the tasks.
     #[arg(skip)]
     pub tables_only: bool,
+    /// The pools of the first so many workers.
+    #[arg(skip)]
+    pub pools: Vec<String>,
     /// How many more workers a benchmark starts by itself, as machines.
     #[arg(skip)]
     pub machines: usize,

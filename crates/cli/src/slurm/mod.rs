@@ -69,7 +69,8 @@ pub struct Allocations(Arc<Mutex<Option<Scaler<Queue>>>>);
 impl Allocations {
     /// Makes sure that Slurm would grant one. `dir` must be absolute, and visible to Slurm's nodes.
     pub fn new(dir: &Path, options: &Options, workers: Workers) -> Result<Allocations> {
-        let queue = Queue::open(dir, &script(options, workers)?)?;
+        let flags = options.sbatch.as_deref().unwrap_or_default();
+        let queue = Queue::open(dir, &script(options, workers)?, flags)?;
         Ok(Allocations(Arc::new(Mutex::new(Some(Scaler::new(queue, options))))))
     }
 
@@ -104,11 +105,11 @@ impl Drop for Allocations {
     }
 }
 
-/// Refuses the flags with which one `sbatch` makes several jobs, or does not return.
+/// Refuses the flags with which one `sbatch` makes several jobs or none, or does not return.
 fn vet_flags(flags: &str) -> Result<String, String> {
     let is_refused = |word: &&str| {
         ["--wait", "hetjob", "packjob"].contains(word)
-            || ["--ar", "-a", "-W"].iter().any(|start| word.starts_with(start))
+            || ["--ar", "-a", "-W", "--te"].iter().any(|start| word.starts_with(start))
     };
     let words = shlex::split(flags).ok_or("a quotation has no end")?;
     match words.iter().map(String::as_str).find(is_refused) {

@@ -1,13 +1,13 @@
 //! Slurm's own commands: `sbatch`, `squeue` and `scancel`.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::command::run;
 
@@ -21,11 +21,15 @@ pub struct Queue {
     name: String,
     script: PathBuf,
     logs: PathBuf,
-    /// Another of the site's Slurm clusters, if `sbatch` has put the allocations there. As long as there are
-    /// any, the next go there too, since each cluster numbers its jobs by itself.
-    cluster: RefCell<Option<String>>,
-    /// Tells that to the next process.
-    cluster_note: PathBuf,
+    /// The site's clusters that the user has named, as for `--clusters`. It is empty for the default one.
+    named: String,
+    /// Those on which allocations may be. Once one is seen, the next go to its cluster too, since
+    /// each cluster numbers its jobs by itself.
+    clusters: RefCell<String>,
+    /// Tells that to the next process, whose flags may differ.
+    clusters_note: PathBuf,
+    /// Those last listed, and those submitted since. They count even if the site has renamed them.
+    known: RefCell<BTreeSet<Id>>,
 }
 
 /// What the scaler asks of Slurm.
@@ -37,6 +41,8 @@ pub trait Slurm {
     fn drain(&self, id: Id) -> Result<()>;
     fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()>;
     fn log(&self, id: Id) -> PathBuf;
+    /// The flag with which Slurm's commands reach the allocations, if they need one.
+    fn clusters_flag(&self) -> Option<String>;
 }
 
 /// What Slurm says of an allocation.
@@ -45,6 +51,8 @@ pub struct Listed {
     pub limit: Option<TimeLimit>,
     pub is_running: bool,
     pub is_suspended: bool,
+    /// It is over, and Slurm only cleans up after it.
+    pub is_ending: bool,
     /// Slurm's reason, if it has not started.
     pub waits_for: Option<String>,
 }
@@ -58,22 +66,40 @@ pub struct TimeLimit {
 
 impl Queue {
     /// Writes the batch script, and has Slurm say whether it would take it.
-    pub fn open(dir: &Path, script: &str) -> Result<Queue> {
+    pub fn open(dir: &Path, script: &str, flags: &str) -> Result<Queue> {
         let (path, logs) = (dir.join("allocation.sh"), dir.join("logs"));
         fs::create_dir_all(&logs)
             .and_then(|()| fs::write(&path, script))
             .with_context(|| format!("cannot write to {}", dir.display()))?;
-        let cluster_note = dir.join("slurm-cluster");
-        let cluster = fs::read_to_string(&cluster_note).ok().into();
-        let queue = Queue { name: name_for(dir)?, script: path, logs, cluster, cluster_note };
+        // As for `sbatch`, a variable wins over a flag in the script.
+        let variable = |name| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let named = variable("SLURM_CLUSTERS").or(variable("SBATCH_CLUSTERS"));
+        let named = named.or(read_clusters(flags)).unwrap_or_default();
+        let (clusters, clusters_note) = (named.clone().into(), dir.join("slurm-cluster"));
+        let (name, known) = (name_for(dir)?, RefCell::default());
+        let queue = Queue { name, script: path, logs, named, clusters, clusters_note, known };
         queue.sbatch("--test-only").context("Slurm would not take an allocation")?;
+        if let Ok(earlier) = fs::read_to_string(&queue.clusters_note) {
+            queue.clusters.replace(earlier);
+        }
         Ok(queue)
     }
 
     fn command(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        command.args(self.cluster.borrow().iter().map(|name| format!("--clusters={name}")));
+        command.args(self.clusters_flag());
         command
+    }
+
+    fn keep_to(&self, clusters: &str) {
+        let is_new = self.clusters.replace(clusters.into()) != clusters;
+        if (is_new || !self.clusters_note.exists())
+            && let Err(error) = fs::write(&self.clusters_note, clusters)
+        {
+            // On a full disk, a stop must still be able to list the allocations and cancel them.
+            tracing::warn!("cannot write {}: {error}", self.clusters_note.display());
+            _ = fs::remove_file(&self.clusters_note);
+        }
     }
 
     /// These flags win over the user's, which are in the script.
@@ -89,29 +115,37 @@ impl Queue {
 
 impl Slurm for Queue {
     fn submit(&self) -> Result<Id> {
+        ensure!(
+            self.named.is_empty() || self.clusters_flag().is_some(),
+            "no allocation goes to {} while earlier ones are on the default cluster",
+            self.named
+        );
         let said = self.sbatch("--parsable")?;
-        // Many sites' `sbatch` prints a banner too.
-        let answer = said.lines().rev().find_map(read_submission);
-        let (id, cluster) =
-            answer.with_context(|| format!("sbatch gave no job id, but {said:?}"))?;
-        if let Some(cluster) = cluster {
-            self.cluster.replace(Some(cluster.into()));
-            fs::write(&self.cluster_note, cluster)?;
-        }
+        let answers = BTreeMap::from_iter(said.lines().filter_map(read_submission));
+        let [(&id, cluster)] = Vec::from_iter(&answers)[..] else {
+            // `--quiet` gives no id, and a number in a site's banner may be that of another job.
+            let earlier = self.known.borrow().clone();
+            let new = self.list()?.into_keys().rfind(|id| !earlier.contains(id));
+            return new.with_context(|| format!("sbatch gave no job id, but {said:?}"));
+        };
+        self.known.borrow_mut().insert(id);
+        let asked = self.clusters.borrow().clone();
+        self.keep_to(cluster.unwrap_or(&asked));
         Ok(id)
     }
 
     fn list(&self) -> Result<BTreeMap<Id, Listed>> {
         // Unlike `%i`, `%A` is a plain number for any job, and the one that its workers are told.
-        let format = "--format=%A|%T %r|%l|%L|%j";
-        let said = run(self.command("squeue").args(["--me", "--all", "--noheader", format]))?;
-        let ours = said.lines().filter_map(|it| it.strip_suffix(&self.name)?.strip_suffix('|'));
-        // To skip a line would be to forget an allocation, and to ask for one too many.
-        let read = |line| read_listed(line).with_context(|| format!("squeue gave {line:?}"));
-        let listed: BTreeMap<_, _> = ours.map(read).collect::<Result<_>>()?;
-        if listed.is_empty() && self.cluster.take().is_some() {
-            _ = fs::remove_file(&self.cluster_note);
+        // Only the headers say which cluster a job is on.
+        let flags = ["--me", "--all", "--federation", "--format=%A|%T %r|%l|%L|%j"];
+        let said = run(self.command("squeue").args(flags))?;
+        let (cluster, listed) = read_list(&said, &self.name, &self.known.borrow())?;
+        if listed.is_empty() {
+            self.keep_to(&self.named);
+        } else if let Some(cluster) = cluster {
+            self.keep_to(cluster);
         }
+        self.known.replace(listed.keys().copied().collect());
         Ok(listed)
     }
 
@@ -128,12 +162,36 @@ impl Slurm for Queue {
     fn log(&self, id: Id) -> PathBuf {
         self.logs.join(format!("slurm-{id}.log"))
     }
+
+    fn clusters_flag(&self) -> Option<String> {
+        let clusters = self.clusters.borrow();
+        (!clusters.is_empty()).then(|| format!("--clusters={clusters}"))
+    }
 }
 
 /// The same however the folder is spelled, or a resumed cluster would not find its allocations.
 fn name_for(dir: &Path) -> Result<String> {
     let dir = dir.canonicalize().with_context(|| format!("cannot find {}", dir.display()))?;
-    Ok(format!("allback:{}", dir.display()))
+    let name = format!("allback:{}", dir.display());
+    // The first would hide the allocations in a list, and the second would spoil the path of their logs.
+    ensure!(
+        !name.contains(['\n', '\\']),
+        "Slurm cannot take the line break or backslash in {dir:?}"
+    );
+    Ok(name)
+}
+
+/// The value of the last `-M` or `--clusters` among the flags of `sbatch`.
+fn read_clusters(flags: &str) -> Option<String> {
+    let (mut words, mut last) = (shlex::Shlex::new(flags), None);
+    while let Some(word) = words.next() {
+        let starts = ["-M", "--cluster=", "--clusters="];
+        last = match word.as_str() {
+            "-M" | "--cluster" | "--clusters" => words.next(),
+            _ => starts.iter().find_map(|it| word.strip_prefix(it)).map(String::from).or(last),
+        };
+    }
+    last
 }
 
 /// Reads `ID` or `ID;CLUSTER`, or the same in words, from a site's wrapper that ignores `--parsable`.
@@ -145,18 +203,54 @@ fn read_submission(line: &str) -> Option<(Id, Option<&str>)> {
     }
 }
 
-fn read_listed(line: &str) -> Option<(Id, Listed)> {
-    let [id, state, .., whole, left] = line.split('|').collect::<Vec<_>>()[..] else { return None };
+/// The jobs that have this `name` or are `known`, on the first cluster that has any.
+fn read_list<'a>(
+    said: &'a str,
+    name: &str,
+    known: &BTreeSet<Id>,
+) -> Result<(Option<&'a str>, BTreeMap<Id, Listed>)> {
+    let (mut cluster, mut listed) = (None, BTreeMap::new());
+    for line in said.lines() {
+        if let Some(next) = line.strip_prefix("CLUSTER: ") {
+            if !listed.is_empty() {
+                break;
+            }
+            cluster = Some(next.trim());
+        }
+        let Some((id, rest)) = line.split_once('|') else { continue };
+        let id = id.split(['_', '+']).next().and_then(|it| it.trim().parse().ok());
+        let fields = match rest.strip_suffix(name).and_then(|it| it.strip_suffix('|')) {
+            Some(fields) => Some(fields),
+            None if id.is_some_and(|id| known.contains(&id)) => {
+                rest.rsplit_once('|').map(|it| it.0)
+            }
+            None => continue,
+        };
+        // To skip a line would be to forget an allocation, and to ask for one too many.
+        let read = id.zip(fields.and_then(read_listed));
+        listed.extend([read.with_context(|| format!("squeue gave {line:?}"))?]);
+    }
+    Ok((cluster, listed))
+}
+
+fn read_listed(fields: &str) -> Option<Listed> {
+    let [state, .., whole, left] = Vec::from_iter(fields.split('|'))[..] else { return None };
     let (state, reason) = state.split_once(' ').unwrap_or((state, "None"));
-    let is_running = state == "RUNNING";
-    let times = read_time(whole).zip(read_time(left)).filter(|_| is_running);
-    let listed = Listed {
-        limit: times.map(|(whole, left)| TimeLimit { whole, left }),
-        is_running,
-        is_suspended: matches!(state, "SUSPENDED" | "STOPPED"),
-        waits_for: (state == "PENDING" && reason != "None").then(|| reason.into()),
-    };
-    Some((id.split(['_', '+']).next()?.trim().parse().ok()?, listed))
+    let mut listed = Listed::default();
+    match state {
+        "RUNNING" | "RESIZING" | "SIGNALING" => {
+            let times = read_time(whole).zip(read_time(left));
+            listed.limit = times.map(|(whole, left)| TimeLimit { whole, left });
+            listed.is_running = true;
+        }
+        "SUSPENDED" | "STOPPED" => listed.is_suspended = true,
+        "COMPLETING" | "STAGE_OUT" => listed.is_ending = true,
+        "PENDING" => listed.waits_for = (reason != "None").then(|| reason.into()),
+        // It is held, for one, or its node boots.
+        _ if reason == "None" => listed.waits_for = Some(state.into()),
+        _ => listed.waits_for = Some(format!("{state}, {reason}")),
+    }
+    Some(listed)
 }
 
 /// Reads `[DAYS-][HOURS:]MINUTES:SECONDS`. Anything else, such as `UNLIMITED`, is no limit.
@@ -197,4 +291,41 @@ fn every_form_of_a_new_jobs_id_is_read() {
     ] {
         assert_eq!(read_submission(line), read);
     }
+}
+
+#[test]
+fn every_way_to_name_clusters_is_read() {
+    for flags in
+        ["-M a,b", "-Ma,b", "--clusters 'a,b' -t 5", "--cluster=a,b", "-Mc\n--clusters=a,b"]
+    {
+        assert_eq!(read_clusters(flags).as_deref(), Some("a,b"), "{flags}");
+    }
+    assert_eq!(read_clusters("--cluster-constraint=a # -M b"), None);
+}
+
+#[test]
+fn a_list_gives_our_jobs_in_every_state_and_no_others() {
+    let said = "Welcome | to the site\nCLUSTER: a\nJOBID|STATE REASON|TIME_LIMIT|TIME_LEFT|NAME\n\
+        9|RUNNING None|9:00|8:00|not ours\n\nCLUSTER: b\n\
+        1|PENDING ReqNodeNotAvail, Reserved for maintenance|9:00|9:00|ours\n\
+        2_0|REQUEUE_HOLD JobHeldAdmin|9:00|9:00|ours\n3+0|CONFIGURING None|9:00|9:00|ours\n\
+        4|COMPLETING None|9:00|INVALID|renamed\n";
+    let (cluster, listed) = read_list(said, "ours", &[4].into()).unwrap();
+    assert!(cluster == Some("b") && listed[&4].is_ending);
+    assert_eq!(
+        Vec::from_iter(listed.iter().map(|(&id, it)| (id, it.waits_for.as_deref()))),
+        [
+            (1, Some("ReqNodeNotAvail, Reserved for maintenance")),
+            (2, Some("REQUEUE_HOLD, JobHeldAdmin")),
+            (3, Some("CONFIGURING")),
+            (4, None)
+        ]
+    );
+    assert!(read_list("N/A|RUNNING None|9:00|8:00|ours", "ours", &[].into()).is_err());
+}
+
+#[test]
+fn a_folder_whose_name_would_hide_its_allocations_is_refused() {
+    let dir = tempfile::TempDir::with_prefix("two\nlines").unwrap();
+    assert!(name_for(dir.path()).unwrap_err().to_string().contains("line break"));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use allback::status::ClusterStatus;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::demand::{Demand, Load};
 use super::queue::{Id, Listed, Slurm, TimeLimit};
@@ -57,6 +57,8 @@ struct Allocation {
     held: u64,
     has_joined: bool,
     is_leaving: bool,
+    /// Since the last list, which shows whether `scancel` has had any effect.
+    is_cancelled: bool,
     drain_at: Option<Instant>,
     is_running: bool,
     is_suspended: bool,
@@ -110,6 +112,12 @@ impl<Q: Slurm> Scaler<Q> {
         {
             self.release(id, "is near its time limit")?;
         }
+        // An `sbatch` that was given up may still have made a job, and an earlier process may have been allowed more.
+        while self.staying().count() > self.most {
+            let least =
+                self.staying().min_by_key(|(_, it)| (it.held, it.has_joined, it.is_running));
+            self.release(least.expect("there are too many").0, "is one too many")?;
+        }
         self.outage_at = if look.is_whole { self.outage_at } else { Some(now) };
         let is_absent = |it: &Allocation| it.has_been_empty_for(ABSENCE, self.slowest_start, now);
         let working = || self.staying().filter(|(_, it)| !is_absent(it));
@@ -138,17 +146,33 @@ impl<Q: Slurm> Scaler<Q> {
 
     /// Cancels every allocation, with any that `sbatch` made without saying so.
     pub fn stop(self) -> Result<()> {
-        let cancel = || match self.queue.list() {
-            Ok(listed) => self.queue.cancel(listed.into_keys()),
+        self.cancel_all().or_else(|_| self.cancel_all()).with_context(|| {
+            let flag = self.queue.clusters_flag().map(|it| format!(" {it}")).unwrap_or_default();
+            let ids: String = self.allocations.keys().map(|id| format!(" {id}")).collect();
+            format!("allocations may still be running: see `squeue --me{flag}`, and `scancel{flag}{ids}`")
+        })
+    }
+
+    fn cancel_all(&self) -> Result<()> {
+        let live = || -> Result<Vec<Id>> {
+            let listed = self.queue.list()?.into_iter();
+            Ok(listed.filter(|(_, it)| !it.is_ending).map(|(id, _)| id).collect())
+        };
+        let ids = match live() {
+            Ok(ids) if ids.is_empty() => return Ok(()),
+            Ok(ids) => ids,
             Err(error) => {
                 self.queue.cancel(self.allocations.keys().copied())?;
-                if self.has_listed { Ok(()) } else { Err(error) }
+                return if self.has_listed { Ok(()) } else { Err(error) };
             }
         };
-        let ids: String = self.allocations.keys().map(|id| format!(" {id}")).collect();
-        cancel().or_else(|_| cancel()).with_context(|| {
-            format!("allocations may still be running: see `squeue --me`, and `scancel{ids}`")
-        })
+        // `scancel` may fail for a job that has just ended, and succeed though it has left one.
+        // So its word counts only if there is no list.
+        let cancelled = self.queue.cancel(ids);
+        let Ok(left) = live() else { return cancelled };
+        let why = cancelled.err().map(|it| format!(": {it:#}")).unwrap_or_default();
+        ensure!(left.is_empty(), "Slurm still lists {left:?}{why}");
+        Ok(())
     }
 
     /// Slurm's list is the truth. So a process that starts takes over what the last one left.
@@ -166,13 +190,16 @@ impl<Q: Slurm> Scaler<Q> {
                 last_lines(&log),
             ));
         }
-        for (id, Listed { limit, is_running, is_suspended, waits_for }) in listed {
+        for (id, Listed { limit, is_running, is_suspended, is_ending, waits_for }) in listed {
             // However short the limit, half of it is for work.
             let lead = |whole: Duration| (self.drain_timeout + MARGIN).min(whole / 2);
             let drain_at = |TimeLimit { whole, left }| now + left.saturating_sub(lead(whole));
             let allocation = self.allocations.entry(id).or_default();
             (allocation.drain_at, allocation.is_suspended) = (limit.map(drain_at), is_suspended);
             allocation.is_running = is_running;
+            if std::mem::take(&mut allocation.is_cancelled) && !is_ending {
+                allocation.is_leaving = false;
+            }
             if let Some(reason) = waits_for.filter(|it| allocation.waits_for.as_ref() != Some(it)) {
                 note(format_args!("Allocation {id} has not started. Slurm's reason: {reason}"));
                 allocation.waits_for = Some(reason);
@@ -223,7 +250,7 @@ impl<Q: Slurm> Scaler<Q> {
                     self.vain_wait = waited;
                 }
                 self.queue.cancel([id])?;
-                it.is_leaving = true;
+                (it.is_leaving, it.is_cancelled) = (true, true);
                 note(format_args!("Allocation {id} is suspended or hangs: letting it go."));
             }
         }
@@ -249,9 +276,10 @@ impl<Q: Slurm> Scaler<Q> {
 
     fn release(&mut self, id: Id, why: &str) -> Result<()> {
         let allocation = self.allocations.get_mut(&id).expect("it was just listed");
-        match allocation.has_joined && !allocation.is_suspended {
-            true => self.queue.drain(id)?,
-            false => self.queue.cancel([id])?,
+        // A drain's signal must reach the node. One that is down would hold up every later look.
+        if !allocation.has_joined || allocation.is_suspended || self.queue.drain(id).is_err() {
+            self.queue.cancel([id])?;
+            allocation.is_cancelled = true;
         }
         allocation.is_leaving = true;
         note(format_args!("Allocation {id} {why}: letting it go."));
@@ -282,6 +310,9 @@ mod tests {
         fails_once: Cell<bool>,
         /// It then takes jobs, but its answers to `sbatch` and `squeue` are lost.
         is_swamped: Cell<bool>,
+        /// Its `scancel` then succeeds, and does nothing.
+        is_deaf: Cell<bool>,
+        cannot_signal: Cell<bool>,
     }
 
     impl Slurm for &Model {
@@ -299,16 +330,22 @@ mod tests {
         }
 
         fn drain(&self, id: Id) -> Result<()> {
+            anyhow::ensure!(!self.cannot_signal.get(), "connection refused");
             self.cancel([id])
         }
 
         fn cancel(&self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
-            ids.into_iter().for_each(|id| _ = self.running.borrow_mut().remove(&id));
+            let heard = ids.into_iter().filter(|_| !self.is_deaf.get());
+            heard.for_each(|id| _ = self.running.borrow_mut().remove(&id));
             Ok(())
         }
 
         fn log(&self, _: Id) -> std::path::PathBuf {
             Default::default()
+        }
+
+        fn clusters_flag(&self) -> Option<String> {
+            None
         }
     }
 
@@ -406,6 +443,39 @@ mod tests {
         slurm.is_swamped.set(true);
         story.0.stop().unwrap();
         assert!(slurm.running.borrow().is_empty());
+    }
+
+    #[test]
+    fn a_job_that_slurm_makes_after_its_sbatch_was_given_up_is_not_kept_beyond_the_most() {
+        let slurm = Model::default();
+        let mut story = Story::new(&slurm, 1);
+        story.0.demand = Demand::new(1, Duration::from_secs(3600));
+        assert_eq!(story.run(5, 9, true, |_, _| true), [1]);
+        (&slurm).submit().unwrap();
+        assert_eq!(story.run(10, 9, true, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn a_cancel_without_effect_is_repeated_and_a_stop_tells_of_it() {
+        let slurm = Model { is_deaf: true.into(), ..Model::default() };
+        let mut story = Story::new(&slurm, 1);
+        slurm.cannot_signal.set(true);
+        story.run(5, 1, true, |_, _| true);
+        assert_eq!(story.run(30, 0, true, |_, _| true), [1]);
+        slurm.is_deaf.set(false);
+        assert!(story.run(30, 0, true, |_, _| true).is_empty());
+
+        assert_eq!(story.run(30, 1, true, |_, _| true), [2]);
+        slurm.is_deaf.set(true);
+        assert!(story.0.stop().unwrap_err().to_string().contains("`scancel 2`"));
+    }
+
+    #[test]
+    fn an_allocation_whose_node_takes_no_signal_is_cancelled() {
+        let slurm = Model { cannot_signal: true.into(), ..Model::default() };
+        let mut story = Story::new(&slurm, 1);
+        assert_eq!(story.run(5, 1, true, |_, _| true), [1]);
+        assert!(story.run(15, 0, true, |_, _| true).is_empty());
     }
 
     #[test]

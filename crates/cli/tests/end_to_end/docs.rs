@@ -11,6 +11,9 @@ use crate::harness::*;
 
 #[test]
 fn the_readmes_program_is_the_example_and_its_commands_work() {
+    if skips_unless("jq --version") {
+        return;
+    }
     let (turn, page) = (Turn::take(), read("README.md"));
     let program = read("examples/primes.rs");
     assert_eq!(blocks(&page, "rust").next(), Some(program.split_once("\n\n").unwrap().1));
@@ -19,6 +22,9 @@ fn the_readmes_program_is_the_example_and_its_commands_work() {
 
 #[test]
 fn the_tutorial_works() {
+    if skips_unless("jq --version") {
+        return;
+    }
     let (turn, page) = (Turn::take(), read("docs/tutorial.md"));
     let program = read("examples/subsets.rs");
     assert_eq!(
@@ -30,6 +36,9 @@ fn the_tutorial_works() {
 
 #[test]
 fn the_monitoring_guide_works() {
+    if skips_unless("jq --version") {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 1");
     follow(&turn, &read("docs/monitoring.md"), &format!("export ALLBACK_JOIN={}", up.join));
@@ -37,11 +46,17 @@ fn the_monitoring_guide_works() {
 
 #[test]
 fn the_fleet_guide_works_and_systemd_accepts_its_units() {
+    if skips_unless("jq --version") {
+        return;
+    }
     let turn = Turn::take();
     let subnet = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
     let stand_ins = include_str!("fleet_stand_ins.sh");
     follow(&turn, &read("docs/fleet.md"), &format!("SUBNET={subnet}\n{stand_ins}"));
 
+    if skips_unless("systemd-analyze --version") {
+        return;
+    }
     for name in ["bank", "worker@", "monitor"].map(|name| format!("allback-{name}.service")) {
         let programs = turn.path(&format!("hosts/{subnet}.9/usr/local"));
         let unit =

@@ -75,6 +75,9 @@ impl Task for Risky {
 
 #[test]
 fn a_worker_that_lacks_the_solver_costs_no_job_and_is_named_until_it_is_mended() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4");
     let (client, sick, mut names) = (up.client(), up.pids("worker")[0], 0..);

@@ -16,7 +16,7 @@ fn tasks_of_several_kilobytes_are_lent_without_an_ip_fragment() {
         run(command.env_remove("ALLBACK_JOIN").env_remove("ALLBACK_CREDENTIALS"))
     };
     if in_own_network("true").code != Some(0) {
-        return eprintln!("skipped: this needs `ip`, and a network namespace");
+        return skip("`ip`, and a network namespace");
     }
     let ran = in_own_network(&format!(
         "TMPDIR={} {ALLBACK} bench line --depth 1000 --task-us 1 --table-bytes 3KB --banks 1 --workers 3 --json && cat /proc/net/snmp",

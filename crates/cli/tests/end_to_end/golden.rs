@@ -11,12 +11,14 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::stops::expect_voters;
-use crate::{annex, estate};
+use crate::{annex, estate, wing};
 
 /// The replica whose folder is as the old release left it, without a stop.
 const UNSTOPPED: &str = "bank-1-2";
 /// Its release had none of what the annex uses.
 const FORMAT_1: &str = "fac8da89.tar.xz";
+/// Its release had none of what the wing uses.
+const FORMAT_2: &str = "6d647472.tar.xz";
 
 #[test]
 fn the_jobs_of_every_earlier_release_finish_exactly() {
@@ -67,7 +69,12 @@ fn finish(archive: &Path, turn: &Turn) {
     if !archive.ends_with(FORMAT_1) {
         annex::check(&client);
     }
+    if !archive.ends_with(FORMAT_1) && !archive.ends_with(FORMAT_2) {
+        wing::check(&client);
+    }
     estate::check(&client);
+    // The release that wrote it may have given every cluster's tables the same few ids.
+    assert!(client.put(vec![0]).unwrap().id().serial() > u32::MAX.into());
     up.expect_no_tables(&client);
     assert!(up.dir.join(UNSTOPPED).join("damaged-000000000001/end-of-log").exists());
 }

@@ -63,3 +63,32 @@ fn a_killed_client_is_fenced_but_not_counted() {
     eventually("it is fenced", || comings_and_goings(&client)[2] == 1);
     assert_eq!(total(&client, |bank| bank.totals.fenced + bank.fences.len() as u64), 0);
 }
+
+#[test]
+fn a_client_that_has_moved_during_an_outage_leaves_its_old_bank_when_that_is_back() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 4");
+    let client = up.client();
+    drop(client.put(vec![0]).unwrap());
+    up.expect_no_tables(&client);
+    let events = || client.events(false).flatten().map(|event| event.kind);
+    let identities = || {
+        Vec::from_iter(events().filter_map(|kind| match kind {
+            EventKind::Joined { worker, pid, .. } if pid == std::process::id() => Some(worker),
+            _ => None,
+        }))
+    };
+    let (old, first_bank) = (identities()[0], up.pids("bank")[0]);
+    signal(first_bank, libc::SIGSTOP);
+    eventually("it has moved", || identities().iter().any(|it| it.bank != old.bank));
+    signal(first_bank, libc::SIGCONT);
+    let has_left = || {
+        events().find_map(|kind| match kind {
+            EventKind::Left { worker, .. } if worker == old => Some(true),
+            EventKind::Fenced { worker, .. } if worker == old => Some(false),
+            _ => None,
+        })
+    };
+    eventually("its old identity has ended", || has_left().is_some());
+    assert_eq!(has_left(), Some(true));
+}

@@ -26,6 +26,21 @@ pub fn full_size() -> bool {
     cores() >= 16
 }
 
+/// Says that this test is skipped, past the capture of its output. scripts/test.sh looks for these lines.
+pub fn skip(need: &str) {
+    let line = format!("SKIPPED: {} needs {need}\n", thread::current().name().unwrap_or("a test"));
+    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+}
+
+/// Whether this test is skipped, since the line of shell `probe` fails.
+pub fn skips_unless(probe: &str) -> bool {
+    let fails = run(Command::new("sh").args(["-c", probe])).code != Some(0);
+    if fails {
+        skip(&format!("`{probe}` to work"));
+    }
+    fails
+}
+
 /// `allback` with these space-separated arguments. Those like `ALLBACK_NAME=VALUE` are variables.
 pub fn allback(args: &str) -> Command {
     let mut command = Command::new(ALLBACK);

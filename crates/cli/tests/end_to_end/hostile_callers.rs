@@ -55,6 +55,8 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             parks: false,
             call: None,
             extra_slots: 0,
+            sticky: None,
+            options: Default::default(),
         }
     };
     let long = "x".repeat(257);

@@ -105,6 +105,9 @@ fn what_a_task_has_started_ends_with_its_worker_and_not_with_another() {
 
 #[test]
 fn as_the_first_process_a_worker_reaps_orphans_but_not_a_tasks_own_child() {
+    if skips_unless("unshare --map-root-user --pid --fork --mount-proc true") {
+        return;
+    }
     let turn = Turn::take();
     let (_bank, join) = bank(&turn);
     let wrapper = "unshare --map-root-user --pid --mount-proc --kill-child";

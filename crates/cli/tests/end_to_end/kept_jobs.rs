@@ -105,7 +105,7 @@ fn results_that_would_fill_a_disk_fail_their_job_and_end_no_replica() {
     let fill = || {
         let disk = turn.path("cluster/bank-0-0");
         if !mount_small_disk(&disk) {
-            return eprintln!("skipped: this user may not mount a file system");
+            return skip("to mount a file system");
         }
         let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 1 --slots 1");
         let mut take_most = std::process::Command::new("fallocate");

@@ -1,5 +1,7 @@
 //! A job that makes too much of something fails and says so, and others carry on.
 
+use std::fs::{self, File};
+
 use allback::limits::{MAX_COUNTERS, MAX_ERROR_BYTES, MAX_OPEN_SCOPES};
 use allback::{Context, Error, Limit, Task, TaskError};
 use serde::{Deserialize, Serialize};
@@ -85,4 +87,52 @@ fn jobs_with_the_most_counters_can_be_listed() {
     }
     let jobs = client.jobs().unwrap();
     assert!(jobs.iter().map(|job| job.counters.len()).eq([MAX_COUNTERS; 160]));
+}
+
+#[test]
+fn a_follower_that_falls_too_far_behind_is_told_how_many_events_it_has_missed() {
+    const TABLES: usize = allback::limits::MAX_EVENTS + 4000;
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1");
+    let script = r#"echo allback 2 make
+        while read -r _ id _ _ _ last; do
+            for n in $(seq 0 $last); do printf "$id put 1\nx" && read -r _ && echo "$id emit tables=$n : 0"; done
+            echo $id done
+        done"#;
+    let (_worker, client) = (crate::cleanups::prover(&up, &turn, 0, script), up.client());
+    let [events, warnings] = ["events", "warnings"].map(|it| File::create(turn.path(it)).unwrap());
+    let mut follow = up.command("events --follow --json");
+    let mut follower = follow.stdout(events).stderr(warnings).spawn().unwrap();
+    let read = |name| fs::read_to_string(turn.path(name)).unwrap();
+    let job = client.submit_json("job", "make", &(TABLES - 1).to_string()).unwrap();
+    done(&job);
+    eventually("the verdict is printed", || read("events").contains("done"));
+    signal(follower.id(), libc::SIGSTOP);
+    job.delete().unwrap();
+    eventually("all are freed", || total(&client, |bank| bank.tables_live) == 0);
+    signal(follower.id(), libc::SIGCONT);
+    eventually("it says so", || read("warnings").contains("over the limit of 20000"));
+    let gap = || {
+        let seq = |line| serde_json::from_str::<serde_json::Value>(line).ok()?["seq"].as_u64();
+        let text = read("events");
+        let numbers = Vec::from_iter(text.lines().filter_map(seq));
+        numbers.windows(2).map(|pair| pair[1] - pair[0] - 1).find(|&gap| gap > 0)
+    };
+    eventually("it goes on", || gap().is_some());
+    assert!(read("warnings").contains(&format!("{} events are missing", gap().unwrap())));
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+}
+
+#[test]
+fn a_repeated_submit_whose_list_has_another_order_is_refused_and_its_job_can_be_found() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 1");
+    let task = |order: [usize; 2]| Do::All(order.map(|n| Do::All(vec![Do::All(vec![]); n])).into());
+    let (client, other) = (up.client(), up.client());
+    let job = client.submit("job", &task([1, 2])).unwrap();
+    assert_eq!(other.submit("job", &task([1, 2])).unwrap().id(), job.id());
+    assert!(
+        other.submit("job", &task([2, 1])).is_err_and(|it| it.to_string().contains("same bytes"))
+    );
+    assert_eq!(other.job("job").unwrap().id(), job.id());
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use allback::{Client, Job, Mapped};
 
-use crate::harness::{Process, Turn, Up, done, eventually, failure, total};
+use crate::harness::{Process, Turn, Up, done, eventually, failure, skip, total};
 use crate::reading::{MB, Reader, hold_three_each_on, put};
 use crate::tasks::pattern;
 use crate::time_limits::lone_worker;
@@ -78,7 +78,7 @@ fn worker_with_an_image(turn: &Turn, up: &Up) -> Option<Command> {
     let mount = "mount -o loop image cache; mount --bind meminfo /proc/meminfo";
     let make = format!("truncate -s 32M image; mkfs.ext4 -q -b 4096 image; mkdir cache; {mount}");
     if !alone(&make).status().is_ok_and(|it| it.success()) {
-        eprintln!("skipped: this user may not mount a file system");
+        skip("to mount a file system");
         return None;
     }
     let (plain, mut worker) = (lone_worker(up), alone(&format!(r#"{mount}; exec "$@""#)));

@@ -14,6 +14,9 @@ use crate::tasks::{Do, Gate};
 
 #[test]
 fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     let (up, gate) =
         (Up::with_test_tasks(&turn, "--banks 2 --workers 4"), Gate::new(&turn, "gate"));
@@ -30,6 +33,13 @@ fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
     let job = client.submit(name, &Do::Wait(gate.clone())).unwrap();
     let pid = gate.first_arrival();
     browser.expect("#jobs .chosen", name);
+    eventually("its task is counted, and its run charged", || {
+        let cell = |head| {
+            let column = format!("all('#jobs th').findIndex((th) => th.textContent === '{head}')");
+            browser.eval(&format!("Number(all('#jobs .chosen td')[{column}].textContent)"))
+        };
+        cell("Unfinished") == 1 && cell("Slot-seconds").as_u64() >= Some(1)
+    });
     browser.expect("#job .holding.task", &format!("process {pid}"));
     browser.expect("#tables-note", "1 live (1 MB), 0 freed, 3 MB on disks");
     eventually("both charts are drawn", || browser.eval("all('#job .line').length") == 2);
@@ -60,6 +70,9 @@ fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
 
 #[test]
 fn four_thousand_workers_fit_on_a_screen_and_the_sick_bank_stands_out() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     let real = Up::new(&turn, "--banks 1 --workers 1").client().status().unwrap().banks.remove(0);
     let worker = |bank, serial| WorkerStatus {
@@ -131,6 +144,9 @@ fn metrics_count_what_happened_and_the_reference_lists_them_all() {
 
 #[test]
 fn strangers_cannot_read_and_nobody_can_write() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     run(&mut allback("monitor --join 127.0.0.1:1 --http 0.0.0.0:0")).assert_error("password");
     let code = |request: String| curl(&format!("-o /dev/null -w %{{http_code}} {request}"));
@@ -175,6 +191,9 @@ fn every_line_of_a_json_log_is_json_down_to_the_last_error() {
 
 #[test]
 fn progress_is_live_on_a_terminal_and_plain_in_a_pipe() {
+    if skips_unless("script --version") {
+        return;
+    }
     let turn = Turn::take();
     let (up, gate) =
         (Up::with_test_tasks(&turn, "--banks 1 --workers 1"), Gate::new(&turn, "gate"));
@@ -190,6 +209,6 @@ fn progress_is_live_on_a_terminal_and_plain_in_a_pipe() {
     assert!(live.code == Some(5) && live.stdout.matches("\x1b[2K").count() > 1, "{live:?}");
 }
 
-fn curl(args: &str) -> String {
+pub fn curl(args: &str) -> String {
     run(Command::new("curl").args(["--silent", "--noproxy", "*"]).args(args.split(' '))).stdout
 }

@@ -84,6 +84,9 @@ fn a_worker_is_not_pointed_at_the_authoritys_key() {
 
 #[test]
 fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
+    if skips_unless("jq --version") {
+        return;
+    }
     // Root and an ordinary user come by their namespaces in different ways. Only root can try both.
     for user in ["", "setpriv --reuid 54321 --regid 54321 --clear-groups"] {
         let (turn, top) = (Turn::take(), tempfile::tempdir().unwrap());
@@ -92,10 +95,7 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
             sh.args(["-c", script]).current_dir(&top).stdout(Stdio::null());
             sh
         };
-        if !run(&mut sh(&format!("{user} unshare --user --map-root-user --mount true")))
-            .stderr
-            .is_empty()
-        {
+        if skips_unless(&format!("{user} unshare -Urm true")) {
             continue;
         }
         fs::set_permissions(&top, fs::Permissions::from_mode(0o777)).unwrap();
@@ -134,7 +134,7 @@ fn a_clients_program_reads_neither_the_higher_keys_nor_a_banks_folder() {
 
 #[test]
 fn a_worker_that_a_script_starts_sees_no_secret_either() {
-    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+    if skips_unless("unshare -Urm true") {
         return;
     }
     let turn = Turn::take();
@@ -151,7 +151,7 @@ fn a_worker_that_a_script_starts_sees_no_secret_either() {
 
 #[test]
 fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_secret() {
-    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+    if skips_unless("unshare -Urm true") {
         return;
     }
     let turn = Turn::take();
@@ -178,7 +178,7 @@ fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_sec
 
 #[test]
 fn a_replicas_folder_that_is_deleted_and_made_anew_is_hidden_from_tasks_too() {
-    if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
+    if skips_unless("unshare -Urm true") {
         return;
     }
     let turn = Turn::take();

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use allback::status::BankStatus;
-use allback::{Client, Context, Place, TableRef, Task, TaskError};
+use allback::{Client, Context, DynamicTask, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -407,4 +407,18 @@ fn a_bank_that_is_stopped_does_not_delay_the_word_that_another_can_run_a_task() 
         since.elapsed()
     });
     assert!(times.min() < Some(Duration::from_secs(2)));
+}
+
+/// Python refuses a job on this word.
+#[test]
+fn a_bank_that_is_stopped_is_not_taken_to_lack_workers_for_a_task() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
+    let client = up.client();
+    let unknown = DynamicTask { name: "unknown".into(), ..DynamicTask::default() };
+    assert!(client.can_run_only(&Chains::Begin, &unknown).unwrap());
+    assert!(!client.can_run_only(&Chains::Begin, &Chains::Begin).unwrap());
+    assert!(!client.can_run_only(&unknown, &unknown).unwrap());
+    signal(up.pids("bank")[1], libc::SIGSTOP);
+    assert!(!client.can_run_only(&Chains::Begin, &unknown).unwrap());
 }

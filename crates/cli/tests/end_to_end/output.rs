@@ -136,6 +136,9 @@ fn a_follower_outlasts_a_leader_and_explain_names_the_task_that_runs_longest() {
 
 #[test]
 fn the_page_shows_what_a_job_and_its_machines_are_doing() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));

@@ -34,7 +34,7 @@ fn write_tree(turn: &Turn, weight: u32) -> PathBuf {
     folder
 }
 
-fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
+pub fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
     let mut submit = up.command(&format!("submit {words}"));
     run(submit.arg("--program").arg(program).arg("--").args(command))
 }
@@ -145,7 +145,7 @@ fn a_disk_that_fails_under_a_program_does_not_fail_its_job() {
 fn fail_a_program_s_disk(turn: &Turn) {
     let (disk, program) = (turn.path("disk"), turn.path("write.sh"));
     if !crate::spill::mount_small_disk(&disk) {
-        return eprintln!("skipped: this user may not mount a file system");
+        return skip("to mount a file system");
     }
     let (dir, once) = (disk.display(), turn.path("once"));
     let script = format!(

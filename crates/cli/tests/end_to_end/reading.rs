@@ -11,7 +11,7 @@ use allback::{Client, Context, Mapped, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{
-    ALLBACK, Process, Turn, Up, done, eventually, failure, signal, total, within,
+    ALLBACK, Process, Turn, Up, done, eventually, failure, signal, skips_unless, total, within,
 };
 use crate::tasks::{Gate, pattern};
 
@@ -245,8 +245,14 @@ fn a_task_whose_tables_could_never_fit_fails_its_job() {
     assert!(reason.contains("at once") && reason.contains("disk"), "{reason}");
 }
 
+/// A table on disk is mapped only while it is locked, and an ordinary user may lock only a few megabytes.
+const MAY_LOCK_MUCH: &str = "test $(id -u) = 0 || ulimit -l unlimited";
+
 #[test]
 fn a_task_can_map_more_than_the_memory_budget() {
+    if skips_unless(MAY_LOCK_MUCH) {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 8MB");
     let client = up.client();
@@ -259,6 +265,9 @@ fn a_task_can_map_more_than_the_memory_budget() {
 
 #[test]
 fn copies_on_disk_leave_a_worker_some_descriptors() {
+    if skips_unless(MAY_LOCK_MUCH) {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 1");
     let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());
@@ -276,6 +285,9 @@ fn copies_on_disk_leave_a_worker_some_descriptors() {
 
 #[test]
 fn a_worker_that_maps_more_tables_than_it_may_open_files_keeps_to_its_budget() {
+    if skips_unless(MAY_LOCK_MUCH) {
+        return;
+    }
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 1");
     let (mut reader, client) = (crate::time_limits::lone_worker(&up), up.client());

@@ -17,6 +17,9 @@ use crate::harness::*;
 
 #[test]
 fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
+    if skips_unless("chromedriver --version") {
+        return;
+    }
     let turn = Turn::take();
     let addresses = (0..2).map(|_| (0..3).map(|_| free_address()).collect()).collect();
     let mut site = Site::with_flags(&turn, addresses, ONE_HOME);

@@ -6,8 +6,9 @@ use std::process::Command;
 
 use allback::credential::Role;
 use allback::status::EventKind;
-use allback::{Client, ClientOptions};
+use allback::{BankId, Client, ClientOptions};
 use allback_net::{Connection, Listener, NetError, Security, Service};
+use allback_protocol::message::{Caller, Hello, ToBank};
 
 use crate::api::expect_tree;
 use crate::harness::*;
@@ -283,6 +284,78 @@ fn a_replica_that_was_down_during_a_revocation_lets_no_thief_in_before_it_has_a_
 }
 
 #[test]
+fn a_replica_that_reaches_no_peer_lets_in_no_other_replicas_credential_until_it_does() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let (stolen, honest) = (add(&up, "stolen", "replica"), add(&up, "honest", "replica"));
+    let (address, replicas) = (up.join.split(',').next().unwrap().to_owned(), up.pids("bank"));
+    // Or else it would start the replica again.
+    signal(up.process.pid(), libc::SIGSTOP);
+    signal(replicas[0], libc::SIGKILL);
+    revoke(&up, "stolen").json();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let answers = |address: &str, credentials: &Path| {
+        let security = Security::load(Some(credentials), &[Role::Replica]).unwrap();
+        let hello =
+            Hello { cluster: None, bank: BankId::FIRST, position: 0, caller: Caller::Reader };
+        let answer = runtime.block_on(async {
+            let mut link = allback_net::connect(address, Service::Bank, &security).await?;
+            link.send(&allback_protocol::codec::encode(&ToBank::Hello(hello))).await?;
+            link.recv().await
+        });
+        answer.is_ok()
+    };
+    eventually("the others know", || up.join.split(',').skip(1).all(|it| !answers(it, &stolen)));
+    replicas[1..].iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+
+    // Under this name it finds itself, which must not count as a peer.
+    let alias = address.replace("127.0.0.1", "localhost");
+    let mut bank = allback(&format!("bank --listen {address} --peers {alias} --credentials"));
+    let own = folder(&up, "replica");
+    let _returned = Process::start(bank.arg(&own).arg("--dir").arg(up.dir.join("bank-0-0")));
+    eventually("it answers its own credential", || answers(&address, &own));
+    let has_answered_the_thief = answers(&address, &stolen);
+    replicas[1..].iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    eventually("it answers another's", || answers(&address, &honest));
+    let does_now = answers(&address, &stolen);
+    signal(up.process.pid(), libc::SIGCONT);
+    assert!(!has_answered_the_thief && !does_now);
+}
+
+#[test]
+fn replicas_with_a_credential_each_make_a_bank_and_go_on_without_one_of_them() {
+    let turn = Turn::take();
+    let all = turn.path("credentials");
+    run(allback("credentials --json").arg(&all)).json();
+    let addresses = [(); 3].map(|()| free_address());
+    let (peers, dir) = (addresses.join(","), |n: usize| turn.path(&format!("replica-{n}")));
+    run(allback(&format!("bank create --json --peers {peers} --dir")).arg(dir(0))).json();
+    let start = |n: usize| {
+        let mut bank = allback(&format!("bank --listen {} --peers {peers} --dir", addresses[n]));
+        Process::start(bank.arg(dir(n)).arg("--credentials").arg(all.join(format!("r{n}"))))
+    };
+    for n in 0..3 {
+        run(allback(&format!("credentials --json --add r{n} --role replica")).arg(&all)).json();
+    }
+    let replicas = [0, 1, 2].map(start);
+    let options =
+        ClientOptions { credentials: Some(all.clone()), ..ClientOptions::new(&addresses) };
+    let client = Client::connect(options).unwrap();
+    let voters = || {
+        let replicas =
+            client.status().into_iter().flat_map(|it| it.banks).flat_map(|it| it.replicas);
+        replicas.filter(|it| it.voter && it.healthy).count()
+    };
+    eventually("all vote", || voters() == 3);
+    let [first, _second, _third] = replicas;
+    signal(first.pid(), libc::SIGKILL);
+    eventually("two go on", || voters() == 2);
+    drop(first);
+    let _first = start(0);
+    eventually("all vote again", || voters() == 3);
+}
+
+#[test]
 fn a_client_cannot_take_all_of_a_workers_connections_for_tables() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
@@ -319,7 +392,7 @@ fn strangers_leave_a_replica_some_descriptors() {
 /// Asks for the manifest of an unsaved table, of no cluster and disk 0. Gives the link once it is refused.
 async fn ask_for_a_table(address: &str, security: &Security) -> Result<Connection, NetError> {
     let mut connection = allback_net::connect(address, Service::Tables, security).await?;
-    let table = allback::TableId::new(allback::BankId::FIRST, 0);
+    let table = allback::TableId::new(BankId::FIRST, 0);
     connection.send(&allback_protocol::codec::encode(&(0u8, 0u8, table, 3u8, false))).await?;
     connection.recv().await.map(|_| connection)
 }

@@ -16,12 +16,18 @@ pub struct S3Server {
 }
 
 impl S3Server {
+    /// Whether this test is skipped, since there is no server and no way to install one.
+    pub fn is_missing() -> bool {
+        let is_missing = program().is_empty();
+        if is_missing {
+            skip("minio, micromamba or conda");
+        }
+        is_missing
+    }
+
     pub fn start(turn: &Turn) -> S3Server {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/s3-server.sh");
-        let found = run(&mut Command::new(script));
-        assert_eq!(found.code, Some(0), "{found:#?}");
         let (address, data) = (free_address(), turn.path("s3"));
-        let mut minio = Command::new(found.stdout.trim());
+        let mut minio = Command::new(program());
         minio.args(["server", "--quiet", "--address", &address]).arg(&data).stdin(Stdio::null());
         minio.env_clear().env("HOME", turn.path("s3-home")).envs([
             ("MINIO_ROOT_USER", "tester"),
@@ -56,4 +62,11 @@ impl S3Server {
         curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
         run(curl.arg(format!("{}/jobs/{key}", self.url))).code == Some(0)
     }
+}
+
+fn program() -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/s3-server.sh");
+    let found = run(&mut Command::new(script));
+    assert_eq!(found.code, Some(0), "{found:#?}");
+    found.stdout.trim().into()
 }

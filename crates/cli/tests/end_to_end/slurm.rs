@@ -93,6 +93,9 @@ fn wait_at(client: &Client, gate: &Gate, name: &str, tasks: usize) -> Job {
 
 #[test]
 fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_large, large) = slurm.up(&turn, "large", "--max-allocations 3 --idle-timeout 3s", "");
     let (small_up, small) =
@@ -129,6 +132,9 @@ fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
 
 #[test]
 fn an_allocation_drains_before_its_time_limit_and_is_replaced() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_up, client) = slurm.up(&turn, "cluster", "--max-allocations 2", "--time=1");
     let gate = Gate::new(&turn, "gate");
@@ -148,6 +154,9 @@ fn an_allocation_drains_before_its_time_limit_and_is_replaced() {
 
 #[test]
 fn a_new_process_takes_over_the_allocations_and_they_end_with_their_cluster() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let up = Up::new(&turn, "--banks 1 --workers 1");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
@@ -168,6 +177,9 @@ fn a_new_process_takes_over_the_allocations_and_they_end_with_their_cluster() {
 
 #[test]
 fn an_idle_timeout_of_zero_does_not_end_an_allocation_that_is_at_work() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_up, client) = slurm.up(&turn, "cluster", "--idle-timeout 0s", "");
     let gate = Gate::new(&turn, "gate");
@@ -182,6 +194,9 @@ fn an_idle_timeout_of_zero_does_not_end_an_allocation_that_is_at_work() {
 
 #[test]
 fn mistakes_are_explained_and_not_repeated_at_once() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let args = "up --slurm --advertise 127.0.0.1";
     assert_eq!(slurm.allback(&turn, "typo", args, "--partition=mian", &[]).finish().code, Some(1));
@@ -206,6 +221,9 @@ fn mistakes_are_explained_and_not_repeated_at_once() {
 
 #[test]
 fn an_allocation_whose_worker_is_stopped_is_replaced() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_up, client) = slurm.up(&turn, "cluster", "--max-allocations 2", "");
     let gate = Gate::new(&turn, "gate");
@@ -220,36 +238,78 @@ fn an_allocation_whose_worker_is_stopped_is_replaced() {
 
 #[test]
 fn slurms_reason_is_given_for_an_allocation_that_never_starts() {
+    if skips_unless("test $(id -u) = 0") {
+        return;
+    }
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_up, client) = slurm.up(&turn, "cluster", "", "--time=5:00:00");
     let _job = client.submit("job", &Do::Count).unwrap();
     eventually("it says why", || said(&turn, "cluster").contains("PartitionTimeLimit"));
 }
 
-/// Two real clusters would need Slurm's database, so this site is a stand-in.
+/// Two real clusters would need Slurm's database, so this site is a stand-in. A task waits at its cluster.
+struct Site {
+    up: Up,
+    _job: Job,
+    turn: Turn,
+}
+
+impl Site {
+    fn new(answer: &str) -> Site {
+        let turn = Turn::take();
+        let (up, site) = (Up::new(&turn, "--banks 1 --workers 1"), turn.path("site"));
+        fs::create_dir(&site).unwrap();
+        fs::write(site.join("answer"), answer).unwrap();
+        let stand_in = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/other_site.sh");
+        for name in ["sbatch", "squeue", "scancel"] {
+            symlink(stand_in, site.join(name)).unwrap();
+        }
+        Site { _job: up.client().submit("job", &Do::Count).unwrap(), up, turn }
+    }
+
+    /// Starts `allback slurm`, and waits until it has said these `words`.
+    fn scale_until(&self, sbatch: &str, words: &str) -> Process {
+        let Site { up, turn, .. } = self;
+        let flags = format!("--max-allocations 1 --sbatch={sbatch}");
+        let mut command = allback(&format!("slurm --join {} {flags} --dir", up.join));
+        let path = format!("{}:/usr/bin:/bin", turn.path("site").display());
+        command.arg(turn.path("scaler")).env("PATH", path);
+        let scaler = Process::start(command.stderr(File::create(turn.path("scaler.log")).unwrap()));
+        eventually(words, || said(turn, "scaler").contains(words));
+        scaler
+    }
+
+    /// How many jobs were ever submitted, and how many the stop has left.
+    fn stop(&self, scaler: Process) -> [usize; 2] {
+        signal(scaler.pid(), libc::SIGTERM);
+        assert_eq!(scaler.finish().code, Some(0));
+        let read = |file| fs::read_to_string(self.turn.path(file)).unwrap();
+        ["site/submitted", "site/queue"].map(|file| read(file).lines().count())
+    }
+}
+
 #[test]
 fn allocations_on_another_cluster_are_found_behind_a_banner_and_taken_over_and_cancelled() {
-    let turn = Turn::take();
-    let (up, site) = (Up::new(&turn, "--banks 1 --workers 1"), turn.path("site"));
-    fs::create_dir(&site).unwrap();
-    for name in ["sbatch", "squeue", "scancel"] {
-        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/other_site.sh"), site.join(name))
-            .unwrap();
-    }
-    let start = || {
-        let flags = "--max-allocations 1 --sbatch=--clusters=other";
-        let mut command = allback(&format!("slurm --join {} {flags} --dir", up.join));
-        command.arg(turn.path("scaler")).env("PATH", format!("{}:/usr/bin:/bin", site.display()));
-        Process::start(command.stderr(File::create(turn.path("scaler.log")).unwrap()))
-    };
-    let (first, _job) = (start(), up.client().submit("job", &Do::Count).unwrap());
-    eventually("it has asked", || said(&turn, "scaler").contains("for allocation 1."));
-    drop(first);
+    let site =
+        Site::new(r#"echo Welcome to the site; echo "$id;other"; echo You have 12 hours left"#);
+    drop(site.scale_until("--clusters=other", "for allocation 1."));
+    drop(site.scale_until("--clusters=other", "Allocation 1 has not started"));
+    let with_other_flags = site.scale_until("--exclusive", "Allocation 1 has not started");
+    assert_eq!(site.stop(with_other_flags), [1, 0]);
+}
 
-    let second = start();
-    eventually("it is listed", || said(&turn, "scaler").contains("Allocation 1 has not started"));
-    signal(second.pid(), libc::SIGTERM);
-    assert_eq!(second.finish().code, Some(0));
-    let lines = |file| fs::read_to_string(site.join(file)).unwrap().lines().count();
-    assert_eq!((lines("submitted"), lines("queue")), (1, 0));
+#[test]
+fn an_allocation_on_another_cluster_is_cancelled_though_the_answer_of_sbatch_was_lost() {
+    let site = Site::new("echo Socket timed out >&2; exit 1");
+    assert_eq!(site.stop(site.scale_until("-Mhome,other", "Socket timed out")), [1, 0]);
+}
+
+#[test]
+fn an_allocation_is_found_though_sbatch_gives_no_id_or_several_or_renames_it() {
+    for answer in
+        ["", "echo $id; echo Hours left:; echo 12", "sed -i s/allback:.*/ours/ queue; echo $id"]
+    {
+        let site = Site::new(answer);
+        assert_eq!(site.stop(site.scale_until("-Mother", "for allocation 1.")), [1, 0], "{answer}");
+    }
 }

@@ -180,7 +180,7 @@ fn a_job_that_fills_it_with_the_log_and_snapshots_of_tasks_in_memory_kills_none_
 
 fn fill_a_disk(turn: &Turn, setting: &str, task_bytes: usize) {
     if !mount_small_disk(&turn.path("cluster/bank-0-2")) {
-        return eprintln!("skipped: this user may not mount a file system");
+        return skip("to mount a file system");
     }
     let up = Up::with_test_tasks(turn, &format!("--banks 1 --workers 2 --slots 2 {setting}"));
     let (client, replicas) = (up.client(), up.pids("bank"));

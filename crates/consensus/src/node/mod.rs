@@ -28,7 +28,9 @@ use crate::configuration::{Configuration, FIRST_REAL_ID, Id};
 use crate::log::Log;
 use crate::peers::{News, Peers};
 use crate::wire::{Fitness, Name, PeerAnswer, Presence};
-use crate::{Append, Config, Diverged, Entry, Output, Position, RestartToken, Saved, Term, Write};
+use crate::{
+    Append, Config, DiskRoom, Diverged, Entry, Output, Position, RestartToken, Saved, Term, Write,
+};
 
 /// One replica's part in keeping a bank's log.
 ///
@@ -68,8 +70,7 @@ pub struct Consensus {
     is_congested: bool,
     /// Whether the state machine is seconds behind, or stuck.
     is_behind: bool,
-    is_short_of_room: bool,
-    is_out_of_room: bool,
+    room: DiskRoom,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
     /// Whether anything has happened that may bear on leaders, seats or links.
@@ -178,8 +179,7 @@ impl Consensus {
             is_silent: false,
             is_congested: false,
             is_behind: false,
-            is_short_of_room: false,
-            is_out_of_room: false,
+            room: DiskRoom::Ample,
             is_dirty: true,
             is_stirred: true,
             diverged: None,
@@ -246,10 +246,9 @@ impl Consensus {
         self.is_congested = is_congested;
     }
 
-    /// Says whether this replica's disk is short of room, and whether it is all but out of it. The leader
-    /// sees both in [`Output::Replicas`]. While it is short, snapshots come sooner.
-    pub fn set_room(&mut self, is_short: bool, is_out: bool) {
-        (self.is_short_of_room, self.is_out_of_room, self.is_dirty) = (is_short, is_out, true);
+    /// Says how much room this replica's disk has. The leader sees that in [`Output::Replicas`].
+    pub fn set_room(&mut self, room: DiskRoom) {
+        (self.room, self.is_dirty) = (room, true);
     }
 
     /// Names more replicas to introduce itself to, in place of those of the last call.
@@ -409,8 +408,8 @@ impl Consensus {
             seats_saved_at: if self.disk.has_unsaved_seats() { 0 } else { self.applied.index },
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.configuration.clone()),
             gone: self.gone.clone(),
-            is_short_of_room: self.is_short_of_room,
-            is_out_of_room: self.is_out_of_room,
+            is_short_of_room: self.room >= DiskRoom::Short,
+            is_out_of_room: self.room == DiskRoom::Out,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
             awaits_roll_call: !self.has_taken_seats(),

@@ -220,15 +220,23 @@ impl Consensus {
         let votes = |seat: &usize| {
             self.peers.at(&holders[*seat].address).is_some_and(|it| it.name.id == holders[*seat].id)
         };
+        let stays = |holder: &Replica| {
+            self.peers
+                .at(&holder.address)
+                .is_some_and(|it| it.name.id == holder.id && !it.has_notice)
+        };
+        let can_wait = self.configuration.has_quorum(stays);
         // If spares are scarce, a seat without a vote needs one more than a seat that will lose its vote.
         let (voting, silent): (Vec<_>, Vec<_>) = (0..holders.len()).partition(votes);
         for seat in silent.into_iter().chain(voting) {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
-            // A vote that works is not given up for one that lags, which would cost the bank its slack.
+            // A vote that works is not given up for one that lags, which would cost the bank its slack. But
+            // once the votes that stay are too few, to wait may cost the bank itself.
             let keeps_up = self.has_log(&successor, self.seats.keep_up_to)
                 && self.peers.at(&successor.address).is_some_and(|it| self.is_healthy(it));
-            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || !votes(&seat)) {
+            let will_do = keeps_up || !votes(&seat) || !can_wait;
+            if self.has_log(&successor, self.seats.changed_at) && will_do {
                 next.outgoing.clone_from(&holders);
                 next.voters[seat] = successor;
             } else {
@@ -244,7 +252,9 @@ impl Consensus {
         let there = self.peers.at(&holder.address);
         let restarted = there.filter(|there| there.name.id != holder.id);
         let silent_since = self.peers.seen_at(&holder.address).max(self.seats.leading_since);
-        let is_awaited = self.clock.now < silent_since + self.config.settings.replace_after;
+        // If one that had notice were awaited, its hand-over would be undone the moment that its time ran out.
+        let is_awaited = self.clock.now < silent_since + self.config.settings.replace_after
+            && !self.peers.had_notice(&holder.address);
         let is_gone = !is_awaited || self.gone.contains(&holder.address);
         if !there.map_or(is_gone, |there| there.has_notice) {
             return restarted.map(Into::into);

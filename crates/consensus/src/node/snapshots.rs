@@ -12,7 +12,7 @@ use raft::{ProgressState, SnapshotStatus};
 use super::Consensus;
 use crate::configuration::Id;
 use crate::wire::{Chunk, Message, Name};
-use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
+use crate::{DiskRoom, Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 
 /// How much of a snapshot may be on its way to one replica.
 const WINDOW_BYTES: u64 = 8 << 20;
@@ -163,7 +163,7 @@ impl Consensus {
         let snapshots = &mut self.snapshots;
         // A long log saves work, but it must leave room for the snapshot that ends it.
         let last_bytes = snapshots.last_bytes;
-        let longest = if self.is_short_of_room { last_bytes / 2 } else { 2 * last_bytes };
+        let longest = if self.room == DiskRoom::Ample { 2 * last_bytes } else { last_bytes / 2 };
         let due_bytes = base_bytes.max(longest) as f64 * snapshots.stretch;
         let is_due = snapshots.log_bytes as f64 > due_bytes;
         if (is_due || self.node.store().snapshot_wanted.get()) && snapshots.taking.is_none() {

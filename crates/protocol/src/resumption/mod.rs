@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::loader::Loader;
 use crate::names::Matter;
+use crate::settings::JobOptions;
 use crate::suspension::records::{Job, Page};
 use crate::{JobId, TableId, VERSION, codec};
 
@@ -41,6 +42,9 @@ pub struct Head {
     pub copy: u64,
     /// The job, with the name that it is to have.
     pub job: Job,
+    /// What is to differ from the settings that it had.
+    #[serde(default)]
+    pub options: JobOptions,
 }
 
 /// A page on its way to its job's home.
@@ -101,7 +105,7 @@ impl Parcel {
     /// Packs a page whose tables have been renumbered.
     pub fn new(number: u64, mut page: Page) -> Parcel {
         let mut tables = Vec::new();
-        page.visit_tables(|table| tables.push(*table));
+        page.visit_tables(|table| tables.push(table));
         tables.sort_unstable();
         tables.dedup();
         Parcel { number, tables, version: VERSION, page: codec::encode(&page) }

@@ -9,14 +9,15 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use allback::Context;
 use parking_lot::Mutex;
 
 use super::wire::GREETING;
 use crate::Error;
+use crate::family::has_exited;
 use crate::process::{Launch, Process};
 
 /// So many parents are kept that have no child. Each has about 10 MB.
@@ -169,16 +170,5 @@ impl Talk {
             _ = self.process.kill();
             Error::Start { program: "python".into(), cause: std::io::Error::other(cause) }
         })
-    }
-}
-
-/// Only a process's own parent can ask the kernel that. A worker that is out of descriptors takes it to live.
-fn has_exited(pid: u32) -> bool {
-    match fs::read(format!("/proc/{pid}/stat")) {
-        // Its state follows its name, which may have any bytes.
-        Ok(stat) => {
-            stat.rsplit(|&byte| byte == b')').next().is_some_and(|it| it.starts_with(b" Z"))
-        }
-        Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
     }
 }

@@ -15,8 +15,8 @@ use serde_bytes::ByteBuf;
 
 use super::ring::End;
 use super::wire::{
-    Call, Child, Closing, Exception, Fault, Given, Method, Notice, Number, Output, Request, Source,
-    Table, Task,
+    Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
+    Request, Source, Table, Task, complete,
 };
 use crate::message::Types;
 use crate::process::{IsCancelled, Process, breach};
@@ -184,8 +184,8 @@ impl Link {
 
 impl Held {
     fn lend(&mut self, table: TableRef) -> Table {
-        let (id, len) = (table.id(), table.len());
-        Table { number: add(&mut self.next, &mut self.tables, table), id, len }
+        let (id, account, len) = (table.id(), table.account(), table.len());
+        Table { number: add(&mut self.next, &mut self.tables, table), id, account, len }
     }
 
     fn lend_all(&mut self, tables: impl IntoIterator<Item = TableRef>) -> Vec<Table> {
@@ -306,13 +306,13 @@ impl Calls<'_> {
     }
 
     fn task(&self, call: Call) -> Result<Prioritized, Fault> {
-        let Call { name, shape, arguments, tables, priority, slots, .. } = call;
+        let Call { name, shape, arguments, tables, options } = call;
         let (arguments, tables) = (arguments.into_vec(), self.held.tables(&tables)?);
-        let task = match self.program {
+        let task = match self.program.filter(|_| !shape.starts_with(FOREIGN)) {
             None => DynamicTask { name, shape, arguments, tables, priority: 0 },
             Some(it) => program::task(mending::shaped(&name, &shape), arguments, tables, it),
         };
-        Ok(task.with_priority(priority).with_slots(slots))
+        Ok(complete(task, options))
     }
 }
 
@@ -331,7 +331,8 @@ fn add<T>(next: &mut Number, to: &mut HashMap<Number, T>, it: T) -> Number {
 }
 
 fn place(call: &Call) -> Place {
-    call.key.map_or(Place::Anywhere, Place::Key)
+    let (_, key, ..) = call.options;
+    key.map_or(Place::Anywhere, Place::Key)
 }
 
 fn answer(value: impl Serialize) -> Result<ByteBuf, Fault> {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use allback_protocol::blob::{Blob, BlobId};
@@ -41,9 +40,8 @@ pub fn free_memory(dir: &Path, blobs: &[Blob], most_bytes: usize) -> io::Result<
     for blob in blobs.iter().filter(|blob| !blob.is_in_file()) {
         bytes += blob.size();
         if bytes > most_bytes {
-            let mut options = File::options();
-            let mut file =
-                options.read(true).write(true).custom_flags(libc::O_TMPFILE).open(dir)?;
+            // This also works on file systems that have no `O_TMPFILE`, such as NFS.
+            let mut file = tempfile::tempfile_in(dir)?;
             file.write_all(&blob.to_file())?;
             blob.move_to_scratch(BlobFile::nameless(&file)?);
         }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use procfs::{FromRead, ProcessCGroup, ProcessCGroups};
+
 /// The memory of a machine or of a control group, in bytes.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Pool {
@@ -37,25 +39,27 @@ pub(super) fn memory_to_lock() -> u64 {
 
 /// Those that this process takes its memory from.
 pub fn pools() -> Vec<Pool> {
-    let read = |path| fs::read_to_string(path).unwrap_or_default();
-    let (figures, groups) = (read("/proc/meminfo"), read("/proc/self/cgroup"));
+    // `procfs` refuses the whole file if a sandbox leaves out any of 17 figures that do not matter here.
+    let figures = fs::read_to_string("/proc/meminfo").unwrap_or_default();
     let bytes = |name| figure(&figures, name).map(|kib| kib << 10);
     let machine = bytes("MemTotal:").map(|all| Pool {
         all,
         left: bytes("MemAvailable:").unwrap_or(0),
         locked: bytes("Mlocked:").unwrap_or(0),
     });
-    let groups = groups.lines().flat_map(|it| limited_groups(Path::new("/sys/fs/cgroup"), it));
+    let groups = ProcessCGroups::from_file("/proc/self/cgroup").map_or(Vec::new(), |it| it.0);
+    let groups = groups.iter().flat_map(|it| limited_groups(Path::new("/sys/fs/cgroup"), it));
     groups.flatten().chain(machine).collect()
 }
 
-/// The group on this `line` of `/proc/self/cgroup` and those above it, as far as they have limits.
-fn limited_groups(root: &Path, line: &str) -> Option<Vec<Pool>> {
-    let (folder, limits, used, prefix, group) = match line.split_once(':')?.1.split_once(":/")? {
+/// This group and those above it, as far as they have limits.
+fn limited_groups(root: &Path, own: &ProcessCGroup) -> Option<Vec<Pool>> {
+    let (folder, group) = (&own.controllers.join(","), own.pathname.strip_prefix('/')?);
+    let (limits, used, prefix) = match &own.controllers[..] {
         // Above `high` nothing is killed, but everything crawls.
-        ("", group) => ("", &["memory.max", "memory.high"][..], "memory.current", "", group),
-        (names, group) if names.split(',').any(|it| it == "memory") => {
-            (names, &["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_", group)
+        [] => (&["memory.max", "memory.high"][..], "memory.current", ""),
+        names if names.iter().any(|it| it == "memory") => {
+            (&["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_")
         }
         _ => return None,
     };
@@ -81,6 +85,11 @@ fn figure(text: &str, name: &str) -> Option<u64> {
     lines.find_map(|mut words| (words.next()? == name).then(|| words.next()?.parse().ok())?)
 }
 
+#[cfg(test)]
+fn limited_on(root: &Path, line: &str) -> Option<Vec<Pool>> {
+    limited_groups(root, &ProcessCGroups::from_read(line.as_bytes()).unwrap().0[0])
+}
+
 #[test]
 fn every_group_above_a_process_counts_and_pages_of_files_are_left_to_take() {
     let root = tempfile::tempdir().unwrap();
@@ -94,13 +103,13 @@ fn every_group_above_a_process_counts_and_pages_of_files_are_left_to_take() {
     fs::write(root.path().join("job/memory.stat"), figures).unwrap();
     let top = || Pool { all: 90, left: 70, locked: 0 };
     let job = Pool { all: 50, left: 35, locked: 2 };
-    assert_eq!(limited_groups(root.path(), "0::/job/step"), Some(vec![job, top()]));
-    assert_eq!(limited_groups(root.path(), "0::/"), Some(vec![top()]));
-    assert_eq!(limited_groups(root.path(), "3:cpu:/job"), None);
+    assert_eq!(limited_on(root.path(), "0::/job/step"), Some(vec![job, top()]));
+    assert_eq!(limited_on(root.path(), "0::/"), Some(vec![top()]));
+    assert_eq!(limited_on(root.path(), "3:cpu:/job"), None);
 
     fs::write(root.path().join("job/step/memory.high"), "30\n").unwrap();
     let step = Pool { all: 30, left: 10, locked: 0 };
-    assert_eq!(limited_groups(root.path(), "0::/job/step").unwrap()[0], step);
+    assert_eq!(limited_on(root.path(), "0::/job/step").unwrap()[0], step);
 }
 
 #[test]
@@ -111,6 +120,6 @@ fn a_limit_above_a_containers_own_group_counts() {
     fs::write(folder.join("memory.limit_in_bytes"), "9223372036854771712\n").unwrap();
     fs::write(folder.join("memory.usage_in_bytes"), "20\n").unwrap();
     fs::write(folder.join("memory.stat"), "hierarchical_memory_limit 50\n").unwrap();
-    let pools = limited_groups(root.path(), "4:cpu,memory:/pod/container");
+    let pools = limited_on(root.path(), "4:cpu,memory:/pod/container");
     assert_eq!(pools, Some(vec![Pool { all: 50, left: 30, locked: 0 }]));
 }

@@ -51,7 +51,7 @@ impl Store {
     async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
         let mut shape = Shape::default();
         for (&table, is_container) in outermost.iter().zip(self.vet(outermost.to_vec()).await?) {
-            shape.position(table, Extent { len: 0, nesting: is_container.into() });
+            shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
         }
         let vetted = shape.tables.len();
         self.explore(&mut shape).await?;
@@ -66,14 +66,16 @@ impl Store {
             (Index::default(), Vec::new(), FxHashMap::default());
         let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
-        for (original, (table, _, references)) in found.into_iter().zip(shape.tables) {
+        for (original, (table, extent, references)) in found.into_iter().zip(shape.tables) {
             let (likeness, len) = (original.digest.likeness.0, original.digest.len);
             let content = *positions.entry(likeness).or_insert_with(|| {
                 index.contents.push(Content { likeness, len, pieces: Vec::new() });
                 originals.push(original);
                 originals.len() - 1
             });
-            index.tables.push(Table { id: (table.home().0, table.serial()), content, references });
+            let numbers = |table: TableId| (table.home().0, table.serial());
+            let (id, origin) = (numbers(table), extent.origin.map(numbers));
+            index.tables.push(Table { id, origin, content, references });
         }
         Ok((index, originals))
     }

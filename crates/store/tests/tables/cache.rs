@@ -59,6 +59,9 @@ fn is_open((inode, len): (u64, usize)) -> bool {
 
 #[tokio::test]
 async fn a_machine_fetches_a_table_once_and_frees_it_without_the_worker_that_did() {
+    if crate::skips_for_locked_memory() {
+        return;
+    }
     for memory in [100, 0] {
         let cluster = Cluster::new();
         let (_keepers, tables) = library(&cluster, &[9 * MB + memory]).await;
@@ -103,6 +106,7 @@ async fn a_cache_of_the_same_name_in_a_copied_cluster_is_not_believed() {
 
 #[tokio::test]
 async fn cold_copies_of_other_workers_make_way_and_warm_ones_do_not() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[3 * MB; 4]).await;
     let nodes = machine(&cluster, 2, 8, 100).await;
@@ -122,6 +126,7 @@ async fn cold_copies_of_other_workers_make_way_and_warm_ones_do_not() {
 
 #[tokio::test]
 async fn copies_make_way_for_a_put() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[3 * MB]).await;
     let nodes = machine(&cluster, 2, 8, 100).await;
@@ -150,6 +155,7 @@ async fn a_copy_in_memory_cannot_be_changed() {
 
 #[tokio::test]
 async fn a_copy_on_disk_is_changed_only_once_nobody_reads_it() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[2 * MB]).await;
     let (nodes, table) = (machine(&cluster, 3, 0, 100).await, &tables[0]);
@@ -253,6 +259,7 @@ async fn a_partial_read_fetches_only_the_blocks_that_it_touches() {
 
 #[tokio::test]
 async fn a_partial_read_may_be_larger_than_the_memory_budget() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[8 * MB]).await;
     for (memory, disk) in [(2, 0), (0, 2)] {
@@ -264,6 +271,7 @@ async fn a_partial_read_may_be_larger_than_the_memory_budget() {
 
 #[tokio::test]
 async fn a_reader_that_fits_alone_is_not_refused_for_good_beside_another() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[4 * MB; 5]).await;
     let nodes = machine(&cluster, 1, 10, 10).await;
@@ -295,6 +303,7 @@ async fn a_put_that_has_been_saved_leaves_its_task_room_to_map() {
 
 #[tokio::test]
 async fn a_reader_outside_any_run_maps_no_bytes_that_a_disk_has_changed_meanwhile() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
@@ -386,6 +395,7 @@ async fn no_page_of_a_mapped_copy_is_read_from_the_disk_again() {
 
 #[tokio::test]
 async fn a_partial_read_of_a_copy_on_disk_is_checked_though_no_page_has_left_memory() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[MB]).await;
     let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);

@@ -134,10 +134,10 @@ async fn come_back_old(len: usize) {
 }
 
 #[tokio::test]
-async fn a_destroyed_disk_is_replaced_only_after_the_grace() {
+async fn a_destroyed_disks_large_tables_are_replaced_only_after_the_grace() {
     let cluster = Cluster::new();
     let mut nodes = cluster.workers(4).await;
-    let table = cluster.put(&nodes[0], MB).await;
+    let table = cluster.put(&nodes[0], 9 * MB).await;
     fs::remove_dir_all(cluster.kill_and_fence(nodes.remove(0)).dir.unwrap()).unwrap();
     for _ in 0..8 {
         cluster.home.lock().skipped += Duration::from_secs(1);

@@ -29,6 +29,7 @@ async fn a_read_goes_at_the_pace_of_the_quickest_copy() {
 
 #[tokio::test]
 async fn the_sound_copy_makes_up_for_those_that_break_off() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let keepers = cluster.workers(3).await;
     let in_memory = cluster.client().await;
@@ -65,6 +66,7 @@ async fn bytes_that_change_on_their_way_are_never_read() {
 
 #[tokio::test]
 async fn many_small_reads_cost_a_machine_no_more_than_a_few_times_the_table() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (keepers, len) = (cluster.workers(3).await, 24 * MB);
     let table = cluster.put(&keepers[0], len).await;
@@ -97,6 +99,7 @@ async fn many_small_reads_cost_a_machine_no_more_than_a_few_times_the_table() {
 /// The reader's memory has room for one of the two tables.
 #[tokio::test]
 async fn a_table_that_would_not_stay_is_rented_and_steps_through_it_grow() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let (keepers, len) = (cluster.workers(3).await, 8 * MB);
     let (hot, other) = (cluster.put(&keepers[0], len).await, cluster.put(&keepers[0], len).await);

@@ -220,6 +220,34 @@ async fn a_slow_repair_ends_though_leaders_change() {
 }
 
 #[tokio::test]
+async fn a_copy_is_not_begun_anew_because_its_receiver_is_starved() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(3).await;
+    let table = cluster.put(&nodes[0], 3 * MB).await;
+    let spare = cluster.start(cluster.options(3)).await;
+    let connections = crate::relay::starve(&cluster, &spare).await;
+    cluster.kill_and_fence(nodes.pop().unwrap());
+    within(60, "the repair", || on_record(&cluster, &table, &spare)).await;
+    assert_eq!(connections.load(std::sync::atomic::Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_disk_with_notice_takes_puts_but_no_repairs() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(3).await;
+    let old = cluster.put(&nodes[0], MB).await;
+    let leaver = cluster.start(cluster.options(3)).await;
+    leaver.store.give_notice();
+    cluster.kill_and_fence(nodes.pop().unwrap());
+    let new = cluster.put(&nodes[0], MB).await;
+    cluster.home.lock().skipped += std::time::Duration::from_secs(1);
+    still_waiting(pin!(within(60, "a repair", || on_record(&cluster, &old, &leaver)))).await;
+    let spare = cluster.start(cluster.options(4)).await;
+    within(60, "the repair", || on_record(&cluster, &old, &spare)).await;
+    assert_eq!(leaver.store.copies(), [new.id]);
+}
+
+#[tokio::test]
 async fn a_put_that_is_tried_again_needs_no_room_where_it_has_its_copy() {
     let cluster = Cluster::new();
     let tight = |name| Options { disk_budget: Some(3 * MB as u64), ..cluster.options(name) };
@@ -237,6 +265,7 @@ async fn a_put_that_is_tried_again_needs_no_room_where_it_has_its_copy() {
 /// No other test has a relative path.
 #[tokio::test]
 async fn a_change_of_the_working_directory_moves_no_folder() {
+    crate::wait_for_locked_memory();
     let (cluster, before) = (Cluster::new(), std::env::current_dir().unwrap());
     std::env::set_current_dir(cluster.dir.path()).unwrap();
     let mut nodes = Vec::new();

@@ -18,6 +18,7 @@ mod speed;
 mod transfers;
 
 use std::pin::pin;
+use std::sync::{LazyLock, Mutex, MutexGuard};
 
 use allback_protocol::ClusterId;
 use allback_store::{Options, Role, Store, StoreError};
@@ -25,6 +26,29 @@ use cluster::{CLUSTER, Cluster, Table, still_waiting, within};
 use tokio::task::JoinSet;
 
 const MB: usize = 1 << 20;
+
+/// An ordinary user's process may lock only a few megabytes, and each copy that is cached on disk takes of those.
+static MAY_LOCK_MUCH: LazyLock<bool> =
+    LazyLock::new(|| memmap2::MmapMut::map_anon(256 * MB).unwrap().lock().is_ok());
+
+/// Unless there is enough for all, waits for the end of any other test that locks memory.
+fn wait_for_locked_memory() {
+    static TURNS: Mutex<()> = Mutex::new(());
+    thread_local!(static TURN: MutexGuard<'static, ()> = TURNS.lock().unwrap());
+    if !*MAY_LOCK_MUCH {
+        TURN.with(|_| ());
+    }
+}
+
+/// Whether this test is skipped, since even alone it would lock too much.
+fn skips_for_locked_memory() -> bool {
+    let is_short = !*MAY_LOCK_MUCH;
+    if is_short {
+        let line = b"SKIPPED: a store's large cache on disk needs root, or a higher `ulimit -l`\n";
+        std::io::Write::write_all(&mut std::io::stderr(), line).unwrap();
+    }
+    is_short
+}
 
 #[tokio::test]
 async fn a_table_is_saved_three_times_read_anywhere_and_freed_everywhere() {

@@ -1,6 +1,7 @@
 //! A slow network card.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use allback_protocol::tables::Disk;
@@ -8,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, Node};
 
@@ -49,6 +50,33 @@ pub async fn garble(cluster: &Cluster, node: &Node) {
             });
         }
     });
+}
+
+/// Puts a relay in front of a worker, which is silent for 2 s in the middle of each connection's first copy, as a
+/// starved machine is. Gives the count of connections.
+pub async fn starve(cluster: &Cluster, node: &Node) -> Arc<AtomicUsize> {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (disk, address) = (node.store.disk().unwrap(), relay.local_addr().unwrap().to_string());
+    cluster.list(node.id, Some(Disk { address, ..disk.clone() }));
+    let connections = Arc::<AtomicUsize>::default();
+    let count = connections.clone();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = relay.accept().await {
+            count.fetch_add(1, Relaxed);
+            let mut server = TcpStream::connect(&disk.address).await.unwrap();
+            tokio::spawn(async move {
+                let ((asks, mut to), (mut from, mut asked)) = (client.split(), server.split());
+                let mut first_part = asks.take(100_000);
+                tokio::select! {
+                    _ = tokio::io::copy(&mut first_part, &mut asked) => {}
+                    _ = tokio::io::copy(&mut from, &mut to) => {}
+                }
+                sleep(Duration::from_secs(2)).await;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    connections
 }
 
 async fn pass(

@@ -127,6 +127,7 @@ async fn a_slow_disk_is_overtaken_but_does_if_there_is_no_other() {
 
 #[tokio::test]
 async fn files_and_writers_are_saved_whatever_the_memory_budget() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let mut nodes = cluster.workers(2).await;
     nodes.push(cluster.start(Options { memory_budget: 1, ..cluster.options(2) }).await);
@@ -166,6 +167,7 @@ async fn a_file_that_changes_while_it_is_put_is_an_error() {
 
 #[tokio::test]
 async fn a_table_with_no_room_in_memory_is_not_taken_over() {
+    crate::wait_for_locked_memory();
     let cluster = Cluster::new();
     let options = Options { memory_budget: 8 * MB as u64, ..cluster.options("putter") };
     let putter = cluster.start(options).await;

@@ -29,7 +29,12 @@ fn mount(dir: &Path, megabytes: usize) -> bool {
 fn with_small_temp_dir(megabytes: usize, test: impl AsyncFnOnce() + Send + 'static) {
     let run = move || {
         if !mount(&std::env::temp_dir(), megabytes) {
-            return eprintln!("skipped: this user may not mount a file system");
+            // `eprintln!` would be captured.
+            return std::io::Write::write_all(
+                &mut std::io::stderr(),
+                b"SKIPPED: a store's small disk needs root\n",
+            )
+            .unwrap();
         }
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test())
     };

@@ -104,6 +104,9 @@ async fn a_job_with_one_read_does_not_wait_for_a_job_with_many() {
 /// The workers that waited for a stuck index once deleted it, and each found a new and empty one.
 #[tokio::test]
 async fn the_budget_holds_when_the_index_is_stuck_or_deleted() {
+    if crate::skips_for_locked_memory() {
+        return;
+    }
     let cluster = Cluster::new();
     let (_keepers, tables) = library(&cluster, &[3 * MB; 10], f64::INFINITY).await;
     let nodes = machine(&cluster, 9, 8).await;

@@ -5,7 +5,7 @@ use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::ToBank;
 use allback_protocol::tables::{Copies, ToCatalog, Usage};
-use allback_protocol::task::Delivery;
+use allback_protocol::task::{Delivery, Tie};
 use allback_protocol::{AccountId, BankId};
 
 use super::{Event, Outcome, Worker};
@@ -76,6 +76,9 @@ impl BankLink<'_> {
     pub(super) fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {
         for task in tasks {
             let id = self.worker.session.next_delivery();
+            if let Some(permits) = task.permits {
+                self.worker.tasks.permitting().receive(task.label.job, permits);
+            }
             if let Some(speculation) = self.worker.tasks.speculating().claimant(&task) {
                 self.worker.tasks.speculating().confirm(speculation, id, now);
                 continue;
@@ -91,9 +94,14 @@ impl BankLink<'_> {
                 self.refuse_flushes(flushes);
                 self.worker.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
-            self.worker.was_fed |= !task.keyed;
+            self.worker.was_fed |= matches!(task.tie, Tie::None | Tie::Sticky);
             let is_too_wide = u32::from(task.label.extra_slots) >= self.worker.timing.slots();
+            // Nothing looks at permits again as a large task starts.
+            let lacks_permits = (task.needs.is_some() || task.label.extra_slots > 0)
+                && task.permits.is_none()
+                && self.worker.tasks.capped().contains(task.label.job);
             if is_too_wide
+                || lacks_permits
                 || self.worker.cancellations.covers(&task.label)
                 || self.worker.tasks.is_barred(&task.label)
             {

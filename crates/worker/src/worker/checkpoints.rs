@@ -1,6 +1,7 @@
 //! Runs that save their progress, and that are asked to go on elsewhere.
 
 use allback_protocol::link::Time;
+use allback_protocol::task::Kind;
 use allback_protocol::window::Pause;
 
 use super::{Stage, Worker};
@@ -53,6 +54,12 @@ impl Checkpoints<'_> {
         tasks.holding().take_step(at, Step::Stage(staging), now);
         self.worker.loans().settle_loans(now);
         ticket
+    }
+
+    /// The kind of an heir that is to stay in the pool of the task of `run`.
+    pub fn in_pool_of(&self, run: &Run, heir: Kind) -> Kind {
+        let tasks = &self.worker.tasks;
+        heir.in_pool(tasks.types().pool_of(tasks[run.0].call.label.kind))
     }
 
     /// Whether an earlier run of the same task has flushed.

@@ -6,7 +6,7 @@ use allback_protocol::summary::QueueSummary;
 use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
-use super::{Event, Outcome, Stage, Told, Worker};
+use super::{Event, KeptSlots, Outcome, Stage, Told, Worker, reserve};
 
 use crate::ticket::Ticket;
 
@@ -29,7 +29,8 @@ impl Worker {
         if self.lifecycle.stage() == Stage::Ended || !self.session.is_ready() {
             return Time::MAX;
         }
-        self.news().map_or(Time::MAX, |news| self.policy.commit_at(&news, &self.situation()))
+        let for_news = self.news().map(|news| self.policy.commit_at(&news, &self.situation()));
+        for_news.unwrap_or_else(|| self.tasks.meter.due_at())
     }
 
     /// What a commit would say now, if anything.
@@ -41,7 +42,9 @@ impl Worker {
             || self.tasks.is_staging()
             || !changes.offers.is_empty();
         let has_less = self.load() < self.told.load;
+        let frees_permits = self.tasks.capped().has_news();
         let has_any = has_caller
+            || frees_permits
             || !changes.is_empty()
             || self.can_drop
             || self.reserved_ids.len() != self.told.reserved_ids
@@ -50,10 +53,13 @@ impl Worker {
             || self.session.is_link_new()
             || has_less
             || self.keep.is_some()
+            || reserve::has_news(self)
             || self.demand_changed();
         has_any.then(|| News {
             has_caller,
             is_pressing: changes.is_pressing()
+                || frees_permits
+                || reserve::has_news(self)
                 || changes.onward.keys().any(|&job| self.tasks.has_used_up_window(job)),
             has_sent: changes.is_awaited(),
             has_finished: has_less || !changes.finished.is_empty(),
@@ -70,9 +76,10 @@ impl Worker {
         self.timing.demand(self.width(), self.policy.horizon(&self.situation()))
     }
 
-    /// How many tasks run or wait here.
+    /// How many tasks run here, or wait for a slot, but for those in kept slots.
     fn load(&self) -> usize {
-        (self.tasks.running() - self.tasks.abandoned()) as usize + self.tasks.queue().len()
+        let running = self.tasks.running() - self.tasks.abandoned() - KeptSlots::of(self).taken;
+        running as usize + self.tasks.queue().len() - self.tasks.capped().stock()
     }
 
     fn demand_changed(&self) -> bool {
@@ -103,12 +110,16 @@ impl Committer<'_> {
 
     pub(super) fn commit(&mut self, now: Time) {
         self.shed(now);
+        reserve::report(self.worker, true, now);
         let mut commit = Commit {
+            permits: self.worker.tasks.permitting().settle(self.worker.session.deliveries()),
             demand: self.worker.demand(),
             summary: self.summary(now),
+            is_draining: !self.worker.lifecycle.is_working(),
             leaving: self.worker.can_leave(),
             cleared: self.worker.borrower.cleared(),
             taken_back: self.worker.lender.take_counts(),
+            slot_us: self.worker.tasks.meter.take_for_commit(now),
             hindrances: self.worker.backoff.take_hindrances(),
             outgrowths: std::mem::take(&mut self.worker.outgrowths),
             reserved_ids: self.worker.reserved_ids.len(),
@@ -124,7 +135,8 @@ impl Committer<'_> {
         self.worker.readers().poll_takers(now);
         self.worker.tasks.shedding().spill(commit.demand.most_waiting());
         let Commit { demand, cleared, reserved_ids, .. } = commit;
-        self.worker.told = Told { demand, load: self.worker.load(), reserved_ids, cleared };
+        let kept = KeptSlots::of(self.worker).all();
+        self.worker.told = Told { demand, kept, load: self.worker.load(), reserved_ids, cleared };
         commit.extra_load = self.extra_load() + self.worker.tasks.room().waiting_for_slots() as i32;
         let cut = self.worker.tasks.cutter().cut(commit);
         self.worker.requests.await_flushes(cut.flushes);

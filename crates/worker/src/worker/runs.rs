@@ -6,7 +6,7 @@ use allback_protocol::size::Needs;
 use allback_protocol::standing::Blame;
 use allback_sched::{Occupancy, Outlets, Situation};
 
-use super::Worker;
+use super::{KeptSlots, Worker, reserve};
 use crate::tasks::State;
 use crate::tasks::Step;
 use crate::{Call, Effects, Run};
@@ -19,7 +19,8 @@ impl Worker {
         } else if self.can_start_large(now) {
             1
         } else {
-            self.tasks.startable(self.free_slots().min(self.free_threads()))
+            let of_any_job = self.tasks.startable(self.free_slots().min(self.free_threads()));
+            of_any_job.max(reserve::startable(self))
         }
     }
 
@@ -59,6 +60,7 @@ impl Worker {
             return self.tasks.starting().start_large(now);
         }
         let Situation { width, running, free_slots, workers, .. } = self.situation();
+        let is_kept = reserve::startable(self) > 0 && KeptSlots::of(self).vacant > 0;
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.starting().start(
             |job, queue| {
@@ -67,6 +69,7 @@ impl Worker {
                     &Situation { queue, tasks, bank, width, running, free_slots, workers },
                 )
             },
+            is_kept,
             now,
         )
     }
@@ -103,6 +106,7 @@ impl Worker {
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
         self.tasks.marks.finish(run.0, effects);
         let is_suspect = self.is_suspect(&run);
+        self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
             self.timing.record(
@@ -143,6 +147,7 @@ impl Worker {
             return run;
         }
         self.tasks.marks.finish(run.0, effects);
+        self.tasks.stopping().stop_meter(&run, now);
         let (at, since) = self.tasks.stopping().stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
@@ -157,6 +162,7 @@ impl Worker {
 
     /// The run has failed. Its bank decides when and where the task runs again, if at all.
     pub fn fail(&mut self, run: Run, blame: Blame, mut error: String, now: Time) {
+        self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, None) {
             self.tasks.reporting().note_failure(at, now.saturating_sub(since));
             limits::shorten(&mut error);

@@ -8,7 +8,7 @@ use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::Seat;
+use super::gauges::Seat;
 use crate::process::memory::{children, joint_memory};
 
 /// Whose a process is, with its descendants.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use allback_sched::memory::RunId;
 use procfs::process::Process;
 
-use super::Seat;
+use super::gauges::Seat;
 use crate::process::memory::whole;
 
 /// A run frees its memory just before it ends. Only what is missing for longer is taken off those that go on.

@@ -11,12 +11,14 @@ use allback_worker::Call;
 use tokio::runtime;
 
 use super::children::Children;
+use super::gauges::{Gauges, Seat};
 use super::threads::Threads;
-use super::{Gauges, OWN_BYTES, Seat};
 use crate::node::Identity;
 use crate::worker::failure;
 use crate::worker::handlers::Handlers;
 
+/// The worker's process may grow by so much for itself. Nothing tells more from what tasks have left behind.
+pub(super) const OWN_BYTES: u64 = 32 << 20;
 /// One core can take about so many bytes of new memory in a second.
 const GROWTH: f64 = 4e9;
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);

@@ -35,7 +35,8 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         parks: false,
         call: None,
     };
-    bank.submit(CLIENT, name.into(), first, 0, &mut Vec::new()).unwrap();
+    bank.submit(CLIENT, name.into(), first, (0, None), &Default::default(), &mut Vec::new())
+        .unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.pop_next_of(&mut bank.parts, job).unwrap()
 }

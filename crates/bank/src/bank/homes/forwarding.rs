@@ -27,6 +27,8 @@ pub(in crate::bank) struct Envelope {
 pub(in crate::bank) struct Forwarded {
     client: WorkerId,
     envelope: Envelope,
+    #[serde(default)]
+    only_owner: Option<String>,
     request: Request,
     pub tables: Vec<Share>,
 }
@@ -56,7 +58,8 @@ pub(in crate::bank) fn ask_home(
             return Err(Refusal::Elsewhere(BankId::FIRST));
         }
         let tables = split_tables(bank, client, &request)?;
-        let forwarded = Forwarded { client, envelope, request, tables };
+        let only_owner = bank.identities.committing(client).only_owner.clone();
+        let forwarded = Forwarded { client, envelope, only_owner, request, tables };
         if home != bank.id {
             bank.identities.committing(client).remote_calls.begin(purpose);
             let call = RemoteCall::Request(forwarded.into());
@@ -78,10 +81,15 @@ pub(in crate::bank) fn answer(bank: &mut Bank, forwarded: Forwarded) {
 }
 
 fn serve(bank: &mut Bank, forwarded: Forwarded) -> (Reply, Vec<Share>) {
-    let Forwarded { client, envelope, request, mut tables } = forwarded;
+    let Forwarded { client, envelope, only_owner, request, mut tables } = forwarded;
     // It may have been passed on to the successor of its home, whose positions are others.
     let served = match envelope.home == bank.id {
-        true => bank.serve_at_home(client, request, envelope.made_by, &mut tables),
+        true => bank.serve_at_home(
+            (client, only_owner.as_deref()),
+            request,
+            envelope.made_by,
+            &mut tables,
+        ),
         false => Err(Refusal::Elsewhere(bank.id)),
     };
     tables.into_iter().for_each(|unused| bank.ledger.give_back(unused));

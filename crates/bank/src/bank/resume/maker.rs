@@ -81,9 +81,10 @@ impl<'a> Maker<'a> {
             history,
         } = record;
         let history = history.map(|history| {
-            let records::History { flushed, json_kind, needs, is_given_up, parked: _ } = *history;
+            let records::History { flushed, json_kind, needs, is_given_up, parked: _, sticky } =
+                *history;
             let replacement = is_given_up.then_some(Replacement::Due);
-            History { flushed, json_kind, needs, replacement, ..History::default() }.into()
+            History { flushed, json_kind, needs, replacement, sticky, ..History::default() }.into()
         });
         let (job, tables) = (self.share_of_job(bank), self.shares(bank, tables.iter()));
         let first = Task::first(job, kind, tables, &payload, WorkerId::reader(bank.id));

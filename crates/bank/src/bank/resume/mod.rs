@@ -25,6 +25,7 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
 use allback_protocol::names::Name;
 use allback_protocol::resumption::{Head, Order, Progress};
+use allback_protocol::settings::JobSettings;
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records;
 use serde::{Deserialize, Serialize};
@@ -162,7 +163,7 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
     }
 }
 
-fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refusal> {
+fn look(bank: &Bank, Head { copy, job: record, .. }: &Head) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
     let is_same_search = job.origin() == record.first_task.call;
@@ -178,7 +179,7 @@ fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refu
     }
 }
 
-fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, Refusal> {
+fn begin(bank: &mut Bank, Head { copy, job: record, options }: Head) -> Result<Progress, Refusal> {
     let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
     let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
     if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
@@ -186,6 +187,8 @@ fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, 
     }
     let tables = Vec::new();
     let first = FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call };
+    let settings =
+        JobSettings { updates: 0, ..record.settings }.with(&options, bank.events.unix_ms)?;
     bank.jobs.check_room(&first, &bank.rules)?;
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
         return Err(Refusal::OverLimit(Limit::Lemmas));
@@ -199,9 +202,11 @@ fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, 
     // The sum is taken as it was recorded, so a task that went missing on the way here keeps the job from being done.
     let mut report = marks::report(bank.ledger.split(&mut share), record.marks + -first.mark());
     report.tally = record.tally;
+    report.slot_us = record.slot_us;
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.names.add(bank.id, Name::Job(name.clone()));
-    bank.jobs.open(job, name, first, record.submitted_unix_ms);
+    bank.jobs.open(job, name, first, settings, record.submitted_unix_ms);
+    super::settings::adopt(bank, job);
     *bank.jobs.resumed_mut(job).expect("it is open") = Some(Resumed { copy, is_whole: false });
     bank.jobs.start_clock(job, bank.clock.now_ms().saturating_sub(record.age_ms));
     bank.jobs.count_shared(job, record.shared);

@@ -225,3 +225,14 @@ impl Call {
         };
     }
 }
+
+/// Refuses a client's change to a job that is to go on in a copy. That may be cut already, and would then lack it unnoticed.
+pub(crate) fn check_changeable(bank: &Bank, job: JobId) -> Result<(), Refusal> {
+    let (call, verdict) =
+        (bank.suspensions.calls.get(&job), bank.jobs.get(job).and_then(|it| it.verdict()));
+    let is_leaving = call.is_some_and(|call| call.terms.mode != Mode::KeepRunning);
+    if is_leaving || matches!(verdict, Some(Verdict::Suspended { .. })) {
+        return Err(Refusal::Suspended);
+    }
+    Ok(())
+}

@@ -32,7 +32,7 @@ use allback_protocol::{BankId, JobId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::calls::Call;
-pub(super) use self::calls::obey;
+pub(super) use self::calls::{check_changeable, obey};
 use self::part::Part;
 use super::Bank;
 use super::blobs::Blobs;
@@ -194,7 +194,7 @@ impl Suspensions {
 pub(super) fn note_arrival(bank: &mut Bank, item: &Item) {
     let job = match item {
         _ if bank.suspensions.parts.is_empty() => None,
-        Item::Suspension(..) => None,
+        Item::Suspension(..) | Item::Settings(..) => None,
         Item::Return(credit) => Some(credit.credit().0),
         item => item.job(),
     };
@@ -219,7 +219,6 @@ pub(super) fn copy(bank: &mut Bank, budget: &mut Budget) {
 pub(super) fn tend(bank: &mut Bank) {
     loop {
         calls::tend(bank);
-        part::drop_overtaken(bank);
         for_each_part(bank, Part::tend);
         if bank.suspensions.own.is_empty() {
             return;
@@ -231,6 +230,8 @@ pub(super) fn tend(bank: &mut Bank) {
 }
 
 fn for_each_part(bank: &mut Bank, mut visit: impl FnMut(&mut Part, &mut Bank)) {
+    // One that went on in the very entry of a write-off would leave markers in a channel that nobody empties.
+    part::drop_overtaken(bank);
     let mut parts = std::mem::take(&mut bank.suspensions.parts);
     parts.values_mut().for_each(|part| visit(part, bank));
     bank.suspensions.parts = parts;

@@ -48,6 +48,8 @@ impl Home {
         #[rustfmt::skip]
         let request = Request::Submit {
             name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots,
+            sticky: None,
+            options: Default::default(),
         };
         let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
         job
@@ -110,6 +112,24 @@ fn only_the_cut_that_a_job_still_stands_at_can_end_it() {
 }
 
 #[test]
+fn a_new_program_is_refused_if_the_copy_in_which_the_job_goes_on_would_lack_it() {
+    let mut home = Home::new();
+    let job = home.submit("job");
+    let check = |home: &Home| super::check_changeable(&home.0, job);
+    for (call, mode, meanwhile) in
+        [(1, Mode::KeepRunning, Ok(())), (2, STOP, Err(Refusal::Suspended))]
+    {
+        home.whole_cut(job, call, mode);
+        assert_eq!(check(&home), meanwhile);
+        home.ask(Request::Suspend(job, Order::LetGo { call }));
+        assert_eq!(check(&home), Ok(()));
+    }
+    let cut = home.whole_cut(job, 3, STOP);
+    home.end(cut);
+    assert_eq!(check(&home), Err(Refusal::Suspended));
+}
+
+#[test]
 fn a_job_that_is_cancelled_while_it_is_copied_ends_as_cancelled() {
     let mut home = Home::new();
     let job = home.submit("job");
@@ -148,6 +168,31 @@ fn no_job_stands_for_a_cut_that_waits_for_a_bank_which_is_down() {
         home.apply(Command::Away(away.clone()));
         assert_eq!(home.cut(job, 1, Mode::KeepRunning), Progress::Cutting(vec![other]));
         assert_eq!(home.goes_on(job), !away.is_empty());
+    }
+}
+
+#[test]
+fn no_marker_is_left_for_a_bank_that_is_written_off_at_any_step_of_a_copy() {
+    for steps in 0..20 {
+        let (mut home, other) = (Home::new(), BankId(1));
+        let job = home.submit("job");
+        home.learn(other);
+        home.0.rules.work_per_entry = 1;
+        assert_eq!(home.cut(job, 1, STOP), Progress::Cutting(vec![other]));
+        let cut = CutId { job, home: BankId::FIRST, serial: 0 };
+        super::handle(&mut home.0, other, cut, super::Message::AtRest);
+        super::tend(&mut home.0);
+        assert!(home.0.suspensions.is_copying());
+        for _ in 0..steps {
+            home.apply(Command::Clock { unix_ms: home.0.events.unix_ms + 1 });
+        }
+        assert!(steps < 19 || !home.0.suspensions.is_copying());
+        let write_off = allback_protocol::membership::Order::WriteOffBank(other);
+        home.0.removals.take_order(write_off, &home.0.directory).unwrap();
+        for _ in 0..20 {
+            home.apply(Command::Clock { unix_ms: home.0.events.unix_ms + 1 });
+        }
+        assert_eq!(home.0.channels.in_transit(|_, _| 0).count(), 0, "after {steps} steps");
     }
 }
 

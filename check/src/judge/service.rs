@@ -1,0 +1,209 @@
+//! What a service is promised: limits on slots, deadlines, bills, sticky keys, pools and quick small jobs.
+
+use std::collections::HashMap;
+
+use allback::Verdict;
+
+use super::DONE_WITHIN;
+use super::history::History;
+use super::report::{Promise, Report, seconds};
+use crate::load::service::SMALL_PATH;
+use crate::record::{Entry, Event, SECOND, Stint, Time};
+
+/// So long after a fault, or after a worker came or went, keys have moved and banks are in touch.
+const SETTLES_WITHIN: Time = 10 * SECOND;
+/// What a run may cost beyond the time that it saw itself.
+const OVERHEAD: Time = SECOND / 10;
+/// The percentiles of a small job's added delay, and the most that each may be.
+const SMALL_DELAYS: [(usize, Time); 2] = [(50, SECOND / 4), (99, 2 * SECOND)];
+
+/// Each job's runs in the order of their start, with the last sign of each.
+type Runs<'a> = HashMap<u64, Vec<(&'a Stint, Time)>>;
+
+/// A limit that was asked for at `since`, and confirmed at `at`.
+struct Cap {
+    most: u32,
+    since: Time,
+    at: Time,
+}
+
+pub fn judge(history: &History, report: &mut Report) {
+    let runs = runs(history);
+    limits_hold(history, &runs, report);
+    bills_are_fair(history, &runs, report);
+    keys_stick(history, &runs, report);
+    pools_keep_apart(history, report);
+    jobs_expire_on_time(history, report);
+    small_jobs_are_quick(history, report);
+}
+
+fn runs<'a>(history: &History<'a>) -> Runs<'a> {
+    let pulses = history.lines.iter().filter_map(|line| match &line.entry {
+        Entry::Works(stint) => Some((stint.run, (stint, line.at))),
+        _ => None,
+    });
+    let mut runs = Runs::new();
+    for run in HashMap::<_, _>::from_iter(pulses).into_values() {
+        runs.entry(run.0.job).or_default().push(run);
+    }
+    runs.values_mut().for_each(|runs| runs.sort_by_key(|run| run.0.since));
+    runs
+}
+
+fn limits_hold(history: &History, runs: &Runs, report: &mut Report) {
+    let (mut caps, mut fenced) = (HashMap::<u64, Vec<Cap>>::new(), HashMap::new());
+    for line in history.lines {
+        match line.entry {
+            Entry::Capped { job, most, since } => {
+                let most = most.unwrap_or(u32::MAX);
+                caps.entry(job).or_default().push(Cap { most, since, at: line.at });
+            }
+            Entry::LiveUntil { ref worker, until } => _ = fenced.insert(worker, until),
+            _ => {}
+        }
+    }
+    let is_live = |stint: &Stint, at| fenced.get(&stint.worker).is_none_or(|&until| at < until);
+    for (job, caps) in &caps {
+        let runs = runs.get(job).map_or(&[][..], Vec::as_slice);
+        for at in runs.iter().filter(|run| is_live(run.0, run.0.since)).map(|run| run.0.since) {
+            let beside = runs.iter().filter(|&&(other, until)| {
+                let overlaps = other.since < at && history.surely_before(at, until);
+                other.since == at || (overlaps && is_live(other, at))
+            });
+            let taken: u32 = beside.map(|run| run.0.slots).sum();
+            let most = highest_limit(history, caps, at);
+            if taken > most {
+                report.broken(
+                    Promise::Service,
+                    at,
+                    format!("job {job} had {taken} slots of {most}"),
+                );
+            }
+        }
+        for lifted in caps.windows(2).filter(|pair| pair[0].most == 0).map(|pair| &pair[1]) {
+            let Some((next, _)) = runs.iter().find(|run| run.1 > lifted.since) else { continue };
+            let stall = history.timeline.longest_healed(lifted.at, next.since);
+            if stall > DONE_WITHIN {
+                let what = format!("job {job} stayed paused for {} s, healed", seconds(stall));
+                report.broken(Promise::P5, next.since, what);
+            }
+        }
+    }
+}
+
+/// A limit may be in force from when it is asked for, until all must have heard of the next.
+fn highest_limit(history: &History, caps: &[Cap], at: Time) -> u32 {
+    let is_heard = |cap: &Cap| history.timeline.longest_healed(cap.at, at) > DONE_WITHIN;
+    let oldest = caps.iter().rposition(is_heard).unwrap_or(0);
+    let asked = caps[oldest..].iter().filter(|cap| !history.surely_before(at, cap.since));
+    asked.map(|cap| cap.most).max().unwrap_or(0)
+}
+
+fn bills_are_fair(history: &History, runs: &Runs, report: &mut Report) {
+    let mut last = HashMap::new();
+    for line in history.lines {
+        let Entry::Billed(bill) = &line.entry else { continue };
+        let mut broken =
+            |what| report.broken(Promise::Service, line.at, format!("{bill:?} {what}"));
+        if let Some(before) = last.insert(bill.job, bill.cost).filter(|&it| it > bill.cost) {
+            broken(format!("has fallen from {before}"));
+        }
+        if bill.unfinished == 0 && bill.verdict.is_none() {
+            broken("has nothing unfinished".into());
+        }
+        let runs = runs.get(&bill.job).map_or(&[][..], Vec::as_slice);
+        let sum = |extra: Time| -> Time {
+            let begun = runs.iter().filter(|run| run.0.since < line.at + extra);
+            begun.map(|(run, until)| Time::from(run.slots) * (until - run.since + extra)).sum()
+        };
+        if bill.cost > sum(OVERHEAD) + OVERHEAD {
+            broken(format!("is above the {} that its runs took", sum(0)));
+        }
+        // A loan that returns late loses a little, with no fault at all.
+        if bill.verdict == Some(Verdict::Done)
+            && runs.first().is_some_and(|run| is_calm(history, run.0.since, line.at))
+            && bill.cost + SECOND / 4 < sum(0)
+        {
+            broken(format!("is below the {} that its runs took", sum(0)));
+        }
+    }
+}
+
+fn keys_stick(history: &History, runs: &Runs, report: &mut Report) {
+    let changes = history.lines.iter().filter(|line| {
+        let Entry::Event { event, .. } = &line.entry else { return false };
+        matches!(event, Event::Joined { .. } | Event::Left { .. } | Event::Fenced { .. })
+    });
+    let changes = Vec::from_iter(changes.map(|line| line.at));
+    let mut sticky = Vec::from_iter(runs.values().flatten().map(|run| run.0));
+    sticky.sort_by_key(|run| run.since);
+    let mut last = HashMap::new();
+    for run in sticky {
+        let Some(before) = run.key.and_then(|key| last.insert(key, run)) else { continue };
+        // The watcher hears of a change a little after it.
+        let span = before.since.saturating_sub(SETTLES_WITHIN)..run.since + SECOND;
+        if before.worker != run.worker
+            && is_calm(history, before.since, run.since)
+            && !changes.iter().any(|at| span.contains(at))
+        {
+            report.broken(Promise::Service, run.since, format!("{run:?} left {}", before.worker));
+        }
+    }
+}
+
+fn pools_keep_apart(history: &History, report: &mut Report) {
+    let mut members = HashMap::new();
+    for line in history.lines {
+        let pool = match &line.entry {
+            Entry::Pools { pools } => {
+                members.insert(line.process, pools);
+                continue;
+            }
+            Entry::Works(Stint { pool: Some(pool), .. }) => pool,
+            Entry::Works(_) | Entry::Began { .. } => "default",
+            _ => continue,
+        };
+        let pools = members.get(&line.process);
+        if !pools.map_or(pool == "default", |pools| pools.iter().any(|it| it == pool)) {
+            let what = format!("a task of pool {pool} ran on a worker of {pools:?}");
+            report.broken(Promise::Service, line.at, what);
+        }
+    }
+}
+
+fn jobs_expire_on_time(history: &History, report: &mut Report) {
+    for line in history.lines {
+        let Entry::Expired { job, earliest, due, grace } = line.entry else { continue };
+        // A bank counts in whole milliseconds.
+        if line.at + 1_000 < earliest {
+            let what = format!("job {job} was failed {} us early", earliest - line.at);
+            report.broken(Promise::P6, line.at, what);
+        }
+        let late = history.timeline.longest_healed(due, line.at).saturating_sub(grace);
+        if late > DONE_WITHIN {
+            let what = format!("job {job} was failed {} s late, healed", seconds(late));
+            report.broken(Promise::P5, line.at, what);
+        }
+    }
+}
+
+fn small_jobs_are_quick(history: &History, report: &mut Report) {
+    let times = history.lines.iter().filter_map(|line| match line.entry {
+        Entry::Answered { since } => Some(history.timeline.longest_healed(since, line.at)),
+        _ => None,
+    });
+    let mut delays = Vec::from_iter(times.map(|time| time.saturating_sub(SMALL_PATH)));
+    delays.sort();
+    for (percent, most) in SMALL_DELAYS {
+        if let Some(&delay) = delays.get(delays.len() * percent / 100).filter(|&&it| it > most) {
+            let what = format!("small jobs were {} s late at percentile {percent}", seconds(delay));
+            report.broken(Promise::Service, history.end, what);
+        }
+    }
+}
+
+/// Whether there was no fault between two times, nor shortly before.
+fn is_calm(history: &History, from: Time, to: Time) -> bool {
+    let mut faults = history.timeline.faults.iter();
+    faults.all(|fault| fault.from > to || fault.to + SETTLES_WITHIN < from)
+}

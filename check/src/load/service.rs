@@ -1,0 +1,249 @@
+//! The customers of a service: jobs with owners, limits and deadlines, and clients that are confined or die.
+
+use std::iter::repeat_with;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use allback::{Client, ClientOptions, Deadline, Error, Job, JobOptions, Refusal, Verdict};
+
+use super::PATIENCE;
+use super::client::persist;
+use super::errand::{Errand, Leg};
+use crate::record::{self, Bill, Entry, SECOND, Time};
+
+/// The name of the credential that is confined to its own jobs.
+pub const CONFINED: &str = "acme";
+/// How long the tasks of a small job take, one after another.
+pub const SMALL_PATH: Time = 40_000;
+
+/// How long a job of `run` outlives its client.
+const RUN_PATIENCE: Time = 8 * SECOND;
+/// Longer than any scenario.
+const ENDLESS_MS: u64 = 3_600_000;
+
+/// What was wrong with a job's end.
+type Wrong = Result<Option<String>, Error>;
+
+/// Fills every slot with long tasks, until the load ends.
+pub fn giant(client: &Client, name: &str, number: u64) -> Wrong {
+    let legs = repeat_with(|| Leg::of(fastrand::u64(1_000..5_000)));
+    let root = Errand::root(number, legs.take(10_000));
+    let job = submit(client, name, &root, JobOptions::new().owner("giant"))?;
+    while !is_finishing() {
+        if let Some(verdict) = watch(&job, number, Duration::from_secs(1))? {
+            return Ok(Some(verdict.to_string()));
+        }
+    }
+    discard(&job);
+    Ok(None)
+}
+
+/// A short line of tasks, of one of several owners.
+pub fn small(client: &Client, name: &str, number: u64) -> Wrong {
+    let root = Errand::root(number, [Leg { followers: 3, ..Leg::of(SMALL_PATH / 4_000) }]);
+    let since = record::now();
+    let job = submit(client, name, &root, JobOptions::new().owner(format!("o{}", number % 5)))?;
+    persist(|| job.wait_timeout(PATIENCE))?;
+    record::write(Entry::Answered { since });
+    finish(&job, &root)
+}
+
+/// A job with one limit from start to end, which no fault can excuse.
+pub fn capped(client: &Client, name: &str, number: u64) -> Wrong {
+    let most = fastrand::u32(2..10);
+    let root = Errand::root(number, repeat_with(uneven_leg).take(4 * most as usize));
+    record::write(Entry::Capped { job: number, most: Some(most), since: record::now() });
+    finish(&submit(client, name, &root, JobOptions::new().owner(name).max_slots(most))?, &root)
+}
+
+/// A job whose limit is lowered, perhaps to nothing, and then lifted.
+pub fn throttled(client: &Client, name: &str, number: u64) -> Wrong {
+    let legs = repeat_with(|| Leg { followers: 5, ..uneven_leg() });
+    let root = Errand::root(number, legs.take(12));
+    let first = fastrand::bool().then_some(8);
+    record::write(Entry::Capped { job: number, most: first, since: record::now() });
+    let job = submit(client, name, &root, JobOptions::new().owner(name).max_slots(first))?;
+    for (after_ms, most) in [(fastrand::u64(..1_000), Some(fastrand::u32(..3))), (7_000, None)] {
+        watch(&job, number, Duration::from_millis(after_ms))?;
+        let since = record::now();
+        let is_updated = update(&job, JobOptions::new().max_slots(most))?;
+        record::write(Entry::Capped { job: number, most, since });
+        let shown = persist(|| job.status())?.settings.max_slots;
+        if is_updated && shown != most {
+            return Ok(Some(format!("a limit of {shown:?} after an update to {most:?}")));
+        }
+    }
+    finish(&job, &root)
+}
+
+/// Tasks with sticky keys that all jobs share, and tasks that ask for a pool.
+pub fn placed(client: &Client, name: &str, number: u64) -> Wrong {
+    let leg = || Leg { followers: 1, ..Leg::of(fastrand::u64(..100)) };
+    let sticky = repeat_with(|| Leg { key: Some(fastrand::u64(..24)), ..leg() }).take(20);
+    let pooled = repeat_with(|| Leg { is_pooled: true, ..leg() }).take(8);
+    let root = Errand::root(number, sticky.chain(pooled));
+    finish(&submit(client, name, &root, JobOptions::new().owner("placed"))?, &root)
+}
+
+/// A job that cannot meet its deadline. It may be paused, and the deadline may be put off.
+pub fn overdue(client: &Client, name: &str, number: u64) -> Wrong {
+    let after = |time| JobOptions::new().deadline(Deadline::In(Duration::from_micros(time)));
+    let (first, second) = (2 * SECOND, 4 * SECOND);
+    let root = Errand::root(number, [Leg::of(ENDLESS_MS)]);
+    let mut earliest = record::now() + first;
+    let job = submit(client, name, &root, after(first).max_slots(fastrand::bool().then_some(0)))?;
+    let mut due = record::now() + first;
+    if fastrand::bool() {
+        watch(&job, number, Duration::from_micros(fastrand::u64(..first)))?;
+        let since = record::now();
+        if update(&job, after(second))? {
+            earliest = since + second;
+        }
+        due = record::now() + second;
+    }
+    let verdict = persist(|| job.wait_timeout(PATIENCE))?.verdict;
+    record::write(Entry::Expired { job: number, earliest, due, grace: 0 });
+    discard(&job);
+    Ok(unless_failed(verdict, "it was not done by its deadline"))
+}
+
+/// A job of `run`, which must outlast its patience while its client lives, and fail once that is killed.
+pub fn attended(client: &Client, name: &str, number: u64) -> Wrong {
+    let is_killed = fastrand::bool();
+    let ms = if is_killed { ENDLESS_MS } else { RUN_PATIENCE / 1_000 + 2_000 };
+    let mut runner = Command::new("/proc/self/exe")
+        .args(format!("record --record record --node {name} runner {number} {ms}").split(' '))
+        .env("ALLBACK_RUN_PATIENCE", format!("{RUN_PATIENCE}us"))
+        .env("ALLBACK_CONNECT_TIMEOUT", "10m")
+        .env("ALLBACK_OWNER", name)
+        .spawn()
+        .expect("this program can be started");
+    let mut found = None;
+    while is_killed && found.is_none() && matches!(runner.try_wait(), Ok(None)) {
+        sleep(Duration::from_millis(500));
+        found = persist(|| client.jobs())?.into_iter().find(|job| job.settings.owner == name);
+    }
+    let killed = record::now();
+    if found.is_some() {
+        runner.kill().expect("it is a child");
+    }
+    let exit = runner.wait().expect("it is a child");
+    let Some(found) = found else {
+        return Ok((!exit.success()).then(|| format!("{exit} of its client, which lived")));
+    };
+    let job = persist(|| client.job(&found.name))?;
+    let verdict = persist(|| job.wait_timeout(PATIENCE))?.verdict;
+    let grace = RUN_PATIENCE.max(persist(|| job.status())?.elapsed_ms * 1_000 / 5);
+    record::write(Entry::Expired { job: number, earliest: killed, due: killed, grace });
+    discard(&job);
+    let too_soon = found.verdict.map(|verdict| format!("{verdict} while its client lived"));
+    Ok(too_soon.or(unless_failed(verdict, "client")))
+}
+
+/// The client of that job, in a process of its own.
+pub fn runner(options: ClientOptions, job: u64, ms: u64) -> anyhow::Result<()> {
+    let mut results =
+        Client::connect(options)?.run::<u32>(&Errand::root(job, [Leg::of(ms)]))?.results;
+    results.sort();
+    anyhow::ensure!(results == [0, 1], "`run` gave {results:?}");
+    Ok(())
+}
+
+/// A confined client looks for a paused job of another owner, and then runs one of its own.
+pub fn confined(client: &Client, name: &str, number: u64) -> Wrong {
+    let customer = Client::connect(ClientOptions {
+        join: Vec::from_iter(std::env::var("ALLBACK_JOIN")),
+        credentials: Some(format!("credentials/{CONFINED}").into()),
+        connect_timeout: PATIENCE,
+    })?;
+    let root = Errand::root(number, [Leg::of(200); 4]);
+    let (theirs, other) = (format!("{name}-theirs"), || JobOptions::new().owner("other"));
+    let paused = submit(client, &theirs, &root, other().max_slots(0))?;
+    let is_hidden = |found| matches!(found, Err(Error::Refused(Refusal::NoSuchJob)));
+    let is_refused = |answer| matches!(answer, Err(Error::Refused(_)));
+    let try_submit = |client, name, options| submit(client, name, &root, options).map(drop);
+    let listed = persist(|| customer.jobs())?;
+    let demands = [
+        ("found by name", is_hidden(persist(|| customer.job(&theirs)))),
+        ("found by id", is_hidden(persist(|| customer.job_with_id(paused.id())))),
+        ("listed", listed.iter().all(|job| job.settings.owner == CONFINED)),
+        ("submitted", is_refused(try_submit(&customer, name, other()))),
+        ("taken over", is_refused(try_submit(&customer, &theirs, JobOptions::new()))),
+        ("given away", is_refused(try_submit(client, &theirs, other().owner("third")))),
+        ("unpinned", is_refused(persist(|| customer.unpin("other/pin")))),
+        ("heard of", !customer.events(false).any(|event| event.is_ok())),
+    ];
+    let again = submit(client, &theirs, &root, other().max_slots(5))?;
+    let status = persist(|| again.status())?;
+    let is_same = (status.settings.max_slots, status.results) == (Some(0), 0);
+    discard(&paused);
+    let unmet = demands.into_iter().chain([("changed by a repeat", is_same)]).find(|it| !it.1);
+    match unmet {
+        Some((what, _)) => Ok(Some(format!("what another owner has being {what}"))),
+        None => finish(&submit(&customer, name, &root, JobOptions::new())?, &root),
+    }
+}
+
+fn uneven_leg() -> Leg {
+    let leg = Leg::of(fastrand::u64(200..600));
+    Leg { slots: fastrand::u32(1..=2), followers: fastrand::u32(..3), ..leg }
+}
+
+fn submit(client: &Client, name: &str, root: &Errand, options: JobOptions) -> Result<Job, Error> {
+    let client = client.with_job_options(options);
+    persist(|| client.submit(name, root))
+}
+
+/// Says whether it surely took effect.
+fn update(job: &Job, options: JobOptions) -> Result<bool, Error> {
+    match persist(|| job.update(options.clone())) {
+        Err(Error::Refused(Refusal::HasEnded)) => Ok(false),
+        answer => answer.map(|()| true),
+    }
+}
+
+/// Waits so long for a verdict, and meanwhile writes down what the job has cost.
+fn watch(job: &Job, number: u64, limit: Duration) -> Result<Option<Verdict>, Error> {
+    let began = Instant::now();
+    loop {
+        let rest = limit.saturating_sub(began.elapsed()).min(Duration::from_millis(250));
+        let status = persist(|| job.wait_timeout(rest))?;
+        record::write(Entry::Billed(Bill {
+            job: number,
+            cost: (status.slot_seconds * SECOND as f64) as Time,
+            unfinished: status.unfinished,
+            verdict: status.verdict.clone(),
+        }));
+        if status.verdict.is_some() || began.elapsed() >= limit {
+            return Ok(status.verdict);
+        }
+    }
+}
+
+/// Demands that a job is done and exact, and deletes it.
+fn finish(job: &Job, root: &Errand) -> Wrong {
+    let wrong = match watch(job, root.job(), PATIENCE)? {
+        Some(Verdict::Done) => {
+            let mut results: Vec<u32> = persist(|| job.results().collect())?;
+            results.sort();
+            (!results.iter().copied().eq(0..root.size())).then(|| format!("{results:?}"))
+        }
+        verdict => Some(format!("{verdict:?}")),
+    };
+    discard(job);
+    Ok(wrong)
+}
+
+fn unless_failed(verdict: Option<Verdict>, words: &str) -> Option<String> {
+    let is_right = matches!(&verdict, Some(Verdict::Failed { reason }) if reason.contains(words));
+    (!is_right).then(|| format!("{verdict:?}"))
+}
+
+fn discard(job: &Job) {
+    persist(|| job.cancel().and_then(|()| job.wait()).and_then(|_| job.delete())).ok();
+}
+
+fn is_finishing() -> bool {
+    std::fs::exists("finish").unwrap_or(true)
+}

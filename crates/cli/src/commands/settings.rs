@@ -1,0 +1,64 @@
+//! The flags for a job's settings, and how those are shown.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use allback::{Deadline, JobOptions, JobSettings, Weight};
+use allback_protocol::text::one_line;
+
+use super::parse_time;
+
+/// The settings that an update can change.
+#[derive(clap::Args)]
+#[group(id = "settings")]
+pub struct SettingsArgs {
+    /// Its claim on slots beside other jobs, from 0.001 to 1000. A job begins with 1
+    #[arg(long, value_name = "NUMBER")]
+    weight: Option<Weight>,
+    /// The most slots that it may have in the whole cluster, or `none`. With 0 it is paused
+    #[arg(long, value_name = "N", value_parser = parse_max_slots)]
+    max_slots: Option<MaxSlots>,
+    /// It fails unless it is done by then: a time from now as in 90s or 2h, a date as in
+    /// 2030-01-31T18:00:00Z, or `none`
+    #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
+    deadline: Option<Deadline>,
+}
+
+#[derive(Clone, Copy)]
+struct MaxSlots(Option<u32>);
+
+impl SettingsArgs {
+    pub fn options(&self, owner: Option<String>) -> JobOptions {
+        let options = owner.into_iter().fold(JobOptions::new(), JobOptions::owner);
+        let options = self.weight.into_iter().fold(options, JobOptions::weight);
+        let options = self.max_slots.iter().map(|it| it.0).fold(options, JobOptions::max_slots);
+        self.deadline.into_iter().fold(options, JobOptions::deadline)
+    }
+}
+
+/// A row of a job's status for each setting that is not the default.
+pub fn rows(settings: &JobSettings) -> impl Iterator<Item = [String; 2]> {
+    let JobSettings { owner, weight, max_slots, deadline_unix_ms, .. } = settings;
+    let date = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
+    let rows = [
+        ("owner", (!owner.is_empty()).then(|| one_line(owner))),
+        ("weight", (*weight != Weight::default()).then(|| weight.to_string())),
+        ("max slots", max_slots.map(|slots| slots.to_string())),
+        ("deadline", deadline_unix_ms.map(|ms| date(ms).to_string())),
+    ];
+    rows.into_iter().filter_map(|(name, value)| Some([format!("  {name}"), value?]))
+}
+
+fn parse_max_slots(text: &str) -> Result<MaxSlots, &'static str> {
+    let slots = (text != "none").then(|| text.parse()).transpose();
+    slots.map(MaxSlots).map_err(|_| "expected a number of slots, or `none`")
+}
+
+fn parse_deadline(text: &str) -> Result<Deadline, &'static str> {
+    let date = || humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok();
+    let time = || parse_time(text).ok().map(Deadline::In);
+    (text == "none")
+        .then_some(Deadline::Never)
+        .or_else(|| date().map(|it| Deadline::AtUnixMs(it.as_millis() as u64)))
+        .or_else(time)
+        .ok_or("expected a time as in 90s or 2h, a date as in 2030-01-31T18:00:00Z, or `none`")
+}
