@@ -8,7 +8,9 @@ mkdir -p "${target:=${CARGO_TARGET_DIR:-target}}"
 scratch=$(mktemp -d "$target/packing.XXXXXX")
 trap 'rm -rf "$scratch"' EXIT
 crates=$(sed -sn '2s/^name = "\(.*\)"/--package=\1/p' crates/*/Cargo.toml)
-CARGO_PROFILE_DEV_DEBUG=false cargo package --quiet --locked --allow-dirty --target-dir "$scratch" $crates
+# Nothing of this build is run.
+export CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0
+cargo package --quiet --locked --allow-dirty --target-dir "$scratch" $crates
 
 mkdir -p "$target/package"
 for crate in "$scratch"/package/*.crate; do
