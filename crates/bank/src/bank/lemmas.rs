@@ -106,9 +106,16 @@ impl Lemmas {
         mut place: u64,
     ) -> impl Iterator<Item = (u64, records::Lemma)> {
         std::iter::from_fn(move || {
-            let (log, number, start) = (self.logs.get(&job)?, place >> 32, place as u32 as usize);
-            let page = log.pages.get(number as usize).map(|&(id, _)| self.parts.consult(id));
-            let (Record { lemma, outputs, links }, len) = match &page {
+            let log = self.logs.get(&job)?;
+            let page_at = |place: u64| {
+                log.pages.get((place >> 32) as usize).map(|&(id, _)| self.parts.consult(id))
+            };
+            // This cannot be settled as the place is given out: another job's lemma may close an open page later.
+            if page_at(place).is_some_and(|page| page.size() == place as u32 as usize) {
+                place = ((place >> 32) + 1) << 32;
+            }
+            let start = place as u32 as usize;
+            let (Record { lemma, outputs, links }, len) = match page_at(place) {
                 Some(page) => page.decode_at(start),
                 None if start == log.open_page.len() => return None,
                 None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
@@ -117,8 +124,7 @@ impl Lemmas {
                 key,
                 is_provisional,
             });
-            let is_last = page.is_some_and(|page| start + len == page.size());
-            place = if is_last { (number + 1) << 32 } else { place + len as u64 };
+            place += len as u64;
             Some((place, records::Lemma { of, results: Links::record(links, outputs) }))
         })
     }
@@ -430,6 +436,21 @@ fn results_that_pass_up_a_line_are_written_once_and_read_whole() {
     }
     lemmas.forget(job).for_each(|share| ledger.give_back(share));
     assert_eq!(ledger.settle().len(), GOALS as usize);
+}
+
+#[test]
+fn a_cut_reads_on_although_another_job_has_had_its_page_closed() {
+    use allback_protocol::BankId;
+
+    let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
+    let job = JobId::new(BankId::FIRST, 0);
+    for n in 0..3 {
+        lemmas.add(job, GoalKey::of(&[n]), (&mut Gathered::default(), false), &mut ledger);
+    }
+    let places = Vec::from_iter(lemmas.records(job, 0).map(|(place, _)| place));
+    lemmas.close_page(job);
+    let left = Vec::from_iter(places.iter().map(|&place| lemmas.records(job, place).count()));
+    assert_eq!(left, [2, 1, 0]);
 }
 
 /// If this fails, see `FROZEN` in `portable/mod.rs`.
