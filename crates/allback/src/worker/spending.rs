@@ -1,8 +1,6 @@
 //! How much of its [limits](crate::limits) a run has used up.
 
-use allback_protocol::limits::{
-    Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
-};
+use allback_protocol::limits::{Limit, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes};
 use allback_worker::{Emitted, Made, WINDOW_STEP_BYTES};
 
 use crate::Error;
@@ -37,7 +35,6 @@ pub(super) struct Spending {
     unsent_results_bytes: u32,
     /// The size of its offers, which may wrap.
     offers_bytes: u32,
-    pub flushes: u32,
     tables: u32,
     /// When it first waited for a put, in nanoseconds since 1970, or else zero.
     pub puts_since: u64,
@@ -104,14 +101,6 @@ impl Spending {
     pub fn note_checkpoint(&mut self) {
         self.keep_children(0, 0);
         (self.has_goals, self.unsent_results_bytes) = (false, 0);
-    }
-
-    pub fn flush(&mut self) -> Result<(), Error> {
-        if self.flushes as usize == MAX_FLUSHES {
-            return Err(Error::OverLimit(Limit::Flushes));
-        }
-        self.flushes += 1;
-        Ok(())
     }
 
     /// It has put so many tables, or taken them out of another.

@@ -105,6 +105,20 @@ fn a_rerun_does_not_double_flushed_children() {
 }
 
 #[test]
+fn a_run_cannot_flush_other_children_under_a_name_that_it_has_used() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let run = |name, steps| up.client().submit(name, &Do::All(steps)).unwrap();
+    let child = || Do::Spawn(Do::Count.into());
+
+    let twice = run("twice", vec![child(), Do::Flush(7), child(), Do::Flush(7)]);
+    let verdict = twice.wait().unwrap().verdict;
+    assert!(format!("{verdict:?}").contains("has flushed the name 7 already"), "{verdict:?}");
+    let harmless = run("harmless", vec![child(), Do::Flush(7), Do::Flush(7), child()]);
+    assert_eq!(done(&harmless).counters["tasks"], 2);
+}
+
+#[test]
 fn killing_every_worker_at_once_loses_no_task() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, TWO_BANKS);

@@ -72,4 +72,5 @@ mod tasks;
 mod time_limits;
 mod unsaved_tables;
 mod windows;
+mod wing;
 mod workloads;
