@@ -91,10 +91,10 @@ impl Bank {
     fn leave(&mut self, from: u64, tables: &[TableId]) -> Vec<TableId> {
         let mut released = Vec::new();
         for _ in 0..2 {
-            for action in self.tell(from, ToCatalog::Leaving(tables.into())) {
+            for action in self.tell(from, ToCatalog::Leaving(0, tables.into())) {
                 match action {
                     Action::Propose(change) => self.catalog.apply(change),
-                    Action::Send(to, FromCatalog::Released(more)) if to == worker(from) => {
+                    Action::Send(to, FromCatalog::Released(_, more)) if to == worker(from) => {
                         released = more
                     }
                     Action::Send(..) => {}
@@ -538,7 +538,7 @@ fn a_new_leader_releases_nobody_on_the_strength_of_those_that_the_last_has_relea
     let (mut bank, tables) = (Bank::with_a_table(), [table(0)]);
     (3..6).for_each(|disk| bank.report_copy(table(0), disk));
     bank.wait(Time::ZERO);
-    let first_word = bank.tell(0, ToCatalog::Leaving(tables.into()));
+    let first_word = bank.tell(0, ToCatalog::Leaving(0, tables.into()));
     assert_eq!(first_word, [Action::Propose(Change::Leaving(worker(0)))]);
     (0..3).for_each(|leaver| assert_eq!(bank.leave(leaver, &tables), tables));
     bank.placer = Placer::new(HOME, 3, 1, bank.now);
@@ -587,7 +587,7 @@ fn tables_that_only_leaving_disks_have_go_first() {
     bank.wait(Time::from_secs(2));
     // The first two are busy with other tables by the time that the third gets notice.
     (0..2).for_each(|leaver| _ = bank.leave(leaver, &tables[..99]));
-    let actions = bank.tell(2, ToCatalog::Leaving(vec![table(99)]));
+    let actions = bank.tell(2, ToCatalog::Leaving(0, vec![table(99)]));
     let rescued = actions.into_iter().filter_map(|action| match action {
         Action::Send(_, FromCatalog::Repair(table, _, Urgency::Rescue)) => Some(table),
         _ => None,

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::blocking::joined;
 use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
+use crate::manifest::Manifest;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
@@ -32,6 +33,11 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
+/// Less than a lease.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// If nobody has come for a put's copies after this long, home is told of them all the same. Until it knows,
+/// it neither repairs them nor lets their workers leave.
+pub(crate) const UNCLAIMED_AFTER: Duration = Duration::from_millis(200);
 
 /// Why a put has ended without its copies.
 #[derive(Debug)]
@@ -54,31 +60,82 @@ pub(crate) async fn save(
     bytes: TableBytes,
     putter: Option<Putter>,
 ) -> Result<Copies, Unplaced> {
-    let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
-    let digest = manifest.digest(table);
-    let put = Put {
-        original: Arc::new(Original::Given(bytes.clone(), manifest, putter)),
-        bytes,
-        table,
-        digest,
-        has_others: putter.is_some_and(|it| it.has_others),
-        need: Redundancy::full(usize::MAX),
-        saved: Vec::new(),
-        running: Vec::new(),
-        tasks: JoinSet::new(),
-        failures: Vec::new(),
-        suspects: node.peers.suspects(),
-        quickest: None,
-        outrun: 0,
-        stall: Stall::default(),
-        node: node.clone(),
-    };
-    let disks = put.run().await?;
-    // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
-    if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
-        folder.confirm(table, digest);
+    Ok(Placed::new(node, table, bytes, putter).await?.copies)
+}
+
+/// The copies that a put has made, and all that it needs to make them again.
+pub(crate) struct Placed {
+    pub copies: Copies,
+    node: Arc<StoreState>,
+    bytes: TableBytes,
+    manifest: Arc<Manifest>,
+    putter: Option<Putter>,
+    began: Instant,
+}
+
+impl Placed {
+    pub async fn new(
+        node: Arc<StoreState>,
+        table: TableId,
+        bytes: TableBytes,
+        putter: Option<Putter>,
+    ) -> Result<Placed, Unplaced> {
+        let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
+        let copies = Copies { table, digest: manifest.digest(table), disks: Vec::new() };
+        let mut placed = Placed { copies, node, bytes, manifest, putter, began: Instant::now() };
+        placed.copies.disks = placed.make_copies().await?;
+        Ok(placed)
     }
-    Ok(Copies { table, digest, disks })
+
+    /// Whether home could not yet know of the loss of any of its disks.
+    pub fn is_fresh(&self) -> bool {
+        self.began.elapsed() < FRESH_FOR
+    }
+
+    /// Its copies. Unless they are fresh, home is asked whether their disks are still there, and those
+    /// that are not are replaced.
+    pub async fn checked(mut self) -> Result<Copies, Unplaced> {
+        if !self.is_fresh() {
+            record(self.node.clone(), self.copies.clone()).await?;
+            let disks = self.make_copies().await?;
+            if !disks.is_empty() {
+                self.copies.disks = disks;
+            }
+        }
+        Ok(self.copies)
+    }
+
+    /// It makes none if home has enough on record.
+    async fn make_copies(&self) -> Result<Vec<DiskId>, Unplaced> {
+        let (node, Copies { table, digest, .. }) = (&self.node, self.copies.clone());
+        let put = Put {
+            original: Arc::new(Original::Given(
+                self.bytes.clone(),
+                self.manifest.clone(),
+                self.putter,
+            )),
+            bytes: self.bytes.clone(),
+            table,
+            digest,
+            has_others: self.putter.is_some_and(|it| it.has_others),
+            need: Redundancy::full(usize::MAX),
+            saved: Vec::new(),
+            running: Vec::new(),
+            tasks: JoinSet::new(),
+            failures: Vec::new(),
+            suspects: node.peers.suspects(),
+            quickest: None,
+            outrun: 0,
+            stall: Stall::default(),
+            node: node.clone(),
+        };
+        let disks = put.run().await?;
+        // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
+        if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
+            folder.confirm(table, digest);
+        }
+        Ok(disks)
+    }
 }
 
 pub(crate) async fn record(node: Arc<StoreState>, copies: Copies) -> Result<(), StoreError> {
