@@ -20,7 +20,7 @@ impl BankId {
 pub struct AccountId(NonZeroU64);
 
 impl AccountId {
-    /// The `serial`th account opened at `home`.
+    /// The account of this `serial` at `home`.
     pub const fn new(home: BankId, serial: u64) -> Self {
         // Counted from one, so that an optional id takes no more room.
         AccountId(NonZeroU64::MIN.saturating_add(serial << 16 | home.0 as u64))
@@ -38,7 +38,7 @@ impl AccountId {
         BankId((self.0.get() - 1) as u16)
     }
 
-    /// How many accounts its home had opened before it.
+    /// Tells it from the other accounts of its home.
     pub const fn serial(self) -> u64 {
         (self.0.get() - 1) >> 16
     }

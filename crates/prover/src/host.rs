@@ -129,7 +129,7 @@ impl Host {
             run::in_prover(&program.starts, take_idle, start, &task, Some(table), cx);
         if result.is_err() && program.has_lost_its_files() {
             cx.excuse();
-            self.programs.lock().remove(&(cx.worker(), table.id()));
+            self.programs.lock().remove(&(cx.worker(), table.account()));
             return result;
         }
         *program.used_at.lock() = Instant::now();
@@ -165,7 +165,8 @@ impl Host {
     }
 
     fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
-        let in_use = self.programs.lock().entry((cx.worker(), table.id())).or_default().clone();
+        let in_use =
+            self.programs.lock().entry((cx.worker(), table.account())).or_default().clone();
         if let Some(program) = &*in_use.lock() {
             *program.used_at.lock() = Instant::now();
             return Ok(program.clone());

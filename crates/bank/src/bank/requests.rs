@@ -223,9 +223,10 @@ impl Bank {
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
-        let name = self.jobs.get(job).map(|it| Name::Job(it.name().into()));
+        let name = self.jobs.get(job).map(|it| it.name().to_owned());
         self.deferred.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
-        name.into_iter().for_each(|name| self.names.remove(self.id, name));
+        let unused = name.filter(|name| self.jobs.named(name).is_none());
+        unused.into_iter().for_each(|name| self.names.remove(self.id, Name::Job(name)));
         Ok(Reply::Ok)
     }
 

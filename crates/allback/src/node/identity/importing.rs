@@ -6,6 +6,7 @@ use std::thread;
 
 use allback_place::{Index, Storage};
 use allback_protocol::nesting::Extent;
+use allback_protocol::{BankId, TableId};
 use allback_store::{MoveError, StoreError};
 
 use super::{Identity, NewTable};
@@ -21,7 +22,7 @@ pub(crate) fn import_tables(
     index: &Index,
 ) -> Result<Vec<TableRef>, Error> {
     let tables = open_accounts(identity, index)?;
-    let ids = Vec::from_iter(tables.iter().map(TableRef::id));
+    let ids = Vec::from_iter(tables.iter().map(TableRef::account));
     match identity.wait_for(identity.store.import(storage, index, &ids))? {
         Err(MoveError::Table(StoreError::Freed(_))) => Err(Error::Fenced),
         outcome => Ok(outcome.map(|()| tables)?),
@@ -35,8 +36,10 @@ fn open_accounts(identity: &Arc<Identity>, index: &Index) -> Result<Vec<TableRef
     let open = |&at: &usize| {
         let inner = index.tables[at].references.iter().map(|&inner| table(inner));
         let inner = inner.collect::<Result<Vec<_>, _>>()?;
-        let listing = Vec::from_iter(inner.iter().map(|it| (it.id(), it.extent())));
+        let listing = Vec::from_iter(inner.iter().map(|it| (it.account(), it.extent())));
         let extent = Extent::of(index.contents[index.tables[at].content].len, &listing);
+        let (home, serial) = index.tables[at].origin.unwrap_or(index.tables[at].id);
+        let extent = Extent { origin: Some(TableId::new(BankId(home), serial)), ..extent };
         let new = NewTable::containing(&inner)?;
         let handle = identity.open(new, &mut |mut answer| identity.await_answer(&mut answer))?;
         opened[at].get_or_init(|| TableRef::new(handle, extent));
