@@ -154,3 +154,5 @@ All the decisions follow by subject.
 ## Bugs
 
 They have [a list of their own](bugs/README.md).
+
+[Work that is in the history, but not in the code](unlanded-work.md) has a list of its own.
