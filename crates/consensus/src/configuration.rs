@@ -23,6 +23,9 @@ pub struct Replica {
     pub id: Id,
     pub address: Address,
     pub domain: String,
+    /// The machine that its folder is on, which an operator must know most of all while it is silent.
+    #[serde(default)]
+    pub host: String,
 }
 
 /// The default is what a blank replica knows: nobody.
@@ -48,6 +51,7 @@ impl Configuration {
             id,
             address: address.clone(),
             domain: String::new(),
+            host: String::new(),
         };
         let voters = addresses.iter().zip(1..).map(seat).collect();
         Ok(Configuration { lineage, voters, ..Configuration::default() })

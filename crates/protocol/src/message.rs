@@ -578,8 +578,8 @@ pub enum Answer {
     Position(u64),
     /// The workers that were given notice, and their disks.
     Draining(Vec<(WorkerId, Option<DiskId>)>),
-    /// What its tables would lose.
-    Reliance(Reliance),
+    /// What its tables would lose, if it can tell.
+    Reliance(Option<Reliance>),
     /// The caller may not ask that.
     Refused(Refusal),
     /// A page of a cut.

@@ -236,7 +236,7 @@ pub struct Fence {
 pub struct ReplicaStatus {
     /// Where it listens.
     pub address: Address,
-    /// The machine that it runs on, if it answers.
+    /// The machine that it runs on, or last ran on. It is empty for a seat that has never answered.
     pub host: String,
     /// Its failure domain.
     pub domain: String,

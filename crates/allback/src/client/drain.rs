@@ -24,16 +24,19 @@ impl Client {
         Ok(Some(draining))
     }
 
-    /// What the saved tables would lose with these `disks`. It returns nothing if a bank does not answer.
+    /// What the saved tables would lose with these `disks`, and with all that have no worker. It returns nothing
+    /// if a bank does not answer, or cannot tell yet.
     ///
     /// Each bank looks at all of its tables for this.
     pub fn reliance_on(&self, disks: &[DiskId]) -> Result<Option<Reliance>, Error> {
         let mut sum = Reliance::default();
         for (_, answer) in self.query_every_bank(Query::Reliance(disks.into()))? {
             match answer {
-                Some(Answer::Reliance(part)) => {
+                Some(Answer::Reliance(None)) => return Ok(None),
+                Some(Answer::Reliance(Some(part))) => {
                     sum.short += part.short;
                     sum.stranded += part.stranded;
+                    sum.counted_on.extend(part.counted_on);
                 }
                 other => return unanswered(other),
             }

@@ -10,7 +10,7 @@ use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
 use allback_protocol::names::Name;
 use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
-use allback_protocol::tables::DiskId;
+use allback_protocol::tables::{DiskId, Reliance};
 use allback_protocol::{BankId, codec};
 
 use super::leader::Leader;
@@ -195,13 +195,7 @@ impl Leader {
             }
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
             Query::Drain(workers) => self.workers.to_drain(state, workers)?,
-            Query::Reliance(disks) => {
-                let disks = disks.iter().copied().collect();
-                let mut reliance = self.placer.reliance(&bank.catalog, &disks)?;
-                // Until the next tick, the placer counts on the disk of a worker that has just gone.
-                reliance.short = reliance.short.max(self.lists_a_lost_disk(bank).into());
-                Answer::Reliance(reliance)
-            }
+            Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks)),
             Query::Request(_) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
@@ -270,6 +264,19 @@ impl Leader {
                 Answer::Events(page(rest, |event| codec::encode(event).len()).cloned().collect())
             }
         })
+    }
+
+    /// What this bank's tables would lose with these `disks`, if it can tell.
+    fn reliance(&self, bank: &crate::Bank, disks: &[DiskId]) -> Option<Reliance> {
+        // Tables on their way to the first bank are in no catalog. And without word of a bank's disks, too
+        // few copies would pass for all that the cluster can give.
+        let is_unheard = |id| bank.directory.is_away(id) || !self.disk_lists.contains_key(&id);
+        if bank.has_parted_with_tables() || bank.directory.ids().any(is_unheard) {
+            return None;
+        }
+        let counts = self.placer.reliance(&bank.catalog, &disks.iter().copied().collect())?;
+        let counted_on = self.disk_lists.values().flatten().map(|&(worker, _)| worker).collect();
+        Some(Reliance { counted_on, ..counts })
     }
 
     /// The bank that the disk was last seen at, unless that is down, or else the one with the fewest workers.

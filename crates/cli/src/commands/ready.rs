@@ -1,5 +1,6 @@
 //! `allback ready`, with which an orchestrator waits for one machine before it takes the next away.
 
+use allback::status::ClusterStatus;
 use allback::{Client, ClientOptions};
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
@@ -18,15 +19,39 @@ pub struct Args {
 
 pub fn run(Args { host, client }: Args, out: Output) -> Result<Exit> {
     let host = host.unwrap_or_else(allback_net::host_name);
-    let banks = Client::connect(client)?.status()?.banks;
-    let workers = banks.iter().flat_map(|it| &it.workers).filter(|it| it.host == host).count();
-    let replicas = banks.iter().flat_map(|it| &it.replicas).filter(|it| it.host == host);
-    if let Some(replica) = replicas.clone().find(|it| !it.healthy) {
-        bail!("the replica at {} has not caught up", replica.address);
-    }
-    let replicas = replicas.count();
-    ensure!(workers + replicas > 0, "no bank's leader hears from a worker or replica on {host:?}");
+    let (workers, replicas) = check(&Client::connect(client)?.status()?, &host)?;
     let json = json!({ "host": host, "workers": workers, "replicas": replicas });
     out.print(json, format_args!("{host} is ready."))?;
     Ok(Exit::Success)
+}
+
+/// Counts the workers and the replicas on `host`. Fails unless each replica that may be there is known to be sound.
+fn check(status: &ClusterStatus, host: &str) -> Result<(usize, usize)> {
+    if let Some(bank) = status.unreachable.first() {
+        bail!("bank {bank} does not answer, and may have a replica on {host:?}");
+    }
+    let banks = || status.banks.iter();
+    let workers = banks().flat_map(|it| &it.workers).filter(|it| it.host == host).count();
+    let replicas = banks().flat_map(|it| &it.replicas).filter(|it| it.host == host).count();
+    ensure!(workers + replicas > 0, "no bank's leader hears from a worker or replica on {host:?}");
+    for bank in banks() {
+        // A spare may be the successor of a seat that is down, and is no vote until it has that.
+        let has_spare_here = bank.replicas.iter().any(|it| it.host == host && !it.voter);
+        for replica in bank.replicas.iter().filter(|it| !it.healthy) {
+            let address = &replica.address;
+            ensure!(
+                replica.host != host,
+                "no bank's leader hears from the replica at {address}, or it has not caught up"
+            );
+            ensure!(
+                !replica.host.is_empty(),
+                "the replica at {address} has never answered, and may belong on {host:?}"
+            );
+            ensure!(
+                !(has_spare_here && replica.voter),
+                "the spare on {host:?} has not taken the seat of {address}, which is not healthy"
+            );
+        }
+    }
+    Ok((workers, replicas))
 }

@@ -16,6 +16,7 @@ mod contents;
 mod copies;
 mod crashes;
 mod docs;
+mod drains;
 mod duplicate_disks;
 mod early_results;
 mod estate;

@@ -210,10 +210,10 @@ impl Consensus {
             return (next, self.configuration.voters.clone());
         }
         next.learners.clear();
-        // A restart keeps a replica's id, but may give it another domain.
+        // A restart keeps a replica's id, but may give it another domain or host.
         for voter in &mut next.voters {
             let there = self.peers.at(&voter.address).filter(|there| there.name.id == voter.id);
-            there.into_iter().for_each(|there| voter.domain.clone_from(&there.domain));
+            there.into_iter().for_each(|there| *voter = there.into());
         }
         let holders = next.voters.clone();
         let mut planned = next.voters.clone();
@@ -297,10 +297,15 @@ impl Consensus {
             is_out_of_room: there.is_out_of_room,
             leaving: leavers.and_then(|it| it.get(&there.name.id)).copied(),
         };
+        let silent = |seat: &Replica| ReplicaStatus {
+            address: seat.address.clone(),
+            host: seat.host.clone(),
+            domain: seat.domain.clone(),
+            ..ReplicaStatus::default()
+        };
         let voters = self.configuration.voters.iter().map(|voter| {
             let there = self.peers.at(&voter.address);
             ReplicaStatus {
-                address: voter.address.clone(),
                 domain: voter.domain.clone(),
                 voter: true,
                 leads: voter.id == self.id(),
@@ -308,11 +313,17 @@ impl Consensus {
                     && self.has_log(voter, self.seats.keep_up_to)
                     && (!self.configuration.is_joint()
                         || self.configuration.outgoing.contains(voter)),
-                ..there.map(of).unwrap_or_default()
+                ..there.map_or_else(|| silent(voter), of)
             }
         });
         let spares = self.spares().map(of);
-        let replicas: Vec<_> = voters.chain(spares).collect();
+        let mut replicas: Vec<_> = voters.chain(spares).collect();
+        // A seat's last holder counts until the change is over, whether it answers or not.
+        for former in &self.configuration.outgoing {
+            if replicas.iter().all(|it| it.address != former.address) {
+                replicas.push(silent(former));
+            }
+        }
         if replicas != self.seats.reported {
             self.seats.reported.clone_from(&replicas);
             self.outputs.push_back(Output::Replicas(replicas));
@@ -322,7 +333,8 @@ impl Consensus {
 
 impl From<&Presence> for Replica {
     fn from(presence: &Presence) -> Replica {
-        let Presence { name, domain, .. } = presence;
-        Replica { id: name.id, address: name.address.clone(), domain: domain.clone() }
+        let Presence { name, domain, host, .. } = presence;
+        let (address, domain, host) = (name.address.clone(), domain.clone(), host.clone());
+        Replica { id: name.id, address, domain, host }
     }
 }

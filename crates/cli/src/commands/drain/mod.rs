@@ -1,22 +1,32 @@
 //! `allback drain`.
+//!
+//! Each round looks anew at what runs on the hosts, and gives that notice: a process that is restarted has
+//! forgotten its own. An operator wipes disks on a success, so whatever is not known counts against one.
 
 mod replicas;
+mod workers;
 
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::status::ClusterStatus;
-use allback::{ClientOptions, WorkerId};
-use anyhow::{Context, Result, bail, ensure};
+use allback::{Client, ClientOptions};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 
 use self::replicas::Replicas;
+use self::workers::Workers;
 use crate::exit::Exit;
 use crate::interrupt::with_client;
-use crate::output::Output;
+use crate::output::{Output, note};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LAST_PAUSE: Duration = Duration::from_secs(1);
+/// A service manager brings back a process that has crashed within this time.
+const RESTART: Duration = Duration::from_secs(10);
+const REMIND_EVERY: Duration = Duration::from_secs(15);
+
+/// Why the drain is not over, unless it is.
+type Obstacle = Option<String>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,62 +52,30 @@ pub fn run(Args { hosts, wait, timeout, client: options }: Args, out: Output) ->
         }
         for host in hosts.chunks(1) {
             ensure!(
-                workers_on(&status, host).len() + Replicas::on(&status, host).count() > 0,
+                workers::on(&status, host).count() + replicas::on(&status, host).count() > 0,
                 "no worker runs on {:?}, and no replica answers there, so nothing was drained; \
                  `allback status --json` lists the hosts",
                 host[0]
             );
         }
-        let (workers, replicas) = (workers_on(&status, &hosts), Replicas::on(&status, &hosts));
-        // The banks refuse this to all but an operator, even if it names no worker.
-        let draining = client.drain(&workers)?.context("a bank does not answer: try again")?;
-        ensure!(
-            draining.len() == workers.len(),
-            "a worker on {names} has just gone or joined anew: try again"
-        );
-        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
-        let mut rest = |what: &str| {
-            ensure!(began.elapsed() < timeout, "{what}: keep the data folders on {names}");
-            thread::sleep(pause);
-            pause = LAST_PAUSE.min(pause.mul_f32(1.2));
-            Ok(())
-        };
-        replicas.drain(client, &options, wait, &mut rest)?;
-        let who = match (workers.len(), replicas.count()) {
+        // The banks refuse this to all but an operator.
+        client.drain(&[])?;
+        let is_address = |it: &String| replicas::on(&status, &hosts).any(|at| at.address == *it);
+        let mut workers = Workers::new(hosts.iter().filter(|it| !is_address(it)), &status);
+        let mut replicas = Replicas::new(&hosts, &options);
+        persist(timeout, &names, || round(client, &mut workers, &mut replicas, wait))?;
+
+        let (workers, replicas) = (workers.count(), replicas.count());
+        let who = match (workers, replicas) {
             (_, 0) => "workers",
             (0, _) => "replicas",
             _ => "workers and replicas",
         };
-        let mut text = format!("Asked the {who} on {names} to leave.");
-        if wait {
-            while client.drain(&workers)?.is_none_or(|left| !left.is_empty()) {
-                rest("the workers are not known to have left")?;
-            }
-            // A worker is gone too if it was killed, or its time ran out. Only the tables' homes can tell.
-            let disks = Vec::from_iter(draining.iter().filter_map(|&(_, disk)| disk));
-            while !disks.is_empty() {
-                match client.reliance_on(&disks)? {
-                    Some(it) if it.short == 0 => break,
-                    Some(it) if it.stranded > 0 => {
-                        bail!(
-                            "{} tables still need the data folders on {names}, or that of a worker which is down: keep those",
-                            it.short
-                        )
-                    }
-                    // One whose time has run out joins again, only to keep its tables in reach.
-                    Some(it) if !workers_on(&client.status()?, &hosts).is_empty() => {
-                        bail!(
-                            "{} tables still need the data folders on {names}: the workers there stay, without tasks, until others have room",
-                            it.short
-                        )
-                    }
-                    _ => rest("not all copies are known to be replaced")?,
-                }
-            }
-            text =
-                format!("The {who} on {names} have left. Their data folders are no longer needed.");
-        }
-        let (workers, replicas) = (workers.len(), replicas.count());
+        let text = if wait {
+            format!("The {who} on {names} have left. Their data folders are no longer needed.")
+        } else {
+            format!("Asked the {who} on {names} to leave.")
+        };
         let json =
             json!({ "hosts": hosts, "workers": workers, "replicas": replicas, "drained": wait });
         out.print(json, text)?;
@@ -105,10 +83,37 @@ pub fn run(Args { hosts, wait, timeout, client: options }: Args, out: Output) ->
     })
 }
 
-fn workers_on(status: &ClusterStatus, hosts: &[String]) -> Vec<WorkerId> {
-    let workers = status.banks.iter().flat_map(|bank| &bank.workers);
-    // Slurm's workers add their allocation to the name of their node.
-    let is_on = |label: &str, host: &str| label == host || label.split('#').next() == Some(host);
-    let named = workers.filter(|worker| hosts.iter().any(|host| is_on(&worker.host, host)));
-    named.map(|worker| worker.id).collect()
+/// Repeats `round` until it finds no obstacle.
+fn persist(
+    timeout: Duration,
+    hosts: &str,
+    mut round: impl FnMut() -> Result<Obstacle>,
+) -> Result<()> {
+    let (began, mut pause, mut remind_after) = (Instant::now(), FIRST_PAUSE, REMIND_EVERY);
+    while let Some(obstacle) = round()? {
+        ensure!(began.elapsed() < timeout, "{obstacle}: keep the data folders on {hosts}");
+        if began.elapsed() > remind_after {
+            remind_after += REMIND_EVERY;
+            note(format_args!("Waiting, since {obstacle}."));
+        }
+        thread::sleep(pause);
+        pause = LAST_PAUSE.min(pause.mul_f32(1.2));
+    }
+    Ok(())
+}
+
+fn round(
+    client: &Client,
+    workers: &mut Workers,
+    replicas: &mut Replicas,
+    wait: bool,
+) -> Result<Obstacle> {
+    let status = client.status()?;
+    let unnotified = workers.give_notice(client, &status)?;
+    let seated = replicas.drain(&status, wait)?;
+    let silent = status.unreachable.first().map(|bank| format!("bank {bank} does not answer"));
+    match silent.or(unnotified).or(seated) {
+        None if wait => workers.check_folders(client, &status),
+        obstacle => Ok(obstacle),
+    }
 }

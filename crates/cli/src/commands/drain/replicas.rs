@@ -1,65 +1,94 @@
 //! The part of a drain that moves banks' seats.
 
-use allback::status::{ClusterStatus, Leaving};
-use allback::{BankId, Client, ClientOptions};
-use anyhow::{Result, bail};
+use std::collections::BTreeMap;
+use std::time::Instant;
 
+use allback::ClientOptions;
+use allback::status::{BankStatus, ClusterStatus, Leaving, ReplicaStatus};
+use anyhow::{Result, bail, ensure};
+
+use super::{Obstacle, RESTART};
 use crate::local::security_for_orders;
 
-/// The replicas that are to leave, each with its bank.
-pub struct Replicas(Vec<(BankId, String)>);
+/// The replicas that are to leave.
+pub struct Replicas<'a> {
+    hosts: &'a [String],
+    options: &'a ClientOptions,
+    /// The address of each that was ever found, and since when it has been out of reach.
+    found: BTreeMap<String, Option<Instant>>,
+}
 
-impl Replicas {
-    pub fn on(status: &ClusterStatus, hosts: &[String]) -> Replicas {
-        let all = status.banks.iter().flat_map(|bank| bank.replicas.iter().map(|it| (bank.id, it)));
-        let named = all.filter(|(_, it)| {
-            !it.host.is_empty() && (hosts.contains(&it.host) || hosts.contains(&it.address))
-        });
-        Replicas(named.map(|(bank, it)| (bank, it.address.clone())).collect())
+/// The replicas that these hosts or addresses name.
+pub fn on<'a>(
+    status: &'a ClusterStatus,
+    hosts: &'a [String],
+) -> impl Iterator<Item = &'a ReplicaStatus> {
+    status.banks.iter().flat_map(|bank| &bank.replicas).filter(|it| is_named(it, hosts))
+}
+
+fn is_named(replica: &ReplicaStatus, hosts: &[String]) -> bool {
+    hosts.contains(&replica.address) || !replica.host.is_empty() && hosts.contains(&replica.host)
+}
+
+impl<'a> Replicas<'a> {
+    pub fn new(hosts: &'a [String], options: &'a ClientOptions) -> Self {
+        Replicas { hosts, options, found: BTreeMap::new() }
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.found.len()
     }
 
-    /// Returns once their leaders know of the notice or, with `wait`, have released them.
-    pub fn drain(
-        &self,
-        client: &Client,
-        options: &ClientOptions,
-        wait: bool,
-        rest: &mut impl FnMut(&str) -> Result<()>,
-    ) -> Result<()> {
-        if self.0.is_empty() {
-            return Ok(());
+    /// Gives notice to those that lack it. Each is an obstacle until its leader knows of that or, with `wait`,
+    /// has released it.
+    pub fn drain(&mut self, status: &ClusterStatus, wait: bool) -> Result<Obstacle> {
+        let (hosts, mut obstacle) = (self.hosts, None);
+        for bank in &status.banks {
+            for replica in bank.replicas.iter().filter(|it| is_named(it, hosts)) {
+                obstacle = obstacle.or(self.drain_one(bank, replica, wait)?);
+            }
         }
-        let security = security_for_orders(options)?;
-        let give_notice = |address| allback_replica::give_notice(address, &security);
-        self.0.iter().try_for_each(|(_, address)| give_notice(address))?;
-        loop {
-            let (status, mut is_over) = (client.status()?, true);
-            for (id, address) in &self.0 {
-                let bank = status.banks.iter().find(|it| it.id == *id);
-                is_over &= bank.is_some();
-                let mut listed = bank.iter().flat_map(|it| &it.replicas);
-                match listed.find(|it| it.address == *address).map(|it| it.leaving) {
-                    None | Some(Some(Leaving::Released)) => {}
-                    Some(Some(Leaving::NoSpare)) => bail!(
-                        "bank {id} has no spare that may take the seat of {address}. That replica \
-                         stays until one starts, in its failure domain or in one without a seat"
-                    ),
-                    Some(Some(Leaving::HandingOver | Leaving::NoLeader)) => is_over &= !wait,
-                    // It may have been restarted, and so have forgotten its notice.
-                    Some(None) => {
-                        _ = give_notice(address);
-                        is_over = false;
+        let names_machines = hosts.iter().any(|it| !self.found.contains_key(it));
+        let mut all = status.banks.iter().flat_map(|bank| &bank.replicas);
+        let unplaced = all.find(|it| wait && names_machines && it.host.is_empty());
+        Ok(obstacle.or(unplaced.map(|ReplicaStatus { address, .. }| {
+            format!("the replica at {address} has never answered, and may be on any machine")
+        })))
+    }
+
+    fn drain_one(
+        &mut self,
+        BankStatus { id, replicas, .. }: &BankStatus,
+        ReplicaStatus { address, leaving, .. }: &ReplicaStatus,
+        wait: bool,
+    ) -> Result<Obstacle> {
+        let silent_since = self.found.insert(address.clone(), None).flatten();
+        let why = match leaving {
+            Some(Leaving::NoSpare) => bail!(
+                "bank {id} has no spare that may take the seat of {address}. That replica stays \
+                 until one starts, in its failure domain or in one without a seat"
+            ),
+            Some(Leaving::HandingOver | Leaving::NoLeader) if wait => {
+                "has not handed over its seat".to_owned()
+            }
+            Some(_) => return Ok(None),
+            None => {
+                match allback_replica::give_notice(address, &security_for_orders(self.options)?) {
+                    Ok(()) => "has not told its leader of its notice".to_owned(),
+                    Err(error) => {
+                        let since = silent_since.unwrap_or_else(Instant::now);
+                        self.found.insert(address.clone(), Some(since));
+                        ensure!(
+                            since.elapsed() < RESTART
+                                || wait && replicas.iter().any(|it| !it.voter),
+                            "the replica at {address} does not answer ({error}), and no spare has \
+                         taken its seat in bank {id}: keep its data folder"
+                        );
+                        format!("does not answer ({error})")
                     }
                 }
             }
-            if is_over {
-                return Ok(());
-            }
-            rest("the replicas are not known to have handed over their seats")?;
-        }
+        };
+        Ok(Some(format!("the replica at {address} {why}")))
     }
 }
