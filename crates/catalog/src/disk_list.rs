@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::tables::{Condition, Disk, DiskId};
 use allback_protocol::{BankId, WorkerId};
 use fastrand::Rng;
 
@@ -20,6 +20,8 @@ pub(crate) struct DiskList {
     away: BTreeSet<BankId>,
     /// The workers that are leaving.
     leaving: BTreeSet<WorkerId>,
+    /// The workers of each bank whose disks are not sound.
+    unsound: BTreeMap<BankId, BTreeMap<WorkerId, Condition>>,
     /// How many disks that [stay](DiskList::stays) each failure domain has, if any.
     staying: BTreeMap<String, usize>,
     turnover: Vec<Turnover>,
@@ -76,7 +78,31 @@ impl DiskList {
     }
 
     pub fn is_shunned(&self, disk: DiskId) -> bool {
-        self.shunned.contains_key(&disk) || self.is_away(disk)
+        self.shunned.contains_key(&disk) || self.is_away(disk) || !self.is_sound(disk)
+    }
+
+    /// Says whether that has changed anything.
+    pub fn set_conditions(
+        &mut self,
+        bank: BankId,
+        conditions: impl Iterator<Item = (WorkerId, Condition)>,
+    ) -> bool {
+        let unsound = BTreeMap::from_iter(conditions.filter(|it| it.1 != Condition::Sound));
+        let has_changed = *self.unsound.entry(bank).or_default() != unsound;
+        if has_changed {
+            self.unsound.insert(bank, unsound);
+            self.count_staying();
+        }
+        has_changed
+    }
+
+    pub fn condition(&self, worker: WorkerId) -> Condition {
+        let unsound = self.unsound.get(&worker.bank).and_then(|workers| workers.get(&worker));
+        unsound.copied().unwrap_or(Condition::Sound)
+    }
+
+    pub fn is_sound(&self, disk: DiskId) -> bool {
+        self.by_disk(disk).is_some_and(|&(worker, _)| self.condition(worker) == Condition::Sound)
     }
 
     pub fn is_away(&self, disk: DiskId) -> bool {
@@ -84,6 +110,8 @@ impl DiskList {
     }
 
     /// Whether a live worker has `disk` and is not leaving, at a bank that would say if it had gone.
+    ///
+    /// One that is silent stays until its fence. Otherwise a table would need fewer copies whenever a worker is late.
     pub fn stays(&self, disk: DiskId) -> bool {
         self.by_disk(disk).is_some_and(|&(worker, _)| self.worker_stays(worker))
     }
@@ -92,6 +120,17 @@ impl DiskList {
     pub fn staying_among(&self, disks: &[DiskId]) -> Vec<&Disk> {
         let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
         live.filter(|(worker, _)| self.worker_stays(*worker)).map(|(_, disk)| disk).collect()
+    }
+
+    /// Those of `disks` on whose strength another may go. One that two banks list has just moved, and only one of
+    /// them knows how it fares.
+    pub fn reliable_among(&self, disks: &[DiskId]) -> Vec<&Disk> {
+        let is_listed_once = |disk: DiskId| {
+            self.disks[&disk].iter().filter(|it| !self.away.contains(&it.bank)).count() == 1
+        };
+        let mut staying = self.staying_among(disks);
+        staying.retain(|disk| self.is_sound(disk.id) && is_listed_once(disk.id));
+        staying
     }
 
     /// The failure domains in which disks stay, and how many do.
@@ -173,7 +212,9 @@ impl DiskList {
     }
 
     fn worker_stays(&self, worker: WorkerId) -> bool {
-        !self.away.contains(&worker.bank) && !self.is_leaving(worker)
+        !self.away.contains(&worker.bank)
+            && !self.is_leaving(worker)
+            && self.condition(worker) != Condition::GivenUp
     }
 
     fn count_staying(&mut self) {

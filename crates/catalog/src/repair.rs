@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Disk, DiskId, Urgency};
+use allback_protocol::tables::{Condition, Copies, Disk, DiskId, Urgency};
 use allback_protocol::{TableId, WorkerId};
 use fastrand::Rng;
 
@@ -22,9 +23,21 @@ pub(crate) struct Repairs {
     absences: Absences,
     has_inherited: bool,
     search: Search,
-    /// Tables in need, those with the fewest copies that count first.
-    queue: BTreeSet<(usize, TableId)>,
-    orders: BTreeMap<TableId, RepairOrder>,
+    queue: BTreeSet<Turn>,
+    /// How far the queue has been looked through, if it is too long for one timeout.
+    passed: Option<Turn>,
+    /// By the disk that is to get the copy.
+    orders: BTreeMap<(TableId, DiskId), RepairOrder>,
+    /// The disks from which a repair has just failed, and until when others are preferred as sources.
+    doubted: BTreeMap<DiskId, Time>,
+}
+
+/// A table in need. Those with the fewest copies that count go first, and then those with the fewest on their way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    counted: usize,
+    ordered: usize,
+    table: TableId,
 }
 
 /// A repair that is under way.
@@ -39,6 +52,9 @@ pub(crate) struct RepairOrder {
     /// The order or its answer may be lost, so it is repeated.
     repeat_at: Time,
     give_up_at: Time,
+    has_failed: bool,
+    /// Until then, its table gets no other order.
+    patience: Option<Time>,
 }
 
 /// The live copies of a table that needs another.
@@ -65,6 +81,14 @@ const REPEAT: Time = Time::from_secs(1);
 /// A repair whose source has not said for this long that it goes on is tried between other disks. The source
 /// itself gives up one that makes no progress, so a repair that is only slow takes as long as it needs.
 const PATIENCE: Time = Time::from_secs(5);
+/// A hand-over that takes this much longer than its bytes would at a good pace lags. Its table's next copy
+/// then begins beside it, or one slow successor could use up the notice.
+const LAG: Time = Time::from_secs(1);
+const GOOD_BYTES_PER_MS: u64 = 100_000;
+const DOUBTED_FOR: Time = Time::from_secs(5);
+/// Tables of up to this size do not wait for a worker that has died. A needless copy of one costs
+/// milliseconds, and each second of waiting is one in which its other disks may go.
+const SMALL_BYTES: u64 = 8 << 20;
 /// These three bound what one timeout costs the leader.
 const RECORDS_PER_TIMEOUT: usize = 4096;
 const TURNS_PER_TIMEOUT: usize = 2048;
@@ -93,12 +117,17 @@ impl Repairs {
         let mut records = catalog.after(self.search.reached);
         for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
             self.search.reached = Some(table);
-            let is_whole = record.disks.iter().all(|&disk| disk_list.contains(disk));
+            let is_whole = record.disks.iter().all(|&disk| disk_list.is_sound(disk));
             if !is_whole || record.disks.len() < placement.copies {
                 self.inspect(table, record, placement, disk_list);
             }
         }
         self.search.reached.take_if(|_| records.next().is_none());
+    }
+
+    /// Notes that a disk's condition has changed.
+    pub fn search_again(&mut self) {
+        self.search.is_due = true;
     }
 
     /// Queues `table` if it needs a copy.
@@ -110,7 +139,8 @@ impl Repairs {
         disk_list: &DiskList,
     ) {
         if let Some(live) = self.in_need(record, placement, disk_list) {
-            self.queue.insert((live.counted.len(), table));
+            let ordered = self.orders.range(orders_of(table)).count();
+            self.queue.insert(Turn { counted: live.counted.len(), ordered, table });
         }
     }
 
@@ -130,32 +160,48 @@ impl Repairs {
         now: Time,
     ) -> Vec<(TableId, RepairOrder)> {
         self.call_off(catalog, placement, disk_list, now);
+        let lagging = self.orders.iter_mut().filter_map(|(&(table, _), order)| {
+            order
+                .patience
+                .take_if(|until| *until <= now)
+                .and(catalog.get(table))
+                .map(|it| (table, it))
+        });
+        for (table, record) in lagging.collect::<Vec<_>>() {
+            self.inspect(table, record, placement, disk_list);
+        }
         if !self.queue.is_empty() {
             self.start(catalog, placement, disk_list, rng, now);
         }
         let due = self.orders.iter_mut().filter(|(_, order)| order.repeat_at <= now);
-        let send = |(&table, order): (&TableId, &mut RepairOrder)| {
+        let send = |(&(table, _), order): (&(TableId, DiskId), &mut RepairOrder)| {
             order.repeat_at = now + REPEAT;
             (table, order.clone())
         };
         due.map(send).collect()
     }
 
-    /// Notes that `table` has a new copy.
-    pub fn finish(&mut self, table: TableId) {
-        self.orders.remove(&table);
+    /// Notes that these `copies` are on record. A source may answer a routine order with a copy that an
+    /// earlier leader had ordered to another disk.
+    pub fn finish(&mut self, copies: &Copies) {
+        let is_done = |(_, to): &(_, DiskId), order: &mut RepairOrder| {
+            copies.disks.contains(to) || order.urgency == Urgency::Routine
+        };
+        self.orders.extract_if(orders_of(copies.table), is_done).for_each(drop);
     }
 
     /// Notes that `source` is still copying `table`.
     pub fn prolong(&mut self, table: TableId, source: WorkerId, now: Time) {
-        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.source == source) {
+        let orders = self.orders.range_mut(orders_of(table)).map(|(_, order)| order);
+        for order in orders.filter(|order| order.source == source && !order.has_failed) {
             order.give_up_at = now + PATIENCE;
         }
     }
 
     /// Notes that the copy of `table` to the disk `to` has failed.
     pub fn fail(&mut self, table: TableId, to: DiskId) {
-        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.to.1.id == to) {
+        if let Some(order) = self.orders.get_mut(&(table, to)) {
+            order.has_failed = true;
             // Not at once, or a cluster whose disks are all full would do little else.
             order.give_up_at = order.give_up_at.min(order.repeat_at - REPEAT / 2);
         }
@@ -173,17 +219,23 @@ impl Repairs {
         disk_list: &mut DiskList,
         now: Time,
     ) {
-        let is_void = |&table: &TableId, order: &mut RepairOrder| {
-            let is_gone = |worker| disk_list.by_worker(worker).is_none();
+        self.doubted.retain(|_, until| now < *until);
+        let is_void = |&(table, _): &(TableId, DiskId), order: &mut RepairOrder| {
+            let works = |worker| {
+                disk_list.by_worker(worker).is_some()
+                    && disk_list.condition(worker) == Condition::Sound
+            };
+            let would_count = works(order.to.0) && !disk_list.is_leaving(order.to.0);
             let is_late = order.give_up_at <= now;
-            is_late || is_gone(order.source) || is_gone(order.to.0) || !catalog.contains(table)
+            is_late || !works(order.source) || !would_count || !catalog.contains(table)
         };
-        for (table, order) in self.orders.extract_if(.., is_void).collect::<Vec<_>>() {
+        for ((table, to), order) in self.orders.extract_if(.., is_void).collect::<Vec<_>>() {
             let Some(record) = catalog.get(table) else { continue };
             if order.give_up_at <= now {
-                // Either end may be at fault, or the link between them.
-                disk_list.shun(order.from, now);
-                disk_list.shun(order.to.1.id, now);
+                // Either end may be at fault. If the source were shunned, broken disks would soon
+                // look no worse than the sound ones that had tried to send to them.
+                self.doubted.insert(order.from, now + DOUBTED_FOR);
+                disk_list.shun(to, now);
             }
             self.inspect(table, record, placement, disk_list);
         }
@@ -200,15 +252,16 @@ impl Repairs {
     ) {
         let mut load = RepairLoad::default();
         self.orders.values().for_each(|order| load.add(order));
-        let (mut passed, most) = (Unbounded, self.orders.len() + ORDERS_PER_TIMEOUT);
-        for _ in 0..TURNS_PER_TIMEOUT {
-            let next = self.queue.range((passed, Unbounded)).next();
-            let Some(&turn @ (_, table)) = next.filter(|_| self.orders.len() < most) else { break };
-            passed = Excluded(turn);
-            let record = catalog.get(table).filter(|_| !self.orders.contains_key(&table));
-            let Some((record, live)) =
-                record.and_then(|it| Some((it, self.in_need(it, placement, disk_list)?)))
-            else {
+        let most = self.orders.len() + ORDERS_PER_TIMEOUT;
+        for turn @ Turn { table, .. } in self.next_turns() {
+            if self.orders.len() == most {
+                break;
+            }
+            let need = catalog.get(table).and_then(|record| {
+                let live = self.in_need(record, placement, disk_list)?;
+                Some((record, self.disks_beside_next(table, &live, placement, disk_list)?, live))
+            });
+            let Some((record, disks, live)) = need else {
                 self.queue.remove(&turn);
                 continue;
             };
@@ -216,17 +269,25 @@ impl Repairs {
             let window = WINDOW * (3 - live.counted.len().min(2) as u64);
             let is_free = |disk: &Disk| load.of(disk) < window;
             let cost = |(_, disk): &&&DiskOwner| {
-                (!is_free(disk), disk_list.is_shunned(disk.id), load.of(disk), rng.u8(..))
+                let is_doubted = self.doubted.contains_key(&disk.id)
+                    || disk_list.is_shunned(disk.id)
+                    || self.orders.range(orders_of(table)).any(|(_, it)| it.from == disk.id);
+                (!is_free(disk), is_doubted, load.of(disk), rng.u8(..))
             };
             let sources = live.counted.iter().chain(&live.leaving);
             let Some((source, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1)) else {
                 continue;
             };
-            let disks = live.disks();
+            let urgency = live.urgency();
             let suits = |disk: &Disk| {
                 disk_list.by_disk(disk.id).is_some_and(|it| live.counts(it, disk_list))
             };
-            let Some(to) = placement.next(disk_list, &disks, rng, |it| is_free(it) && suits(it))
+            // Orders to a slow disk last longest, and would in the end take all of their source's window.
+            let has_turn = |to: &Disk| {
+                is_free(to)
+                    && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
+            };
+            let Some(to) = placement.next(disk_list, &disks, rng, |it| has_turn(it) && suits(it))
             else {
                 if placement.next(disk_list, &disks, rng, suits).is_none() {
                     // No failure domain is left for it. A disk that comes has it looked at again.
@@ -239,31 +300,70 @@ impl Repairs {
                 source: *source,
                 from: from.id,
                 to: to.clone(),
-                urgency: live.urgency(),
+                urgency,
                 weight: record.bytes().clamp(least, WINDOW),
                 repeat_at: now,
                 give_up_at: now + PATIENCE,
+                has_failed: false,
+                patience: Some(now + LAG + Time::from_millis(record.bytes() / GOOD_BYTES_PER_MS)),
             };
             load.add(&order);
-            self.orders.insert(table, order);
+            self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
         }
     }
 
-    /// The live copies of a table that has too few, and at least one to copy from.
+    /// The head of the queue, and the next stretch of the rest. Those at the head may all wait for one disk.
+    fn next_turns(&mut self) -> Vec<Turn> {
+        let mut turns = Vec::from_iter(self.queue.iter().copied().take(TURNS_PER_TIMEOUT / 2));
+        let passed = self.passed.max(turns.last().copied()).map_or(Unbounded, Excluded);
+        turns.extend(self.queue.range((passed, Unbounded)).take(TURNS_PER_TIMEOUT / 2));
+        self.passed = turns.get(TURNS_PER_TIMEOUT - 1).copied();
+        turns
+    }
+
+    /// The disks that have or are getting a copy that counts, unless the next must wait for those.
+    fn disks_beside_next<'a>(
+        &self,
+        table: TableId,
+        live: &Live<'a>,
+        placement: Placement,
+        disk_list: &'a DiskList,
+    ) -> Option<Vec<&'a Disk>> {
+        let mut disks = live.disks();
+        for (&(_, to), order) in self.orders.range(orders_of(table)) {
+            disks.extend(disk_list.by_disk(to).map(|(_, disk)| disk));
+            if live.leaving.is_empty()
+                || order.patience.is_some()
+                || disks.len() >= placement.copies.max(2)
+            {
+                return None;
+            }
+        }
+        Some(disks)
+    }
+
+    /// The sound copies of a table that has too few, and at least one to copy from.
     fn in_need<'a>(
         &mut self,
         record: &Record,
         placement: Placement,
         disk_list: &'a DiskList,
     ) -> Option<Live<'a>> {
-        record.digest?;
+        let is_large = record.digest?.len > SMALL_BYTES;
         let (mut counted, mut leaving, mut expected_back) = (Vec::new(), Vec::new(), 0);
         for &disk in &record.disks {
-            match disk_list.by_disk(disk) {
-                Some(owner) if disk_list.is_leaving(owner.0) => leaving.push(owner),
-                Some(owner) => counted.push(owner),
-                None => expected_back += usize::from(self.absences.is_expected_back(disk)),
+            match disk_list.by_disk(disk).map(|owner| (owner, disk_list.condition(owner.0))) {
+                Some((owner, Condition::Sound)) if disk_list.is_leaving(owner.0) => {
+                    leaving.push(owner)
+                }
+                Some((owner, Condition::Sound)) => counted.push(owner),
+                Some((_, Condition::Silent)) => expected_back += 1,
+                Some((_, Condition::HungUp)) => expected_back += usize::from(is_large),
+                Some((_, Condition::GivenUp)) => {}
+                None => {
+                    expected_back += usize::from(self.absences.is_expected_back(disk) && is_large)
+                }
             }
         }
         let mut live = Live { counted: Vec::new(), leaving };
@@ -278,6 +378,11 @@ impl Repairs {
         let expected = if has_grace { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)
     }
+}
+
+/// The keys that the orders of `table` can have.
+fn orders_of(table: TableId) -> RangeInclusive<(TableId, DiskId)> {
+    (table, DiskId(0))..=(table, DiskId(u64::MAX))
 }
 
 impl<'a> Live<'a> {
@@ -295,7 +400,9 @@ impl<'a> Live<'a> {
 
     /// Whether a copy counts there. One at a bank that is away may be gone, so no worker leaves on its strength.
     fn counts(&self, (worker, disk): &DiskOwner, disk_list: &DiskList) -> bool {
-        if self.leaving.is_empty() {
+        if disk_list.condition(*worker) != Condition::Sound {
+            false
+        } else if self.leaving.is_empty() {
             !disk_list.is_leaving(*worker)
         } else {
             disk_list.stays(disk.id)
@@ -305,16 +412,24 @@ impl<'a> Live<'a> {
 
 /// The weight of the repairs that each disk takes part in.
 #[derive(Default)]
-struct RepairLoad(BTreeMap<DiskId, u64>);
+struct RepairLoad {
+    disks: BTreeMap<DiskId, u64>,
+    pairs: BTreeMap<(DiskId, DiskId, Urgency), u64>,
+}
 
 impl RepairLoad {
     fn add(&mut self, order: &RepairOrder) {
         for disk in [order.from, order.to.1.id] {
-            *self.0.entry(disk).or_default() += order.weight;
+            *self.disks.entry(disk).or_default() += order.weight;
         }
+        *self.pairs.entry((order.from, order.to.1.id, order.urgency)).or_default() += order.weight;
     }
 
     fn of(&self, disk: &Disk) -> u64 {
-        self.0.get(&disk.id).copied().unwrap_or(0)
+        self.disks.get(&disk.id).copied().unwrap_or(0)
+    }
+
+    fn between(&self, from: &Disk, to: &Disk, urgency: Urgency) -> u64 {
+        self.pairs.get(&(from.id, to.id, urgency)).copied().unwrap_or(0)
     }
 }

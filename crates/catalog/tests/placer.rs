@@ -6,12 +6,15 @@ use std::time::Instant;
 use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble, Urgency,
+    Answer, Condition, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble,
+    Urgency,
 };
 use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
 const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32], likeness: Likeness([0; 16]) };
+/// A table of this size waits for a worker that may only be restarting.
+const LARGE: u64 = 9 << 20;
 
 struct Bank {
     catalog: Catalog,
@@ -42,6 +45,11 @@ impl Bank {
         };
         let disk_list: Vec<_> = workers.into_iter().map(|n| (worker(n), disk(n))).collect();
         self.placer.handle_disk_list(disk_list[0].0.bank, disk_list);
+    }
+
+    /// All other disks of the first bank are sound.
+    fn unsound(&mut self, workers: &[u64], condition: Condition) {
+        self.placer.handle_conditions(HOME, workers.iter().map(|&n| (worker(n), condition)));
     }
 
     fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {
@@ -91,10 +99,10 @@ impl Bank {
     fn leave(&mut self, from: u64, tables: &[TableId]) -> Vec<TableId> {
         let mut released = Vec::new();
         for _ in 0..2 {
-            for action in self.tell(from, ToCatalog::Leaving(tables.into())) {
+            for action in self.tell(from, ToCatalog::Leaving(0, tables.into())) {
                 match action {
                     Action::Propose(change) => self.catalog.apply(change),
-                    Action::Send(to, FromCatalog::Released(more)) if to == worker(from) => {
+                    Action::Send(to, FromCatalog::Released(_, more)) if to == worker(from) => {
                         released = more
                     }
                     Action::Send(..) => {}
@@ -117,9 +125,13 @@ impl Bank {
 
     /// Ten disks in ten domains, and a table on the first three.
     fn with_a_table() -> Bank {
+        Bank::with_a_table_of(1000)
+    }
+
+    fn with_a_table_of(len: u64) -> Bank {
         let mut bank = Bank::new();
         bank.disk_list(0..10, |n| n);
-        bank.save(table(0), 1000, [0, 1, 2]);
+        bank.save(table(0), len, [0, 1, 2]);
         assert!(bank.orders(6000).is_empty());
         bank
     }
@@ -203,7 +215,7 @@ fn repair_waits_out_a_restart_and_then_keeps_each_disk_to_one_large_table() {
 #[test]
 fn a_disk_that_was_replaced_gets_no_grace() {
     for replacement_comes_first in [true, false] {
-        let mut bank = Bank::with_a_table();
+        let mut bank = Bank::with_a_table_of(LARGE);
         bank.disk_list(if replacement_comes_first { 0..11 } else { 1..10 }, |n| n % 10);
         assert!(bank.orders(2000).is_empty());
         bank.disk_list(1..11, |n| n % 10);
@@ -228,7 +240,7 @@ fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
 #[test]
 fn the_grace_runs_on_while_leaders_come_and_go() {
     let mut bank = Bank::new();
-    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.save(table(0), LARGE, [0, 1, 2]);
     let mut term = |first_worker| {
         bank.placer = Placer::new(HOME, 3, 1, bank.now);
         bank.disk_list(first_worker..10, |n| n);
@@ -248,7 +260,7 @@ fn the_grace_runs_on_while_leaders_come_and_go() {
 
 #[test]
 fn a_last_copy_gets_no_grace() {
-    let mut bank = Bank::with_a_table();
+    let mut bank = Bank::with_a_table_of(LARGE);
     bank.disk_list(2..10, |n| n);
     assert_eq!(bank.orders(0).len(), 1);
 }
@@ -538,7 +550,7 @@ fn a_new_leader_releases_nobody_on_the_strength_of_those_that_the_last_has_relea
     let (mut bank, tables) = (Bank::with_a_table(), [table(0)]);
     (3..6).for_each(|disk| bank.report_copy(table(0), disk));
     bank.wait(Time::ZERO);
-    let first_word = bank.tell(0, ToCatalog::Leaving(tables.into()));
+    let first_word = bank.tell(0, ToCatalog::Leaving(0, tables.into()));
     assert_eq!(first_word, [Action::Propose(Change::Leaving(worker(0)))]);
     (0..3).for_each(|leaver| assert_eq!(bank.leave(leaver, &tables), tables));
     bank.placer = Placer::new(HOME, 3, 1, bank.now);
@@ -587,7 +599,7 @@ fn tables_that_only_leaving_disks_have_go_first() {
     bank.wait(Time::from_secs(2));
     // The first two are busy with other tables by the time that the third gets notice.
     (0..2).for_each(|leaver| _ = bank.leave(leaver, &tables[..99]));
-    let actions = bank.tell(2, ToCatalog::Leaving(vec![table(99)]));
+    let actions = bank.tell(2, ToCatalog::Leaving(0, vec![table(99)]));
     let rescued = actions.into_iter().filter_map(|action| match action {
         Action::Send(_, FromCatalog::Repair(table, _, Urgency::Rescue)) => Some(table),
         _ => None,
@@ -635,7 +647,7 @@ fn copies_share_a_domain_only_while_none_is_left_and_then_are_on_other_machines(
 fn a_lost_domains_copies_are_made_anew_in_the_others_and_then_in_one_that_comes() {
     let mut bank = Bank::new();
     bank.disk_list(0..9, |n| n % 3);
-    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.save(table(0), LARGE, [0, 1, 2]);
     bank.wait(Time::from_secs(6));
     bank.disk_list((0..9).filter(|n| n % 3 != 2), |n| n % 3);
     assert!(bank.orders(9000).is_empty(), "it may only be restarting");
@@ -659,4 +671,68 @@ fn one_copy_goes_where_the_readers_will_unless_it_would_not_count_or_has_failed_
     };
     assert!((1..40).all(|readers| place(readers, &[]) == (readers % 10 != 0)));
     assert!(!place(1, &[(DiskId(1), Trouble::Full)]));
+}
+
+#[test]
+fn a_small_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced() {
+    for (len, orders) in [(1000, 1), (LARGE, 0)] {
+        let mut bank = Bank::with_a_table_of(len);
+        bank.unsound(&[0], Condition::Silent);
+        assert!(bank.orders(1000).is_empty(), "it may only be busy");
+        bank.unsound(&[0], Condition::HungUp);
+        assert_eq!(bank.orders(0).len(), orders);
+
+        let mut bank = Bank::with_a_table_of(len);
+        bank.disk_list(1..10, |n| n);
+        assert_eq!(bank.orders(0).len(), orders);
+    }
+}
+
+#[test]
+fn nobody_is_released_on_the_strength_of_a_disk_that_does_not_answer() {
+    for condition in [Condition::Silent, Condition::HungUp, Condition::GivenUp] {
+        let (mut bank, tables) = (Bank::new(), [table(0)]);
+        bank.disk_list(0..3, |n| n);
+        bank.save(table(0), 1000, [0, 1, 2]);
+        bank.unsound(&[2], condition);
+        for _ in 0..3 {
+            bank.wait(Time::from_secs(3));
+            (0..2).for_each(|leaver| assert_eq!(bank.leave(leaver, &tables), []));
+        }
+        bank.unsound(&[], condition);
+        (0..2).for_each(|_| _ = bank.wait(Time::from_secs(3)));
+        assert_eq!(bank.leave(0, &tables), tables);
+    }
+}
+
+#[test]
+fn a_repair_does_not_wait_for_the_fence_of_a_dead_source_or_target() {
+    for is_the_source in [true, false] {
+        let mut bank = Bank::with_a_table_of(LARGE);
+        bank.leave(0, &[table(0)]);
+        let (_, from, to) = bank.orders(1000).pop_first().unwrap();
+        let dead = if is_the_source { from } else { to };
+        bank.unsound(&[dead], Condition::HungUp);
+        let (_, from, to) = bank.orders(0).pop_first().unwrap();
+        assert!(from != dead && to != dead);
+    }
+}
+
+#[test]
+fn a_hand_over_that_lags_gets_a_second_target() {
+    let mut bank = Bank::with_a_table();
+    (0..3).for_each(|leaver| _ = bank.leave(leaver, &[table(0)]));
+    let targets = BTreeSet::from_iter(bank.orders(3000).into_iter().map(|(_, _, to)| to));
+    assert_eq!(targets.len(), 3);
+}
+
+#[test]
+fn a_domain_whose_disks_are_all_given_up_counts_as_gone() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..5, |n| n / 2);
+    bank.wait(Time::from_secs(2));
+    let avoid = [(DiskId(4), Trouble::Failing)];
+    assert_eq!(bank.place(0, &[], &avoid).len(), 2);
+    bank.unsound(&[4], Condition::GivenUp);
+    assert_eq!(bank.place(0, &[], &avoid).len(), 3);
 }

@@ -11,7 +11,7 @@ use crate::fleet::Member;
 use crate::kind::TaskTypes;
 use crate::loan::Epoch;
 use crate::size::Sizes;
-use crate::tables::Disk;
+use crate::tables::{Condition, Disk};
 use crate::{BankId, JobId, WorkerId};
 
 /// Orders the changes of one bank's feed, even from leader to leader.
@@ -29,7 +29,7 @@ pub enum Fact {
     /// Who has the keys of this bucket. A worker has the same one for as long as it lives.
     Bucket(u32, Option<Member>),
     /// Where a live worker saves tables.
-    Disk(WorkerId, Disk),
+    Disk(WorkerId, Disk, Condition),
     /// The task types that the bank's workers know.
     Types(TaskTypes),
     /// All the bounds of a running job.
@@ -80,7 +80,7 @@ impl Fact {
     pub fn subject(&self) -> Subject {
         match *self {
             Fact::Bucket(bucket, _) => Subject::Bucket(bucket),
-            Fact::Disk(worker, _) => Subject::Disk(worker),
+            Fact::Disk(worker, ..) => Subject::Disk(worker),
             Fact::Types(_) => Subject::Types,
             Fact::Sizes(_) => Subject::Sizes,
             Fact::Bounds(job, _) => Subject::Bounds(job),

@@ -34,7 +34,7 @@ impl Role {
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
-                message: Lost(..) | RepairFailed(..) | Repairing(_) | Leaving(_),
+                message: Lost(..) | RepairFailed(..) | Repairing(_) | Leaving(..),
                 ..
             }
         );

@@ -51,6 +51,7 @@ mod precedence;
 mod proof;
 mod put;
 mod rent;
+mod repairs;
 mod runs;
 mod serve;
 mod source;

@@ -12,12 +12,14 @@ use allback_protocol::TableId;
 use allback_protocol::tables::{
     Answer, Copies, Digest, Disk, DiskId, Redundancy, ToCatalog, Trouble,
 };
+use tokio::sync::OnceCell;
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::blocking::joined;
 use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
+use crate::manifest::Manifest;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
@@ -32,6 +34,11 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
+/// Less than a lease.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// If nobody has come for a put's copies after this long, home is told of them all the same. Until it knows,
+/// it neither repairs them nor lets their workers leave.
+pub(crate) const UNCLAIMED_AFTER: Duration = Duration::from_millis(200);
 
 /// Why a put has ended without its copies.
 #[derive(Debug)]
@@ -54,31 +61,87 @@ pub(crate) async fn save(
     bytes: TableBytes,
     putter: Option<Putter>,
 ) -> Result<Copies, Unplaced> {
-    let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
-    let digest = manifest.digest(table);
-    let put = Put {
-        original: Arc::new(Original::Given(bytes.clone(), manifest, putter)),
-        bytes,
-        table,
-        digest,
-        has_others: putter.is_some_and(|it| it.has_others),
-        need: Redundancy::full(usize::MAX),
-        saved: Vec::new(),
-        running: Vec::new(),
-        tasks: JoinSet::new(),
-        failures: Vec::new(),
-        suspects: node.peers.suspects(),
-        quickest: None,
-        outrun: 0,
-        stall: Stall::default(),
-        node: node.clone(),
-    };
-    let disks = put.run().await?;
-    // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
-    if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
-        folder.confirm(table, digest);
+    Ok(Placed::new(node, table, bytes, putter).await?.copies)
+}
+
+/// The copies that a put has made, and all that it needs to make them again.
+pub(crate) struct Placed {
+    copies: Copies,
+    recorded: OnceCell<()>,
+    node: Arc<StoreState>,
+    bytes: TableBytes,
+    manifest: Arc<Manifest>,
+    putter: Option<Putter>,
+    began: Instant,
+}
+
+impl Placed {
+    pub async fn new(
+        node: Arc<StoreState>,
+        table: TableId,
+        bytes: TableBytes,
+        putter: Option<Putter>,
+    ) -> Result<Placed, Unplaced> {
+        let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
+        let copies = Copies { table, digest: manifest.digest(table), disks: Vec::new() };
+        let (recorded, began) = (OnceCell::new(), Instant::now());
+        let mut placed = Placed { copies, recorded, node, bytes, manifest, putter, began };
+        placed.copies.disks = placed.make_copies().await?;
+        Ok(placed)
     }
-    Ok(Copies { table, digest, disks })
+
+    /// Its copies, if they are so new that home could not yet know of the loss of any.
+    pub fn fresh(&self) -> Option<Copies> {
+        (self.began.elapsed() < FRESH_FOR).then(|| self.copies.clone())
+    }
+
+    /// The copies that home must still be told of. Unless they are fresh, it is asked whether their disks
+    /// are still there, and those that are not are replaced.
+    pub async fn checked(&self) -> Result<Copies, Unplaced> {
+        if let Some(copies) = self.fresh() {
+            return Ok(copies);
+        }
+        self.record().await?;
+        Ok(Copies { disks: self.make_copies().await?, ..self.copies })
+    }
+
+    /// Tells home of the copies as they were first made.
+    pub async fn record(&self) -> Result<(), StoreError> {
+        let record = || record(self.node.clone(), self.copies.clone());
+        self.recorded.get_or_try_init(record).await.copied()
+    }
+
+    /// It makes none if home has enough on record.
+    async fn make_copies(&self) -> Result<Vec<DiskId>, Unplaced> {
+        let (node, Copies { table, digest, .. }) = (&self.node, self.copies.clone());
+        let put = Put {
+            original: Arc::new(Original::Given(
+                self.bytes.clone(),
+                self.manifest.clone(),
+                self.putter,
+            )),
+            bytes: self.bytes.clone(),
+            table,
+            digest,
+            has_others: self.putter.is_some_and(|it| it.has_others),
+            need: Redundancy::full(usize::MAX),
+            saved: Vec::new(),
+            running: Vec::new(),
+            tasks: JoinSet::new(),
+            failures: Vec::new(),
+            suspects: node.peers.suspects(),
+            quickest: None,
+            outrun: 0,
+            stall: Stall::default(),
+            node: node.clone(),
+        };
+        let disks = put.run().await?;
+        // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
+        if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
+            folder.confirm(table, digest);
+        }
+        Ok(disks)
+    }
 }
 
 pub(crate) async fn record(node: Arc<StoreState>, copies: Copies) -> Result<(), StoreError> {
@@ -146,7 +209,7 @@ impl Put {
             self.look_for_lag();
             self.give_up_the_outrun();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
-                // Another node has saved it meanwhile.
+                // Home has enough copies on record.
                 if self.need.copies == 0 {
                     break;
                 }
@@ -270,8 +333,6 @@ impl Put {
         let (mut disks, need) = (self.node.homes)
             .ask(table, question, |answer| match answer {
                 Answer::Placement { disks, need } => Some(Ok((disks, need))),
-                // Another node that had the bytes has saved them, so no more copies are needed.
-                Answer::Recorded => Some(Ok((Vec::new(), Redundancy::full(0)))),
                 Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
                 _ => None,
             })

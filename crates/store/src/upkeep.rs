@@ -2,106 +2,54 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use allback_protocol::limits::MAX_LISTED;
-use allback_protocol::tables::{Copies, Digest, Disk, FromCatalog, ToCatalog, Urgency};
+use allback_protocol::tables::{Digest, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, TableId};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Semaphore, mpsc};
+use rustc_hash::FxHashSet;
+use tokio::sync::mpsc;
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
 use crate::buffers;
-use crate::copy::Original;
 use crate::drive::hung;
 use crate::ebb::{Ebb, release_memory};
 use crate::folder::Folder;
 use crate::node::StoreState;
 use crate::patience::Patience;
-use crate::uplink::Rank;
-use crate::vetting;
-use crate::wire::{Failure, Refusal};
+use crate::repairs::Repairs;
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
 const AUDIT_PERIOD: Duration = Duration::from_secs(7);
 /// Between the parts of a long audit. If they came at once, its home would serve nobody else meanwhile.
 const AUDIT_PAUSE: Duration = Duration::from_millis(20);
-/// Counting those that wait, or have just ended.
-const MAX_REPAIRS: usize = 16 << 10;
-/// So many of each urgency run at once. Each takes a connection.
-const REPAIRS_AT_ONCE: usize = 32;
-/// Longer than a round trip to home and a write to its log.
-const REPEAT_WINDOW: Duration = Duration::from_millis(400);
 /// How often a node probes its disk, and looks for copies to try again.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// After each chunk, which makes at most 5 MB a second.
 const SCRUB_REST: Duration = Duration::from_millis(50);
 
-/// A copy that this node is making for a table's home, or has just made.
-struct Repair {
-    to: Disk,
-    is_over: Arc<AtomicBool>,
-    task: AbortOnDropHandle<()>,
-}
-
 pub(crate) async fn obey_homes(
     node: Arc<StoreState>,
     mut orders: mpsc::UnboundedReceiver<FromCatalog>,
 ) {
-    let mut repairs = FxHashMap::<TableId, Repair>::default();
-    let [routine, hand_overs, rescues] =
-        [(); 3].map(|()| Arc::new(Semaphore::new(REPAIRS_AT_ONCE)));
-    let mut tidy_at = Instant::now();
+    let mut repairs = Repairs::new(node.clone());
     while let Some(order) = orders.recv().await {
-        if !repairs.is_empty() && Instant::now() >= tidy_at {
-            repairs.retain(|_, repair| !repair.task.is_finished());
-            tidy_at = Instant::now() + REPEAT_WINDOW;
-        }
+        repairs.tidy();
         match order {
             FromCatalog::Answer(table, answer) => node.homes.answer(table, Some(answer)),
             FromCatalog::Free(tables) => {
-                tables.iter().for_each(|table| drop(repairs.remove(table)));
+                tables.iter().for_each(|&table| repairs.cancel(table));
                 free(&node, tables);
             }
             FromCatalog::Expect(tables) => expect(&node, tables),
             FromCatalog::Replaced(tables) => {
                 node.folder.clone().into_iter().for_each(|folder| folder.discard(tables.clone()));
             }
-            FromCatalog::Released(_) => {}
-            FromCatalog::Repair(table, to, urgency) => {
-                let (rank, turns) = match urgency {
-                    Urgency::Routine => (Rank::Repair, &routine),
-                    Urgency::HandOver => (Rank::Small, &hand_overs),
-                    Urgency::Rescue => (Rank::Rescue, &rescues),
-                };
-                // Home repeats an order until it is answered.
-                match repairs.get(&table) {
-                    // A new leader may name another disk, but to begin again would waste what is done.
-                    Some(repair) if !repair.is_over.load(Relaxed) => {
-                        (node.homes.send)(table.home(), ToCatalog::Repairing(table));
-                    }
-                    Some(repair) if repair.to == to && !repair.task.is_finished() => {}
-                    _ if repairs.len() >= MAX_REPAIRS => {}
-                    _ => {
-                        let is_over = Arc::<AtomicBool>::default();
-                        let task = repair(
-                            node.clone(),
-                            table,
-                            to.clone(),
-                            (rank, turns.clone()),
-                            is_over.clone(),
-                        );
-                        let task = AbortOnDropHandle::new(tokio::spawn(task));
-                        repairs.insert(table, Repair { to, is_over, task });
-                    }
-                }
-            }
+            FromCatalog::Released(..) => {}
+            FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
         }
     }
 }
@@ -276,30 +224,4 @@ fn free(node: &StoreState, tables: Vec<TableId>) {
     if let Some(folder) = node.folder.clone() {
         folder.free(tables);
     }
-}
-
-async fn repair(
-    node: Arc<StoreState>,
-    table: TableId,
-    to: Disk,
-    (rank, turns): (Rank, Arc<Semaphore>),
-    is_over: Arc<AtomicBool>,
-) {
-    let attempt = async {
-        let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
-        vetting::confirm(&node, table).await?;
-        let _turn = turns.acquire().await;
-        let original = Arc::new(Original::Saved(folder.read(table).await?, rank));
-        let digest = original.manifest().digest(table);
-        original.copy_to(node.clone(), to.clone(), table, Arc::default(), None).await?;
-        Ok::<_, Failure>(Copies { table, digest, disks: vec![to.id] })
-    };
-    let outcome = attempt.await.map(ToCatalog::Saved).unwrap_or_else(|failure| {
-        tracing::debug!("cannot copy table {table} to {}: {failure}", to.address);
-        ToCatalog::RepairFailed(table, to.id)
-    });
-    is_over.store(true, Relaxed);
-    (node.homes.send)(table.home(), outcome);
-    // A repeat of the order may be on its way, and must not start the copy again.
-    sleep(REPEAT_WINDOW).await;
 }

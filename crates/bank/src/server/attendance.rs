@@ -9,7 +9,7 @@ use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, Idleness};
 use allback_protocol::pace::Pace;
 use allback_protocol::standing::Sort;
-use allback_protocol::tables::{FromCatalog, Usage};
+use allback_protocol::tables::{Condition, FromCatalog, Usage};
 use allback_protocol::window::{self, WindowNews};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 
@@ -86,6 +86,16 @@ pub(super) struct WorkerLink {
 impl Attendance {
     pub fn link(&self) -> Option<LinkId> {
         self.line.as_ref().map(|line| line.link)
+    }
+
+    /// The condition of its disk. One that has not called this leader yet may have died under the last.
+    pub fn condition(&self, links: &Links) -> Condition {
+        match self.link() {
+            Some(link) if !links.is_open(link) => Condition::HungUp,
+            _ if self.usage.is_disk_given_up => Condition::GivenUp,
+            Some(_) if self.silent_for <= ABSENCE => Condition::Sound,
+            _ => Condition::Silent,
+        }
     }
 
     pub fn send_from_catalog(&self, links: &mut Links, message: FromCatalog) {

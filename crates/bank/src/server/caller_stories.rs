@@ -144,7 +144,7 @@ fn a_bank_passes_on_no_secret_of_another_banks_worker_before_a_revocation_or_aft
     apply(ahead, revocation());
     apply(ahead, Command::Join(worker(1)));
     let (mut original, mut copies) = (Feeds::new(ahead), Feeds::new(behind));
-    original.publish(ahead, Time::ZERO);
+    original.publish(ahead, &Default::default(), &Default::default(), Time::ZERO);
     copies.handle_changes(ahead.id, original.for_peer(&mut Cursor::default()).unwrap());
 
     let is_told = |bank: &Bank| {

@@ -9,10 +9,12 @@ use allback_protocol::link::Time;
 use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::size::Sizes;
-use allback_protocol::tables::Disk;
+use allback_protocol::tables::{Condition, Disk};
 use allback_protocol::{BankId, JobId, WorkerId};
 
+use super::attendance::Workers;
 use super::feed::{Cursor, Feed};
+use super::links::Links;
 use crate::Bank;
 
 /// Bounds that improve faster than this are told together.
@@ -76,7 +78,7 @@ impl Feeds {
     }
 
     /// Once a tick: publishes all else that has changed in the state.
-    pub fn publish(&mut self, bank: &Bank, now: Time) {
+    pub fn publish(&mut self, bank: &Bank, workers: &Workers, links: &Links, now: Time) {
         let tells_endings = now >= self.ended_at + ENDINGS_INTERVAL;
         self.ended_at = if tells_endings { now } else { self.ended_at };
         let (feed, live, mut members) =
@@ -89,12 +91,11 @@ impl Feeds {
             }
         }
         for (&worker, identity) in live {
-            identity
-                .profile
-                .disk
-                .clone()
-                .into_iter()
-                .for_each(|it| _ = feed.publish(Fact::Disk(worker, it)));
+            if let Some(disk) = identity.profile.disk.clone() {
+                let condition =
+                    workers.get(&worker).map_or(Condition::Silent, |it| it.condition(links));
+                feed.publish(Fact::Disk(worker, disk, condition));
+            }
         }
         feed.publish(Fact::Types(bank.queues.known().clone()));
         feed.publish(Fact::Sizes(bank.queues.sizes().clone()));
@@ -154,9 +155,17 @@ impl Feeds {
     pub fn disks(&self, bank: BankId) -> Option<impl Iterator<Item = (WorkerId, &Disk)> + Clone> {
         let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;
         Some(feed.facts().filter_map(|fact| match fact {
-            Fact::Disk(worker, disk) => Some((*worker, disk)),
+            Fact::Disk(worker, disk, _) => Some((*worker, disk)),
             _ => None,
         }))
+    }
+
+    /// The conditions of those disks.
+    pub fn conditions(&self, bank: BankId) -> impl Iterator<Item = (WorkerId, Condition)> {
+        self.by_bank.get(&bank).into_iter().flat_map(Feed::facts).filter_map(|fact| match *fact {
+            Fact::Disk(worker, _, condition) => Some((worker, condition)),
+            _ => None,
+        })
     }
 
     /// The worker of `bank` that has this `key`, unless it takes no tasks.

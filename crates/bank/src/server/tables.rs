@@ -58,6 +58,7 @@ impl Leader {
     /// Acts on any change among the disks in that bank's feed.
     fn update_disk_list(&mut self, bank: BankId) {
         let Some(disks) = self.feeds.disks(bank) else { return };
+        self.placer.handle_conditions(bank, self.feeds.conditions(bank));
         let known =
             self.disk_lists.get(&bank).map(|it| it.iter().map(|(worker, disk)| (*worker, disk)));
         if known.is_some_and(|known| known.eq(disks.clone())) {

@@ -158,7 +158,7 @@ impl Leader {
             self.workers.move_workers(state);
             self.frontier.tend(state, &mut self.proposals);
             self.homes.tend(state, &mut self.proposals, now);
-            self.feeds.publish(&state.bank, now);
+            self.feeds.publish(&state.bank, &self.workers, &state.links, now);
             self.update_disk_lists(&state.bank, now);
             let (disks, known, proposals) = self.duplicate_disks(state);
             disks.fence_duplicates(&known, proposals, now);

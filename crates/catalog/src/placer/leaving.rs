@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{DiskId, Redundancy, Reliance};
+use allback_protocol::tables::{DiskId, FromCatalog, Redundancy, Reliance};
 use allback_protocol::{TableId, WorkerId};
 
 use super::{Action, Placer};
@@ -19,6 +20,13 @@ use crate::{Catalog, Change, Record};
 pub(super) struct Growth {
     disks: usize,
     until: Option<Time>,
+}
+
+/// What a leaving worker is about to be told, and the last round in which it has asked.
+#[derive(Default)]
+pub(super) struct Releases {
+    round: u32,
+    tables: Vec<TableId>,
 }
 
 const MORE_MAY_JOIN: Time = Time::from_secs(2);
@@ -44,7 +52,7 @@ impl Placer {
             disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
         };
         for record in records.filter(|it| it.disks.iter().any(may_go)) {
-            let staying = list.staying_among(&record.disks).into_iter();
+            let staying = list.reliable_among(&record.disks).into_iter();
             let (back, others): (Vec<_>, Vec<_>) = staying.partition(|it| disks.contains(&it.id));
             if !self.placement.is_served_by(list, &others) {
                 let is_lost = !record.disks.iter().any(|&disk| list.contains(disk));
@@ -59,11 +67,16 @@ impl Placer {
     pub(super) fn hand_over(
         &mut self,
         from: WorkerId,
+        round: u32,
         tables: Vec<TableId>,
         catalog: &Catalog,
         now: Time,
     ) {
         let Some((_, disk)) = self.disk_list.by_worker(from) else { return };
+        let releases = self.releases.entry(from).or_default();
+        if round > releases.round {
+            *releases = Releases { round, tables: Vec::new() };
+        }
         // Nothing is released until every later leader is sure to know.
         let mut is_on_record = true;
         // A bank that it has moved from may still list the disk, which must not count under that name either.
@@ -90,7 +103,7 @@ impl Placer {
                 }
             };
             if may_go && is_on_record {
-                self.released.entry(from).or_default().push(table);
+                self.releases.entry(from).or_default().tables.push(table);
             }
         }
     }
@@ -102,12 +115,21 @@ impl Placer {
         }
         let holders = record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk));
         for (worker, _) in holders.filter(|(worker, _)| catalog.leaving.contains(worker)) {
-            self.released.entry(*worker).or_default().push(table);
+            self.releases.entry(*worker).and_modify(|it| it.tables.push(table));
+        }
+    }
+
+    pub(super) fn send_releases(&mut self) {
+        self.releases.retain(|&worker, _| self.disk_list.by_worker(worker).is_some());
+        for (&worker, Releases { round, tables }) in &mut self.releases {
+            let send =
+                |part: &[_]| Action::Send(worker, FromCatalog::Released(*round, part.to_vec()));
+            self.actions.extend(std::mem::take(tables).chunks(MAX_LISTED).map(send));
         }
     }
 
     fn is_safe(&self, record: &Record) -> bool {
-        let staying = self.disk_list.staying_among(&record.disks);
+        let staying = self.disk_list.reliable_among(&record.disks);
         let full = Redundancy::full(self.placement.copies);
         let may_do_with_less = self.placement.is_informed && self.growth.until.is_none();
         full.count(staying.iter().copied()) >= full.copies

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Redundancy, ToCatalog, Trouble,
+    Answer, Condition, Copies, Digest, Disk, DiskId, FromCatalog, Redundancy, ToCatalog, Trouble,
 };
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
-use self::leaving::Growth;
+use self::leaving::{Growth, Releases};
 use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
@@ -54,7 +54,7 @@ pub struct Placer {
     /// workers then need no home to read them. Answers would wait behind word of a whole sweep at once.
     expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     /// And word of the tables that leaving workers need no longer stay for.
-    released: BTreeMap<WorkerId, Vec<TableId>>,
+    releases: BTreeMap<WorkerId, Releases>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
     /// The same for a copy of each table that is written off.
@@ -114,7 +114,7 @@ impl Placer {
             announced: BTreeMap::new(),
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
-            released: BTreeMap::new(),
+            releases: BTreeMap::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
@@ -159,12 +159,17 @@ impl Placer {
             }
             ToCatalog::Place { table, digest, covered, avoid } => {
                 let Some(record) = self.look_up(from, table, catalog) else { return };
+                let sound = record.disks.iter().filter(|&&disk| self.disk_list.is_sound(disk));
                 if record.digest.is_none() {
                     self.announced.insert(table, digest);
-                } else if record.disks.len() >= self.placement.copies {
-                    return self.answer(from, table, Answer::Recorded);
+                } else if sound.count() >= self.placement.copies {
+                    // Not `Recorded`: a late one of those may speak of disks that have since gone.
+                    let (disks, need) = (Vec::new(), Redundancy::full(0));
+                    return self.answer(from, table, Answer::Placement { disks, need });
+                } else if !self.placement.is_informed {
+                    return;
                 }
-                let chosen = self.place(from, table, covered, &avoid, now);
+                let chosen = self.place(from, table, record, covered, &avoid, now);
                 for disk in chosen.into_iter().filter(|&disk| catalog.has_given_up_on(disk)) {
                     self.trials.entry(table).or_default().insert(disk);
                 }
@@ -202,13 +207,24 @@ impl Placer {
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
-            ToCatalog::Leaving(tables) => self.hand_over(from, tables, catalog, now),
+            ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
         }
     }
 
     /// Learns which workers with disks are now live at `bank`, which may be its own.
     pub fn handle_disk_list(&mut self, bank: BankId, workers: Vec<(WorkerId, Disk)>) {
         self.disk_list.replace(bank, workers);
+    }
+
+    /// Learns how the disks at `bank` fare. Any that is left out is sound.
+    pub fn handle_conditions(
+        &mut self,
+        bank: BankId,
+        conditions: impl IntoIterator<Item = (WorkerId, Condition)>,
+    ) {
+        if self.disk_list.set_conditions(bank, conditions.into_iter()) {
+            self.repairs.search_again();
+        }
     }
 
     /// Learns which banks are away. Their workers are still live, but get new copies only for want of others.
@@ -220,7 +236,7 @@ impl Placer {
     pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {
             Change::Saved(copies) => {
-                self.repairs.finish(copies.table);
+                self.repairs.finish(copies);
                 self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {
@@ -285,8 +301,7 @@ impl Placer {
         self.send_lists(expected, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
-        let released = std::mem::take(&mut self.released);
-        self.send_lists(released, FromCatalog::Released);
+        self.send_releases();
         if self.placement.is_informed {
             self.repair(catalog, now);
         }
@@ -341,6 +356,7 @@ impl Placer {
         &mut self,
         from: WorkerId,
         table: TableId,
+        record: &Record,
         covered: Vec<Disk>,
         avoid: &[(DiskId, Trouble)],
         now: Time,
@@ -361,7 +377,9 @@ impl Placer {
             // The sender's own disk costs no network, and the readers' saves them a fetch.
             let readers = self.meeting.filter(|it| it.0 == table).map(|(_, worker)| worker);
             let near = [from].into_iter().chain(readers).filter_map(|it| list.by_worker(it));
-            let owner = (near.filter(gains))
+            // A disk that has a copy needs no room for another.
+            let recorded = record.disks.iter().filter_map(|&disk| list.by_disk(disk));
+            let owner = (recorded.chain(near).filter(gains))
                 .find(|(_, disk)| list.stays(disk.id) && !list.is_shunned(disk.id))
                 .or_else(|| {
                     let suits = |disk: &Disk| list.stays(disk.id) && is_usable(disk);

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::tables::{Disk, DiskId, FromCatalog, Urgency};
 use allback_protocol::{BankId, TableId, WorkerId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -137,7 +137,7 @@ async fn come_back_old(len: usize) {
 async fn a_destroyed_disk_is_replaced_only_after_the_grace() {
     let cluster = Cluster::new();
     let mut nodes = cluster.workers(4).await;
-    let table = cluster.put(&nodes[0], MB).await;
+    let table = cluster.put(&nodes[0], 9 * MB).await;
     fs::remove_dir_all(cluster.kill_and_fence(nodes.remove(0)).dir.unwrap()).unwrap();
     for _ in 0..8 {
         cluster.home.lock().skipped += Duration::from_secs(1);
@@ -240,4 +240,28 @@ async fn tables_come_and_go_while_messages_are_lost_and_workers_and_leaders_die(
             && tables.iter().all(|&table| cluster.files(table).is_empty())
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_order_to_a_paused_disk_does_not_keep_its_table_from_another() {
+    let cluster = Cluster::new();
+    let (nodes, mut tables) = (cluster.workers(3).await, Vec::new());
+    for _ in 0..200 {
+        tables.push(cluster.put(&nodes[0], 1000).await);
+    }
+    let successor = cluster.start(cluster.options(3)).await;
+    let sound = successor.store.disk().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let paused = Disk { id: DiskId(1), address, domain: "paused".into() };
+    for to in [paused, sound] {
+        for table in &tables {
+            nodes[0].store.handle(FromCatalog::Repair(table.id, to.clone(), Urgency::Rescue));
+        }
+    }
+    let is_copied = |table: &Table| {
+        let home = cluster.home.lock();
+        home.catalog.get(table.id).unwrap().disks.len() == 4
+    };
+    within(30, "the copies", || tables.iter().all(is_copied)).await;
 }

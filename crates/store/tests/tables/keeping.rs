@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use allback_net::Security;
 use allback_protocol::credential;
-use allback_protocol::tables::{Answer, FromCatalog, Trouble};
+use allback_protocol::tables::{Answer, FromCatalog, ToCatalog, Trouble};
 use allback_store::{Options, Role, Store, StoreError};
 use tokio::time::timeout;
 
@@ -42,11 +42,16 @@ async fn plant(cluster: &Cluster, role: credential::Role, table: &Table, at: &No
     let store = store.await.unwrap();
     store.joined(CLUSTER, at.id).unwrap();
     let answer = async {
-        // It asks to avoid the disk once that has refused.
-        while let Some(allback_protocol::tables::ToCatalog::Place { avoid, .. }) =
-            asked.recv().await
-            && avoid.iter().all(|(_, trouble)| matches!(trouble, Trouble::Slow | Trouble::Hung))
-        {
+        loop {
+            let avoid = match asked.recv().await {
+                Some(ToCatalog::Place { avoid, .. }) => avoid,
+                // A put that has taken long reports its copy before it returns.
+                question => return matches!(question, Some(ToCatalog::Saved(_))),
+            };
+            // It asks to avoid the disk once that has refused.
+            if avoid.iter().any(|(_, trouble)| !matches!(trouble, Trouble::Slow | Trouble::Hung)) {
+                return false;
+            }
             let placement = Answer::Placement {
                 disks: vec![at.store.disk().unwrap()],
                 need: allback_protocol::tables::Redundancy::full(1),
@@ -56,7 +61,7 @@ async fn plant(cluster: &Cluster, role: credential::Role, table: &Table, at: &No
     };
     tokio::select! {
         saved = store.start_save(table.id, table.bytes.clone().into()) => saved.is_ok(),
-        () = answer => false,
+        is_saved = answer => is_saved,
     }
 }
 

@@ -186,3 +186,25 @@ async fn a_put_that_waits_for_room_keeps_none_meanwhile() {
     assert!(matches!(refused, Err(StoreError::TablesFull { .. })), "{refused:?}");
     within(30, "its copies go", || cluster.files(table.id).is_empty()).await;
 }
+
+#[tokio::test]
+async fn a_put_that_is_finished_late_has_its_copies_though_their_disks_have_all_gone() {
+    let cluster = Cluster::new();
+    let (old, putter) = (cluster.workers(3).await, cluster.client().await);
+    let table = Table::new(cluster.open(), MB);
+    let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+    let on_record = || cluster.home.lock().catalog.get(table.id).unwrap().disks.len();
+    within(10, "word to home, so that it can repair them", || on_record() == 3).await;
+
+    for node in old {
+        fs::remove_dir_all(cluster.kill_and_fence(node).dir.unwrap()).unwrap();
+    }
+    let mut new = Vec::new();
+    for name in 3..6 {
+        new.push(cluster.start(cluster.options(name)).await);
+    }
+    // No worker is fenced sooner than this after it has saved a copy.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    putter.store.record(pending.await.unwrap()).await.unwrap();
+    assert_eq!(cluster.sound_copies(&table), 3);
+}

@@ -95,7 +95,7 @@ impl Worker {
                 if let FromCatalog::Answer(table, answer) = &message {
                     self.stubs().handle_answer(*table, answer);
                 }
-                self.departure().note_releases(&message);
+                self.departure().note_releases(&message, now);
                 self.events.push_back(Event::Catalog(message));
             }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),

@@ -105,11 +105,12 @@ impl Departure<'_> {
         }
     }
 
-    pub(super) fn note_releases(&mut self, message: &FromCatalog) {
-        if let Some(hand_over) = &mut self.worker.hand_over
-            && let FromCatalog::Released(tables) | FromCatalog::Free(tables) = message
-        {
-            hand_over.release(tables);
+    pub(super) fn note_releases(&mut self, message: &FromCatalog, now: Time) {
+        let Some(hand_over) = &mut self.worker.hand_over else { return };
+        match message {
+            FromCatalog::Released(round, tables) => hand_over.release(*round, tables, now),
+            FromCatalog::Free(tables) => hand_over.free(tables, now),
+            _ => {}
         }
     }
 
@@ -118,9 +119,9 @@ impl Departure<'_> {
         if hand_over.is_closed() && hand_over.awaited() == 0 {
             self.worker.lifecycle.advance(Stage::Leaving);
         }
-        let has_disk = self.worker.session.disk().is_some();
+        let (has_disk, round) = (self.worker.session.disk().is_some(), hand_over.round());
         for (home, tables) in hand_over.poll(self.worker.fleet.banks().filter(|_| has_disk), now) {
-            self.worker.bank_link().send_to_catalog(home, ToCatalog::Leaving(tables), now);
+            self.worker.bank_link().send_to_catalog(home, ToCatalog::Leaving(round, tables), now);
         }
     }
 }

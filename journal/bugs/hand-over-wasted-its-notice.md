@@ -1,0 +1,14 @@
+# A hand-over wasted its notice on a dead, paused or slow disk
+
+**Found by** a model that tested the tables, and one that read why `bench weather` stood still.
+
+**How it showed.** With 30 s of notice and one paused successor, 4,500 of 5,000 tables were lost. With one slow successor, 2 to 6 of 12. A rescue also waited for the fence of a dead source.
+
+**Cause.** A table had one order at a time. Its source ignored a new order while it had an old one, and worked through those in one queue for all targets.
+
+**Fix.** An order is called off as soon as either end is not [sound](../disk-conditions.md), and its source drops one that is no longer repeated. Each target has turns of its own, and at most a third of a source's window.
+A hand-over that lags by a second has its table's next copy begin beside it. A failure shuns only the target, and a long queue is looked through to its end.
+
+**Tests.** `a_repair_does_not_wait_for_the_fence_of_a_dead_source_or_target`, `a_hand_over_that_lags_gets_a_second_target` and `an_order_to_a_paused_disk_does_not_keep_its_table_from_another`.
+
+**Cost.** Some copies are made twice.

@@ -1,0 +1,14 @@
+# A worker exited with 0 and had the last copies
+
+**Found by** a model that tested the tables, and one that read why `bench weather` stood still.
+
+**How it showed.** Two of three workers drained, and the third was lost 5 s later. They exited with 0 long after its fence. They did so too if it had died just before their notice.
+
+**Cause.** A release was good for ever, and a disk counted until its worker's fence.
+
+**Fix.** Each bank says in its feed whether a disk is [sound](../disk-conditions.md), and nobody is released on the strength of one that is not.
+A worker goes only once its disk is closed, and one short round has released all that is on it.
+
+**Tests.** `nobody_is_released_on_the_strength_of_a_disk_that_does_not_answer` and `only_fresh_releases_of_the_last_list_let_a_worker_go`.
+
+**Cost.** A worker lists its tables once or twice more. The messages have changed.
