@@ -16,6 +16,8 @@ A task may run more than once, because its worker may fail. Its children, result
 effect exactly once all the same. What it does to `cx.kept` or to the outside world does not.
 """
 
+# The compiled part imports this for the first result. By then a module of the user's may hide one that it needs.
+from . import _results  # noqa: F401
 from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
 from ._local import LocalCluster

@@ -1,6 +1,8 @@
-"""A clean import: what the user's variables are in a new process on the client's machine."""
+"""A clean import: what the user's variables are in a new process on the client's machine.
 
-import functools
+For a shipped job it runs in a read-only copy, as a worker's does, and so cannot harm the user's own files.
+"""
+
 import json
 import os
 import pickle
@@ -8,24 +10,46 @@ import subprocess
 import sys
 import tempfile
 import traceback
+from typing import Any
 
-from . import _hashes, _modules
+from . import _copy, _hashes, _job, _modules, _native
 from ._variables import Variables
 from .errors import AllbackError
 
 START = "import sys; sys.path += sys.argv[2:]; from allback._clean import main; main()"
+REMEMBERED = 8
+
+_known: dict[object, dict[str, bytes]] = {}
 
 
-def digests(imports: _modules.Imports, files: str, turn: int = 0) -> dict[str, bytes]:
-    """They are remembered while the digest of the `files` stays. Each `turn` has an import of its own."""
+def digests(
+    imports: _modules.Imports,
+    files: str,
+    shipped: tuple[_native.Program, str] | None = None,
+    turn: int = 0,
+) -> dict[str, bytes]:
+    """They are remembered while the digest of the `files` stays. Each `turn` has an import of its own.
+
+    A job that is `shipped` has a program, and the folder in which that runs.
+    """
+    program, start = shipped or (None, "")
+    request = [vars(imports), os.environ.get("PYTHONHASHSEED"), start]
     # A module that is reloaded gets a new one, and may have read anything.
     specs = tuple(id(vars(sys.modules[name]).get("__spec__")) for name in imports.files)
-    causes = files, turn, specs, os.getcwd(), tuple(os.environ.items())
-    return _digests(json.dumps([vars(imports), os.environ.get("PYTHONHASHSEED")]), causes)
+    key = json.dumps(request), files, turn, specs, os.getcwd(), tuple(os.environ.items())
+
+    def run(copy: str) -> dict[str, bytes]:
+        return _run(json.dumps([*request, copy]), copy)
+
+    if (found := _known.pop(key, None)) is None:
+        found = program.in_trial(start, run) if program else run("")
+    _known[key] = found
+    for old in [*_known][:-REMEMBERED]:
+        _known.pop(old, None)
+    return found
 
 
-@functools.lru_cache(8)
-def _digests(request: str, causes: object) -> dict[str, bytes]:
+def _run(request: str, copy: str) -> dict[str, bytes]:
     # Files and no pipes, since an import may start a process that stays.
     with (
         tempfile.TemporaryFile() as file,
@@ -49,27 +73,53 @@ def _digests(request: str, causes: object) -> dict[str, bytes]:
             errors.seek(0)
             raise AllbackError(
                 "each of a job's processes imports your modules, and that fails:\n"
-                + (errors.read()[-3000:] or f"exit status {ended.returncode}")
+                + (errors.read().replace(copy, "")[-3000:] or f"exit status {ended.returncode}")
             )
     return dict(pickle.loads(answer))
 
 
 def main() -> None:
+    absent: list[str] = []
     try:
         with open(int(sys.argv[1]), "r+b") as file:
             file.seek(0)
-            fields, seed = json.load(file)
+            fields, seed, start, copy = json.load(file)
             _hashes.tidy_environment(seed)
             imports = _modules.Imports(**fields)
-            imports.run(_modules.Finder())
-            variables = Variables(imports)
+            if copy:
+                _copy.hold_root_to_modes()
+                _note_placeholders(absent)
+                _job.import_in(copy, start, imports, {})
+            else:
+                _copy.divert_logs("", lambda: True)
+                imports.run(_modules.Finder())
+            variables = Variables(imports, copy)
             variables.digest(
                 key for key, it in variables.all.items() if it.module not in imports.typed_in
             )
             file.seek(0)
             pickle.dump(variables.digests, file)
-    except BaseException:  # noqa: BLE001
+    except BaseException as error:  # noqa: BLE001
+        _copy.explain(error)
+        for path in absent[-1:]:
+            error.add_note(
+                f"{path} has not travelled with the job. Name it in `Client(data=[...])`"
+            )
         traceback.print_exc()
         os._exit(1)
     # The import's threads must not keep this process, nor its handlers of `atexit` run.
     os._exit(0)
+
+
+def _note_placeholders(absent: list[str]) -> None:
+    """Adds those that Python opens, to explain an import that fails. One that gets by is caught on the workers."""
+
+    def audit(event: str, args: tuple[Any, ...]) -> None:
+        if event in _copy.OPENINGS and isinstance(args[0], str | os.PathLike):
+            path = os.path.abspath(os.fsdecode(args[0]))
+            while _copy.is_inside(path) and not os.path.lexists(path):
+                path = os.path.dirname(path)
+            if _copy.is_inside(path) and (os.path.islink(path) or _copy.is_absent(path)):
+                absent.append(path)
+
+    sys.addaudithook(audit)

@@ -51,10 +51,10 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_has_had_scopes", "_misuse", "_native", "_proof", "_scopes", "_thread")
+    __slots__ = ("_has_had_scopes", "_misuse", "_name", "_native", "_proof", "_scopes", "_thread")
 
-    def __init__(self, native: _native.Context, proof: bytes) -> None:
-        self._proof = proof
+    def __init__(self, native: _native.Context, name: str, proof: bytes) -> None:
+        self._name, self._proof = name, proof
         self._native: _native.Context = native
         self._thread = threading.get_ident()
         # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
@@ -106,7 +106,10 @@ class Context(Tables):
         """
         if not seconds >= 0:
             raise ValueError(f"{seconds} is not a number of seconds")
-        self._native.limit(seconds, call(instead, args, kwargs, self._proof))
+        stand_in = self._call(instead, args, kwargs)
+        # Nothing of this run counts if the limit is reached, so an edit of its files does not matter yet.
+        _poison.check()
+        self._native.limit(seconds, stand_in)
 
     def on_failure(self, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Names a task to run in place of this one, if this one is given up for its errors or crashes.
@@ -114,7 +117,9 @@ class Context(Tables):
         Call it before anything that may go wrong. After its usual tries the task runs once more, and
         this then raises `Cancelled`. The task counts as finished, and `instead` is its only child.
         """
-        self._native.on_failure(self._call(instead, args, kwargs))
+        stand_in = self._call(instead, args, kwargs)
+        self._ensure_sound()
+        self._native.on_failure(stand_in)
 
     def checkpoint(self, rest: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Saves this task's progress: from now on it is `rest` that runs if this run raises or is lost.
@@ -128,14 +133,7 @@ class Context(Tables):
                 "a scope is saved whole: take the checkpoint after it, not inside it"
             )
         heir = self._call(rest, args, kwargs)
-        # Whatever would keep the run from counting at its end must do so now, even if the task catches it.
-        try:
-            self._check_scopes()
-            _poison.check()
-            if self._proof:
-                _unshipped.check_after(rest.name, self._proof)
-        except AllbackError as error:
-            _poison.fail(str(error))
+        self._ensure_sound()
         self._native.checkpoint(heir)
 
     def is_draining(self) -> bool:
@@ -200,6 +198,7 @@ class Context(Tables):
         """
         if self._scopes:
             raise AllbackError("a scope is flushed whole: flush after it, not inside it")
+        self._ensure_sound()
         self._native.flush(name)
 
     def start_put(self, data: TableData) -> PendingTable:
@@ -228,10 +227,12 @@ class Context(Tables):
         The job keeps the lowest value and its result, whichever scope this task is in. The offer
         leaves at once and may stand even if this run fails, so offer only what is true by itself.
         """
+        self._ensure_sound()
         self._native.offer(False, name, value, result)
 
     def offer_max(self, name: str, value: float, result: object = None) -> None:
         """Like `offer_min`, for a maximum. Using one name for both fails the job."""
+        self._ensure_sound()
         self._native.offer(True, name, value, result)
 
     def best(self, name: str) -> float | None:
@@ -250,8 +251,8 @@ class Context(Tables):
     def kept(self) -> dict[Any, Any]:
         """What this process's tasks keep between them.
 
-        It is a cache, and no part of what counts exactly once. A run that fails leaves its changes
-        here and the next run sees them, so never skip work because it is marked here as seen.
+        It is a cache, and no part of what counts exactly once. It is lost when a run fails. But one that is
+        cancelled leaves its changes here, so never skip work because it is marked here as seen.
         The safe way is `spawn_once`.
         """
         return _kept
@@ -273,6 +274,17 @@ class Context(Tables):
 
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
         return call(task, args, kwargs, self._proof)
+
+    def _ensure_sound(self) -> None:
+        """Before each call whose effect may outlast the run: raises if the run is bound to fail at its end."""
+        try:
+            if self._misuse:
+                raise AllbackError(self._misuse)
+            if self._proof:
+                _unshipped.check_after(self._name, self._proof)
+        except AllbackError as error:
+            _poison.fail(str(error))
+        _poison.check()
 
     def _spawn(self, child: Child) -> None:
         with _lock:

@@ -5,16 +5,19 @@ What has stayed behind has a placeholder there, and the worker fails a task that
 """
 
 import ctypes
+import functools
 import logging
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAPABILITY_VERSION = 24, 1, 0x20080522
 READ_ONLY = "a job's files are read-only, so write to an absolute path or a temporary folder"
+# The audit events by which Python opens a file or a folder.
+OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
 
 _copy = ""
 
@@ -29,24 +32,36 @@ def hold_root_to_modes() -> None:
         libc.capset(header, sets)
 
 
-def divert_logs(copy: str) -> None:
-    """Has a log beside the code go to the job's own."""
+def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
+    """Has a log beside the code go to the job's own. Any other that an import opens is the client's, and is not emptied."""
     global _copy
     _copy = copy
-    usual_open = logging.FileHandler._open
+    usual_open, usual_start = logging.FileHandler._open, logging.Handler.__init__
+
+    def spare(handler: logging.Handler) -> None:
+        if is_loading() and isinstance(handler, logging.FileHandler) and "mode" in vars(handler):
+            handler.mode = handler.mode.replace("w", "a")
 
     def open_log(handler: logging.FileHandler) -> Any:
-        if _inside(handler.baseFilename):
+        if is_inside(handler.baseFilename):
             return open(2, "w", errors="backslashreplace", closefd=False)
+        spare(handler)
         return usual_open(handler)
 
+    # One with `delay` opens its file only after the import.
+    @functools.wraps(usual_start)
+    def start(handler: logging.Handler, /, *args: Any, **kwargs: Any) -> None:
+        spare(handler)
+        usual_start(handler, *args, **kwargs)
+
+    logging.Handler.__init__ = start  # type: ignore[method-assign, assignment]
     logging.FileHandler._open = open_log  # type: ignore[method-assign, assignment]
 
 
 def explain(error: BaseException) -> None:
     """Says why, if a task could not write among its files."""
     with suppress(TypeError, OSError):
-        if isinstance(error, PermissionError) and _inside(error.filename):
+        if isinstance(error, PermissionError) and is_inside(error.filename):
             error.add_note(READ_ONLY)
 
 
@@ -71,5 +86,5 @@ def is_absent(path: str | Path) -> bool:
         return True
 
 
-def _inside(path: str) -> bool:
+def is_inside(path: str) -> bool:
     return bool(_copy) and os.path.abspath(path).startswith(f"{_copy}/")

@@ -50,19 +50,27 @@ class KeptHashes:
         self._known: dict[int, tuple[object, bool]] = {}
 
     def check(self, it: Any) -> None:
-        if not self._names_beside_hash(type(it)) or self._hashes_alike(it):
-            return
-        with suppress(TypeError):
-            if kept := [
-                k for k, v in attributes_of(it).items() if type(v) is int and v == hash(it)
-            ]:
-                cure = "" if str in self._alike else ", or start Python with PYTHONHASHSEED=0"
-                raise AllbackError(
-                    f"`{type(it).__qualname__}.{kept[0]}` keeps a hash that is another in each "
-                    f"process. Give the class a `__reduce__` that makes it anew{cure}"
-                )
+        for name in self.unfit(it):
+            cure = "" if str in self._alike else ", or start Python with PYTHONHASHSEED=0"
+            raise AllbackError(
+                f"`{type(it).__qualname__}.{name}` keeps a hash that is another in each "
+                f"process. Give the class a `__reduce__` that makes it anew{cure}"
+            )
 
-    def _names_beside_hash(self, cls: Any) -> set[str]:
+    def unfit(self, it: Any) -> list[str]:
+        """The attributes in which it keeps such a hash."""
+        if not self.names_beside_hash(type(it)) or self._hashes_alike(it):
+            return []
+        return self.names_of(it)
+
+    @staticmethod
+    def names_of(it: object) -> list[str]:
+        """The attributes in which it keeps its hash."""
+        with suppress(TypeError, AttributeError):
+            return [k for k, v in attributes_of(it).items() if type(v) is int and v == hash(it)]
+        return []
+
+    def names_beside_hash(self, cls: Any) -> set[str]:
         """All that those of its methods name which both call `hash` and set an attribute."""
         if id(cls) not in self._names:
             names = self._names[id(cls)] = set()
@@ -104,7 +112,7 @@ class KeptHashes:
             "id",
             *(base.__name__ for base in cls.__mro__[:-1]),
         }
-        if len(alike) == len(values) and of_addresses.isdisjoint(self._names_beside_hash(cls)):
+        if len(alike) == len(values) and of_addresses.isdisjoint(self.names_beside_hash(cls)):
             return True
         # It is in doubt, unless its hash can be made of its sound parts in one of the usual ways.
         own = hash(it) if cls.__hash__ is not None else None

@@ -8,11 +8,12 @@ import pickle
 import re
 import sys
 import traceback
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from . import _copy, _hashes, _modules, _packages, _poison
+from . import _copy, _earlier, _hashes, _modules, _packages, _paths, _poison
 from ._sending import State
 from ._task import AT_START, TASKS
 from .errors import AllbackError
@@ -21,14 +22,15 @@ from .errors import AllbackError
 COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
 # The worker passes on what `LAUNCH` has in this.
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
-# Raise it when a plan or a digest comes to mean something else.
-FORMAT = 2
-# An earlier release has sent a client's state in these.
-EARLIER = "__notebook__.pickle", "__settings__.pickle", "__arguments__.json"
+# Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
+# digests in it must come out the same. `tests/test_golden.py` has a job of each release.
+FORMAT, READABLE = 3, (2, 3)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
 failure: str | None = None
+# Whether the program may be so old that its tasks' arguments are escaped.
+may_be_escaped = False
 
 
 class Launch(NamedTuple):
@@ -50,6 +52,8 @@ class Plan(NamedTuple):
     libraries: dict[str, str]
     # The packages that the job's functions import as they run, if the client can import them.
     found: list[str]
+    # The absolute paths in the first task's arguments.
+    paths: Sequence[str] = ()
 
 
 class _Lacking(NamedTuple):
@@ -62,8 +66,8 @@ class _Lacking(NamedTuple):
             _poison.fail(f"the job imports {name}, which the client has and this worker lacks")
 
 
-def runtime() -> str:
-    return f"Python {sys.version_info.major}.{sys.version_info.minor} and allback's format {FORMAT}"
+def runtime(format: int = FORMAT) -> str:
+    return f"Python {sys.version_info.major}.{sys.version_info.minor} and allback's format {format}"
 
 
 def take_on_settings() -> None:
@@ -88,13 +92,14 @@ def restart(words: list[str]) -> NoReturn:
 
 def load(folder: str, *modules: str) -> list[tuple[str, str]]:
     """Gives the types of the job's tasks. Only `submit --program` names `modules`."""
-    global failure
+    global failure, may_be_escaped
     _modules.is_shipped = True
     _poison.part_from_parent()
     os.chdir(folder)
     copy, launch = os.path.abspath(COPY), _launch()
     del os.environ[LAUNCH_VARIABLE]
     if not launch:
+        may_be_escaped = True
         _load_program(copy, [*modules])
     else:
         try:
@@ -124,29 +129,37 @@ def _launch() -> Launch | None:
 
 
 def _load_clients(copy: str, launch: Launch) -> None:
-    if launch.runtime != runtime():
+    if launch.runtime not in map(runtime, READABLE):
         raise AllbackError(f"the job needs {launch.runtime}, and this worker has {runtime()}")
     if launch.secret != _hashes.secret().hex():
         raise AllbackError(
             f"{sys.executable} ignores LD_PRELOAD, and so cannot hash as the client does"
         )
     plan: Plan = pickle.loads(Path(copy, PLAN).read_bytes())
-    refused = _packages.differences(plan.versions)
-    for name in sorted(refused.keys() & {"allback", "cloudpickle"}):
-        raise AllbackError(refused[name])
-    _enter(copy, plan.folder, [it for part in plan.imports.path for it in part])
-    plan.imports.run(_modules.Finder(copy, refused=refused))
+    # A job outlasts an upgrade of this package, since its format says whether it can be read.
+    refused = _packages.differences({k: v for k, v in plan.versions.items() if k != "allback"})
+    if "cloudpickle" in refused:
+        raise AllbackError(refused["cloudpickle"])
+    import_in(copy, plan.folder, plan.imports, refused)
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
     plan.state.restore(plan.imports, copy)
     sys.argv[:] = plan.argv
     sys.meta_path.append(_Lacking(plan.found))
+    _paths.check_arguments(copy, plan.paths)
+    _earlier.guard_unlisted_folders(copy)
+    _modules.pickle_by_value(plan.imports.script)
+
+
+def import_in(copy: str, folder: str, imports: _modules.Imports, refused: dict[str, str]) -> None:
+    """Imports a client's modules from a copy of its files, in a job's process and in a clean import alike."""
+    _enter(copy, folder, [it for part in imports.path for it in part])
+    imports.run(_modules.Finder(copy, refused=refused))
 
 
 def _load_program(copy: str, modules: list[str]) -> None:
-    if any(Path(copy, name).exists() for name in EARLIER):
-        sys.exit("error: an earlier release has sent this job's variables: submit it again")
+    _earlier.refuse_state(copy)
     origin = copy
     with suppress(FileNotFoundError):
         origin = os.fsdecode(Path(copy, ORIGIN).read_bytes())
@@ -165,7 +178,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:
     os.chdir(copy + folder)
-    _copy.divert_logs(copy)
+    _copy.divert_logs(copy, lambda: _modules.is_loading)
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):
         os.environ["PYTHONPATH"] = os.pathsep.join([*(copy + it for it in path), originals])

@@ -30,6 +30,8 @@ is_loading = False
 is_shipped = False
 # The user's files as `Finder` first had them. A later edit does not get into this process.
 texts: dict[str, bytes] = {}
+# The module that was last seen to run as a script, and its file.
+_script: tuple[ModuleType, str] | None = None
 # What Python and its prompts keep in `builtins`, besides functions and classes.
 OF_PROMPTS = frozenset(
     """None True False Ellipsis NotImplemented _ copyright credits license exit quit help display
@@ -67,6 +69,7 @@ class Imports:
             file = space.get("__file__")
             if name == "__main__" and name in with_tasks and script():
                 name = imports.script = name_main()
+                file = script()
                 imports.argv = _original_argv()
             # One that is being imported has come as far as this `submit`, and would come there again.
             is_running = getattr(space.get("__spec__"), "_initializing", False)
@@ -200,13 +203,19 @@ def stand_ins(own: Collection[str]) -> dict[str, Any]:
 
 def script() -> str | None:
     """The file of `__main__`, unless that is a prompt or a notebook, which may name one that it has run."""
-    main = vars(sys.modules["__main__"])
+    global _script
+    main = vars(module := sys.modules["__main__"])
     frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
     codes = (it.f_code for it in frames if it.f_globals is main)
     running = {os.path.abspath(code.co_filename) for code in codes if code.co_name == "<module>"}
     file = os.path.abspath(main.get("__file__") or "")
     is_prompt = file not in running and (running or hasattr(sys, "ps1"))
-    return file if os.path.isfile(file) and not is_prompt else None
+    if os.path.isfile(file) and not is_prompt:
+        _script = module, file
+        return file
+    # Python deletes `__file__` after a script's last line, while its threads and its handlers of `atexit` go on.
+    has_ended = not is_prompt and "__file__" not in main
+    return _script[1] if has_ended and _script and _script[0] is module else None
 
 
 def name_main() -> str:
@@ -214,12 +223,41 @@ def name_main() -> str:
     main = sys.modules["__main__"]
     # IPython's `%run` may leave it without one.
     spec = getattr(main, "__spec__", None)
-    name = spec.name if spec and spec.name != "__main__" else _name_of_script(main.__file__ or "")
+    name = spec.name if spec and spec.name != "__main__" else _name_of_script(script() or "")
     other = sys.modules.get(name)
     if name in sys.stdlib_module_names or (other and other.__name__ != "__main__"):
         name += "-main"
     sys.modules[name] = main
     return str(name)
+
+
+def pickle_by_value(script: str) -> None:
+    """In a job: has cloudpickle send the script's functions with their variables, as it does where that is `__main__`.
+
+    A child of joblib would otherwise import the script anew. Such packages may have a cloudpickle of their own.
+    """
+
+    def register(name: str, module: ModuleType) -> None:
+        if name.endswith("cloudpickle") and hasattr(module, "register_pickle_by_value"):
+            module.register_pickle_by_value(sys.modules[script])
+
+    class Loader(SourceFileLoader):
+        def exec_module(self, module: ModuleType) -> None:
+            super().exec_module(module)
+            register(self.name, module)
+
+    class Watcher:
+        @staticmethod
+        def find_spec(name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
+            spec = PathFinder.find_spec(name, path) if name.endswith(".cloudpickle") else None
+            if spec and spec.origin and type(spec.loader) is SourceFileLoader:
+                spec.loader = Loader(name, spec.origin)
+            return spec
+
+    if script and type(sys.modules[script]) is ModuleType:
+        for name, module in loaded().items():
+            register(name, module)
+        sys.meta_path.insert(0, Watcher)
 
 
 def load(modules: list[str], finder: Finder) -> None:

@@ -54,6 +54,18 @@ def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, 
     return file.getvalue(), pickler.tables
 
 
+def visit(value: object, see: Callable[[object], None]) -> None:
+    """Shows `see` each object in it, plain data too."""
+
+    class Visitor(_Pickler):
+        def persistent_id(self, it: object) -> None:
+            see(it)
+
+    visitor = Visitor(io.BytesIO(), PROTOCOL)
+    visitor.tables, visitor.note = [], lambda _: None
+    visitor.dump(value)
+
+
 def dumps_in_order(value: object, likeness: Likeness) -> tuple[bytes, Sequence[TableRef]]:
     """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
     data, tables = dumps(value)
@@ -80,7 +92,7 @@ def loads(data: bytes, tables: Sequence[TableRef], main: str | None = None) -> A
     """`main` names the module that is meant by `__main__`, if that is not this process's."""
     if not tables and not main:
         return pickle.loads(data)
-    unpickler = _Unpickler(io.BytesIO(data))
+    unpickler = Unpickler(io.BytesIO(data))
     unpickler.tables, unpickler.main = tables, main
     return unpickler.load()
 
@@ -182,7 +194,7 @@ class _OrderlyPickler(_Slow):  # type: ignore[misc]
         super().save(value)
 
 
-class _Unpickler(pickle.Unpickler):
+class Unpickler(pickle.Unpickler):
     tables: Sequence[TableRef]
     main: str | None
 

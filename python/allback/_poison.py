@@ -1,7 +1,6 @@
 """Poison: what a job has in place of a value that it cannot be given. Any use fails the task."""
 
 import mmap
-import sys
 from typing import Any, NoReturn
 
 from .errors import AllbackError
@@ -29,14 +28,14 @@ def fail(why: str) -> NoReturn:
     raise AllbackError(why)
 
 
+def reason() -> str:
+    """Why `fail` was called, if it was. That stands until the run has failed."""
+    return note[: note.find(b"\0", 0)].decode(errors="replace")
+
+
 def check() -> None:
-    """Raises if `fail` was called since the last check."""
     if note[0]:
-        why, note[0] = note[: note.find(b"\0", 0)], 0
-        text, error = why.decode(errors="replace"), sys.exception()
-        # The error that is on its way has the better traceback.
-        if not (type(error) is AllbackError and error.args == (text,)):
-            raise AllbackError(text)
+        raise AllbackError(reason())
 
 
 class Kind(type):

@@ -15,21 +15,26 @@ from typing import NoReturn
 from . import (
     _context,
     _copy,
+    _earlier,
     _job,
     _modules,
     _native,
     _output,
     _pickling,
     _poison,
+    _rehashing,
     _threads,
     _unshipped,
 )
 from ._context import Context
 from ._task import TASKS, named
+from .errors import AllbackError
 
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
 ARGUMENTS_CHARACTERS = 300
+# The worker has a pickle begin so if the job's earlier program, which had other hashes, has made it.
+OTHER_HASHES = b"\x80\x02\x80"
 
 _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = 100
@@ -71,14 +76,18 @@ def run(
             proof, script = (
                 (b"", None) if _modules.is_shipped else _unshipped.check(name, arguments)
             )
+            if _job.may_be_escaped and is_pickle and b"\x1b" in arguments:
+                arguments = _earlier.unescaped(arguments)
             task = arguments[-1:] == b"." and TASKS.get(name) or named(name, arguments)
             if not is_pickle:
                 args, kwargs = from_json(arguments)
+            elif arguments[1] != _pickling.PROTOCOL and arguments.startswith(OTHER_HASHES):
+                args, kwargs = _rehashing.loads(arguments, tables)[:2]
             elif tables or script:
                 args, kwargs = _pickling.loads(arguments, tables, script)[:2]
             else:
                 args, kwargs = pickle.loads(arguments)[:2]
-            cx = Context(native, proof)
+            cx = Context(native, name, proof)
             result = task.function(cx, *args, **kwargs)
             if process is not _context.process:
                 end_child(SystemExit())
@@ -89,7 +98,8 @@ def run(
             if result is not None:
                 native.emit(result)
         finally:
-            if _poison.note[0] and process is _context.process:
+            # An error of the note's own that is on its way has the better traceback.
+            if _poison.note[0] and process is _context.process and not _is_noted(sys.exception()):
                 _job.check()
     except BaseException as error:  # noqa: BLE001
         if process is not _context.process:
@@ -97,6 +107,10 @@ def run(
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
         _copy.explain(error)
+        if not _modules.is_shipped and _unshipped.has_older_code():
+            native.stay()
+            _context._kept.clear()
+            _poison.note[0] = 0
         text = "".join(traceback.format_exception(error))
         text = shorten(text.rstrip().encode(errors="backslashreplace"))
         # The worker can show JSON by itself.
@@ -105,6 +119,10 @@ def run(
         if _output.unfinished:
             _output.end_lines()
     return None
+
+
+def _is_noted(error: BaseException | None) -> bool:
+    return type(error) is AllbackError and error.args == (_poison.reason(),)
 
 
 def end_child(error: BaseException) -> NoReturn:

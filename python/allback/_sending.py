@@ -11,12 +11,13 @@ import random
 import sys
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
+from pathlib import PosixPath
 from types import BuiltinMethodType, MethodType
 from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _contents, _modules, _native, _parts
+from . import _contents, _modules, _native, _parts, _paths
 from ._hashes import KeptHashes
 from ._parts import ABSENT, ATOMS, Call, assign
 from ._pickling import PROTOCOL
@@ -156,7 +157,7 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, it: Any) -> str | None:
         if id(cls := type(it)) in ATOMS:
-            return self._constants.get(id(it))
+            return self._constants.get(id(it)) or (_paths.absolute(it) and f"path {it}")
         name = self.name_of(it) or self._constants.get(id(it))
         if name and name.startswith("module "):
             self.packages.add(name.split()[1].partition(".")[0])
@@ -176,6 +177,9 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             return _receive, (Call(_expect, it.key), *it._replace(value=value))
         if cls is Call:
             return NotImplemented
+        if cls is PosixPath:
+            # In one piece, so that the receiver can tell where it leads.
+            return cls, (str(it),)
         if issubclass(cls, type) and (variables.digester.place(it) or " ")[0].endswith("<class>"):
             return _parts.make_class, _parts.shape(it)
         # A method would be looked up in the poison as it is unpickled.
@@ -244,6 +248,10 @@ class _Receiver(pickle.Unpickler):
 
     def persistent_load(self, name: str) -> Any:
         kind, rest = name.split(" ", 1)
+        if kind == "path":
+            # The variable is sent for a change elsewhere in it, or the worker would find nothing there.
+            copy, is_imports = self._here.copy, self._here.digester.has_in_copy(self.key, rest)
+            return copy + rest if is_imports or _paths.is_only_in_copy(copy, rest) else rest
         if kind in ("kept", "constant"):
             number, key = rest.split(" ", 1) if kind == "kept" else ("", rest)
             if key in self._unsteady:

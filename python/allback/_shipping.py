@@ -27,11 +27,14 @@ if TYPE_CHECKING:
 def gather(
     task: Task[...],
     named: list[object],
+    paths: list[str],
     folder: StrPath | None,
     data: Sequence[StrPath],
     may_repeat: bool,
 ) -> tuple[_native.Program, bytes]:
-    """The program, and a digest by which a repeated `submit` is known. The arguments have what is `named`."""
+    """The program, and a digest by which a repeated `submit` is known. The arguments have what is `named`, and
+    these absolute `paths`.
+    """
     for library in _packages.own_libraries():
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
             raise AllbackError(f"{path} has been rebuilt since it was loaded: restart this program")
@@ -49,7 +52,7 @@ def gather(
         _add(program, [file] if isinstance(file, str) else file)
 
     files = program.digest(True)
-    clean = _clean.digests(imports, files)
+    clean = _clean.digests(imports, files, (program, start))
     variables = Variables(imports)
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
@@ -72,7 +75,7 @@ def gather(
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
         # A start time must not make the next run of a script another job.
-        again = _clean.digests(imports, files, turn=1)
+        again = _clean.digests(imports, files, (program, start), turn=1)
         unsteady = spread((key for key in clean if again.get(key) != clean[key]), variables.needs)
         digests = {key: it for key, it in digests.items() if key not in unsteady}
     libraries = {name: _packages.digest(name) for name in imports.libraries}
@@ -86,7 +89,7 @@ def gather(
     )
     state = State.of(variables, clean)
     versions = _packages.versions()
-    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, sorted(found))
+    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, sorted(found), paths)
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
     program.add_file(_job.PLAN, pickle.dumps(plan))

@@ -276,6 +276,11 @@ def _find(
     return named(name, origin).options(priority=priority, key=key, slots=slots)
 
 
+def _open_result(value: object, needs: object) -> object:
+    """The results that commit fac8da89 has pickled name this function."""
+    return value
+
+
 def goal_key(key: GoalKey) -> bytes:
     """The same bytes on every worker, which a pickle is not: it shows which strings are one object."""
     if isinstance(key, str):

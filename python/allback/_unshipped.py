@@ -35,11 +35,13 @@ STARTS = frozenset(["subprocess.Popen", "os.system", "os.posix_spawn", "os.spawn
 TEXTS = "ALLBACK_PYTHON_TEXTS"
 RESTART = "Restart the workers, or leave out `ship=False`"
 
-# In a worker: the digest of each module's variables as its import left them, and when that began.
+# In a worker: the digest of each module's variables as its import left them, and when its first process began.
 _imported: dict[str, str] = {}
 _began_ns = _checked_ns = time.time_ns()
 # Whether a task has started a program, or imported or opened one of the files. It may expect an edit, or get one.
 _may_read_anew = False
+# Whether this process has taken the place of another, and so may have loaded another build of a library.
+_is_successor = False
 
 
 def version(module: str) -> str:
@@ -109,9 +111,12 @@ def prove(task: Task[...], named: list[object]) -> bytes:
 
 def load(modules: list[str]) -> None:
     """In a worker: imports its tasks."""
+    global _began_ns, _is_successor
     sys.path.append(os.getcwd())
     with _kept_texts() as file:
-        _modules.texts.update(pickle.load(file) if file.peek() else {})
+        if _is_successor := bool(file.peek()):
+            texts, _began_ns = pickle.load(file)
+            _modules.texts.update(texts)
     _modules.load(modules, _modules.Finder())
     if modules and not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
@@ -119,7 +124,7 @@ def load(modules: list[str]) -> None:
         task._type = task._type_now()
     with _kept_texts() as file:
         if not file.peek():
-            pickle.dump(_modules.texts, file)
+            pickle.dump((_modules.texts, _began_ns), file)
     variables = Variables(_modules.Imports.here(()))
     _imported.update(_by_module(variables, [*variables.all]))
     sys.addaudithook(_audit)
@@ -146,9 +151,27 @@ def check_after(name: str, proof: bytes) -> None:
     """Only now is it known what the task has imported, and whether it may have read a file anew."""
     global _checked_ns
     _compare(proof, len(_modules.texts))
+    if _is_successor and not TASKS[name].version:
+        _check_libraries(len(sys.modules))
     if _may_read_anew and not TASKS[name].version:
         since, _checked_ns = _checked_ns, time.time_ns()
         _refuse_edits([*_modules.texts], since)
+
+
+def has_older_code() -> bool:
+    """In a worker: whether a new process would not load what this one has."""
+    try:
+        _refuse_edits([*_modules.texts], time.time_ns())
+        _refuse_rebuilt_libraries()
+    except (AllbackError, OSError):
+        return True
+    return False
+
+
+@functools.cache
+def _check_libraries(modules: int) -> None:
+    """The outcome stands until this process has imported more `modules`."""
+    _refuse_rebuilt_libraries()
 
 
 def _kept_texts() -> io.BufferedRandom:

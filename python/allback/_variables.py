@@ -72,7 +72,7 @@ class Variable(NamedTuple):
 class Variables:
     def __init__(self, imports: _modules.Imports, copy: str = "") -> None:
         """Lists those of these modules. Their files may be in a job's `copy`."""
-        self.imports, self._copy = imports, copy
+        self.imports, self.copy = imports, copy
         names = [
             *sorted(imports.files, key=lambda it: (it == imports.script, it)),
             *imports.hand_made,
@@ -103,7 +103,7 @@ class Variables:
         # Those with an object that shows nothing of what it holds.
         self.opaque: set[str] = set()
         self._wanted: deque[str] = deque()
-        self.digester = _native.Digester(self._copy, self.imports.script)
+        self.digester = _native.Digester(self.copy, self.imports.script)
         for key, it in self.all.items():
             if it.kind == "class":
                 self.digester.claim(key, it.value)

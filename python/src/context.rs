@@ -85,6 +85,10 @@ impl Context {
         self.tell(py, Method::Excuse)
     }
 
+    fn stay(&self, py: Python) -> PyResult<()> {
+        self.tell(py, Method::Stay)
+    }
+
     fn cancel_scope(&self, py: Python) -> PyResult<()> {
         self.ask(py, Method::CancelScope)
     }

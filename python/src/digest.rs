@@ -9,7 +9,7 @@ use std::ptr::null_mut;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{ffi, intern};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A tuple of up to so many texts and numbers has no place. Python shares those as it sees fit.
 const SHORT_TUPLE: usize = 8;
@@ -27,6 +27,8 @@ pub(crate) struct Digester {
     met: Vec<usize>,
     /// The folder with a job's copy of the files. Texts are digested without it.
     copy: String,
+    /// The texts that it was taken out of, each with its variable.
+    paths: FxHashSet<(u32, String)>,
     /// The name under which a job imports its script. `__main__` is digested as that.
     script: String,
 }
@@ -35,8 +37,8 @@ pub(crate) struct Digester {
 impl Digester {
     #[new]
     fn new(copy: String, script: String) -> Self {
-        let (places, variables, numbers, met) = Default::default();
-        Digester { places, variables, numbers, met, copy, script }
+        let (places, variables, numbers, met, paths) = Default::default();
+        Digester { places, variables, numbers, met, copy, paths, script }
     }
 
     /// Gives an object a place in a variable, without looking into it.
@@ -53,6 +55,12 @@ impl Digester {
     fn at(&self, py: Python, variable: &str, number: usize) -> Option<Py<PyAny>> {
         let objects = &self.variables[*self.numbers.get(variable)? as usize].1;
         Some(objects.get(number)?.clone_ref(py))
+    }
+
+    /// Whether a variable has had this path, but leading into the copy.
+    fn has_in_copy(&self, variable: &str, path: &Bound<PyString>) -> bool {
+        let path = path.to_string_lossy().into_owned();
+        self.numbers.get(variable).is_some_and(|&it| self.paths.contains(&(it, path)))
     }
 
     fn take_met(&mut self) -> Vec<usize> {
@@ -75,7 +83,7 @@ impl Digester {
         let mut unread = vec![value.unbind().into_bound(this.py())];
         while let Some(value) = unread.pop() {
             let mut digester = this.borrow_mut();
-            if digester.add_atom(&value, &mut sum)? {
+            if digester.add_atom(variable, &value, &mut sum)? {
                 continue;
             }
             let address = value.as_ptr() as usize;
@@ -133,12 +141,14 @@ impl Digester {
     }
 
     /// Says whether it is one.
-    fn add_atom(&self, value: &Bound<PyAny>, sum: &mut Sum) -> PyResult<bool> {
+    fn add_atom(&mut self, variable: u32, value: &Bound<PyAny>, sum: &mut Sum) -> PyResult<bool> {
         if let Ok(text) = value.cast_exact::<PyString>() {
             match text.to_str() {
                 Ok("__main__") if !self.script.is_empty() => sum.add(b's', self.script.as_bytes()),
                 Ok(text) if !self.copy.is_empty() && text.contains(&self.copy) => {
-                    sum.add(b's', text.replace(&self.copy, "").as_bytes())
+                    let text = text.replace(&self.copy, "");
+                    sum.add(b's', text.as_bytes());
+                    self.paths.insert((variable, text));
                 }
                 Ok(text) => sum.add(b's', text.as_bytes()),
                 // It has half of a surrogate pair.

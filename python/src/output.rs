@@ -52,14 +52,14 @@ pub(crate) fn encode(value: &Bound<PyAny>) -> PyResult<(Body, Vec<TableRef>, usi
         return Ok((Body::Plain(plain), Vec::new(), 9 * (MAX_PAYLOAD_BYTES - room)));
     }
     let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
-        value.py().import("allback._pickling")?.call_method1("dumps", (value,))?.extract()?;
+        value.py().import("allback._results")?.call_method1("dumps", (value,))?.extract()?;
     let most_bytes = 256 + pickle.as_bytes().len() + 128 * tables.len();
     Ok((Body::Pickle(pickle.as_bytes().into()), tables, most_bytes))
 }
 
 pub(crate) fn decode(py: Python, body: Body, tables: Vec<TableRef>) -> PyResult<Bound<PyAny>> {
     match body {
-        Body::Pickle(it) => py.import("allback._pickling")?.call_method1("loads", (it, tables)),
+        Body::Pickle(it) => py.import("allback._results")?.call_method1("loads", (it, tables)),
         Body::Plain(value) if tables.is_empty() => object(py, value),
         // It is a prover's.
         Body::Plain(value) => {

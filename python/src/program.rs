@@ -38,6 +38,20 @@ impl Program {
         exit::detach(py, || self.0.lock().outline_around(&start)).map_err(refuse)
     }
 
+    /// Calls `work` with the folder of a copy that is like a worker's, if the job runs in `start`.
+    fn in_trial<'py>(
+        &self,
+        start: PathBuf,
+        work: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let unpack = || {
+            let mut program = self.0.lock().clone();
+            program.outline_around(&start).map(|()| program.trial())
+        };
+        let trial = exit::detach(work.py(), unpack).map_err(refuse)??;
+        work.call1((trial.top.as_os_str(),))
+    }
+
     fn digest(&self, with_surroundings: bool) -> String {
         self.0.lock().digest(with_surroundings).to_string()
     }

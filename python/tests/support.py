@@ -1,5 +1,7 @@
 import json
+import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -18,6 +20,15 @@ def processes(dir, role=None):
 
 def pids(dir, role=None):
     return [process["pid"] for process in processes(dir, role)]
+
+
+def copies_of(worker: int) -> set[str]:
+    """The folders in which it has programs unpacked. It keeps each of them open."""
+    opened = set()
+    for link in Path(f"/proc/{worker}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            opened.add(os.readlink(link))
+    return {it for it in opened if "allback-program-" in it}
 
 
 def is_gone(pid):

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import tasks
-from support import expect_no_tables, pids, within
+from support import copies_of, expect_no_tables, pids, within
 from test_faults import expect_exact
 from test_scripts import run, started, write
 
@@ -156,6 +156,8 @@ def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(bare):
     job = bare.submit("squares", tasks.halve, 0, 4096, pause=0.004, table=squares)
     within(60, lambda: job.status().tasks > 500)
     first, *others = pids(bare.dir, "worker")
+    copies = set().union(*map(copies_of, [first, *others]))
+    assert copies
     for children in Path(f"/proc/{first}/task").glob("*/children"):
         for prover in children.read_text().split():
             os.kill(int(prover), signal.SIGKILL)
@@ -164,7 +166,7 @@ def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(bare):
     expect_exact(job)
     del squares
     expect_no_tables(bare)
-    within(30, lambda: not list(bare.dir.glob("*/allback-program-*")))
+    within(30, lambda: not any(map(os.path.exists, copies)))
 
 
 def test_a_shipped_task_keeps_a_table_and_crashes_or_spins_only_its_own_process():

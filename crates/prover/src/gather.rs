@@ -102,7 +102,8 @@ impl Program {
             return Err(Error::Secret(path.into()));
         }
         let is_surrounding = !is_named && !is_code(path);
-        self.files.insert(name.into(), File { kind, bytes, is_surrounding });
+        let modified = metadata.modified().ok();
+        self.files.insert(name.into(), File { kind, bytes, is_surrounding, modified });
         Ok(())
     }
 
@@ -120,7 +121,7 @@ impl Program {
     pub(crate) fn leave_behind(&mut self, path: &Path, name: &Path) {
         self.files.entry(name.into()).or_insert_with(|| {
             self.behind.push((path.into(), name.into()));
-            File { kind: Kind::LeftBehind, bytes: Vec::new(), is_surrounding: true }
+            File::name_only(Kind::LeftBehind)
         });
     }
 }

@@ -3,32 +3,35 @@
 //! A program is unpacked when its first task comes. Nobody tells a worker that a job is done, so the
 //! files and the provers go once they have not been used for a while.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, fs, io, thread};
+use std::{env, io, thread};
 
 use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
 
-use crate::mending::Mended;
-use crate::placeholders::{Placeholders, WIRES};
+use crate::copy::{self, Copy, Name};
+use crate::mending::{self, Mended};
+use crate::placeholders::{WIRES, Witness};
 use crate::process::{Launch, Process};
 use crate::program::{Program, Start};
 use crate::python::parent::{Parents, Settings};
 use crate::python::starts::Starts;
 use crate::scratch::Scratch;
-use crate::{Error, run};
+use crate::{Error, run, saved};
 
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
 const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Host {
-    /// Where programs are unpacked. Other workers may use it too.
+    /// Where provers are unpacked. Other workers may use it too.
     folder: PathBuf,
+    /// All folders in which a killed worker may have left something.
+    places: Mutex<BTreeSet<PathBuf>>,
     memory: Option<u64>,
     cores_per_slot: u32,
     /// By identity as well, since a fence voids the references that a prover keeps.
@@ -57,12 +60,13 @@ struct Unpacked {
     python: Option<String>,
     starts: Starts,
     used_at: Mutex<Instant>,
-    placeholders: Arc<Placeholders>,
+    /// The folders that have travelled.
+    folders: BTreeSet<PathBuf>,
     /// Once a placeholder has been used, each run has a copy to itself. Otherwise every try of the task that uses one
     /// would fail all that run beside it, until those are given up too. These are the copies that no run has now.
     spares: Mutex<Vec<Arc<Unpacked>>>,
-    /// It comes last, since the placeholders must no longer be watched as they are removed.
-    folder: Scratch,
+    /// It comes last, since the witnesses in `launch` must no longer watch it as it is removed.
+    copy: Copy,
 }
 
 impl Host {
@@ -75,6 +79,7 @@ impl Host {
         let (folder, (programs, idle)) = (std::path::absolute(folder)?, Default::default());
         // With fewer, jobs that take turns in a slot would start a process at every turn.
         let host = Arc::new(Host {
+            places: Mutex::new([folder.clone(), copy::place(), WIRES.into()].into()),
             folder,
             memory,
             cores_per_slot: crate::cores_per_slot(options),
@@ -85,6 +90,7 @@ impl Host {
             mended: Mended::default(),
             most_starting: Starts::most_for(options),
         });
+        Scratch::remove_at_exit();
         let weak = Arc::downgrade(&host);
         thread::Builder::new().name("programs".into()).spawn(move || {
             while weak.upgrade().inspect(|host| host.tidy()).is_some() {
@@ -94,16 +100,50 @@ impl Host {
         Ok(host)
     }
 
-    pub fn run(&self, mut task: DynamicTask, cx: &mut Context) -> Result<(), Error> {
+    /// Runs a task in the program that is its last table. One that has been moved there has its `earlier` one too.
+    pub fn run(
+        &self,
+        mut task: DynamicTask,
+        earlier: Option<&TableRef>,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
         let table = task.tables.pop().ok_or(Error::NoProgram)?;
-        let shared = self.unpacked(&table, cx)?;
-        if !shared.placeholders.were_used() {
-            return self.run_in(&shared, task, &table, cx);
+        let common = self.unpacked(&table, cx)?;
+        // It stays unpacked during the run, since a table may have paths that lead into it.
+        let earlier = earlier.filter(|_| common.python.is_some());
+        let earlier = earlier.map(|it| self.unpacked(it, cx)).transpose()?;
+        earlier.iter().for_each(|it| common.take_over(&mut task, it));
+        let result = match common.is_spoilt() {
+            false => self.run_in(&common, task, &table, cx),
+            true => self.run_in_spare(&common, task, &table, cx),
+        };
+        if result.is_err() && common.has_lost_its_files() {
+            cx.excuse();
+            // Otherwise its next task would find the same copy under that name.
+            if common.python.is_some() {
+                common.copy.folder.discard();
+            }
+            self.programs.lock().remove(&(cx.worker(), table.id()));
         }
-        let spare = shared.spares.lock().pop();
-        let own = spare.map_or_else(|| self.unpack_table(&cx.map_here(&table)?, cx), Ok)?;
-        let result = self.run_in(&own, task, &table, cx);
-        shared.spares.lock().extend(Some(own).filter(|it| !it.placeholders.were_used()));
+        result
+    }
+
+    fn run_in_spare(
+        &self,
+        common: &Unpacked,
+        task: DynamicTask,
+        table: &TableRef,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
+        let spare = std::iter::from_fn(|| common.spares.lock().pop()).find(|it| !it.is_spoilt());
+        let unpack = || self.unpack_table(&cx.map_here(table)?, Some(common), cx);
+        let own = spare.map_or_else(unpack, Ok)?;
+        let result = self.run_in(&own, task, table, cx);
+        if result.is_err() && own.has_lost_its_files() {
+            cx.excuse();
+        } else if !own.is_spoilt() {
+            common.spares.lock().push(own);
+        }
         result
     }
 
@@ -127,11 +167,6 @@ impl Host {
         let take_idle = |cx: &Context| self.take_idle(program, cx.slots());
         let (result, idle) =
             run::in_prover(&program.starts, take_idle, start, &task, Some(table), cx);
-        if result.is_err() && program.has_lost_its_files() {
-            cx.excuse();
-            self.programs.lock().remove(&(cx.worker(), table.id()));
-            return result;
-        }
         *program.used_at.lock() = Instant::now();
         if let Some(process) = idle {
             let mut idle = self.idle.lock();
@@ -157,15 +192,24 @@ impl Host {
     }
 
     fn take_idle(&self, program: &Arc<Unpacked>, slots: u32) -> Option<Process> {
+        // First, so that a new process finds their memory free.
+        let spent =
+            Vec::from_iter(self.idle.lock().extract_if(.., |it| it.process.spent_at.is_some()));
+        drop(spent);
         let mut idle = self.idle.lock();
-        let latest = idle
-            .iter()
-            .rposition(|it| Arc::ptr_eq(&it.program, program) && it.process.slots == slots)?;
+        let latest = idle.iter().rposition(|it| {
+            Arc::ptr_eq(&it.program, program)
+                && it.process.slots == slots
+                && it.process.spent_at.is_none()
+        })?;
         Some(idle.remove(latest).process)
     }
 
     fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
         let in_use = self.programs.lock().entry((cx.worker(), table.id())).or_default().clone();
+        if let Some(damaged) = in_use.lock().take_if(|it| it.copy.placeholders.has_loss()) {
+            damaged.copy.folder.discard();
+        }
         if let Some(program) = &*in_use.lock() {
             *program.used_at.lock() = Instant::now();
             return Ok(program.clone());
@@ -176,23 +220,47 @@ impl Host {
         if let Some(program) = &*in_use {
             return Ok(program.clone());
         }
-        Ok(in_use.insert(self.unpack_table(&bytes, cx)?).clone())
+        Ok(in_use.insert(self.unpack_table(&bytes, None, cx)?).clone())
     }
 
-    fn unpack_table(&self, bytes: &[u8], cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
-        let program = Program::decode(bytes).ok_or(Error::NoProgram)?;
-        self.unpack(program).map(Arc::new).map_err(|cause| {
+    /// Makes the program's common copy, or else a spare one for that.
+    fn unpack_table(
+        &self,
+        bytes: &[u8],
+        common: Option<&Unpacked>,
+        cx: &mut Context,
+    ) -> Result<Arc<Unpacked>, Error> {
+        let (program, mut path) = saved::decode(bytes)?;
+        let folder = if program.is_python() {
+            if common.is_some() {
+                path.set_file_name(Name::random().as_ref());
+            }
+            self.places.lock().extend(path.parent().map(PathBuf::from));
+            Scratch::shared(&path)
+        } else {
+            path = self.folder.clone();
+            Scratch::new_in(&path)
+        };
+        folder.and_then(|it| self.unpack(program, it, common)).map(Arc::new).map_err(|cause| {
             cx.excuse();
-            Error::Unpack { folder: self.folder.clone(), cause }
+            Error::Unpack { folder: path, cause }
         })
     }
 
-    fn unpack(&self, program: Program) -> io::Result<Unpacked> {
-        fs::create_dir_all(&self.folder)?;
-        let folder = Scratch::new_in(&self.folder)?;
-        let placeholders = Arc::new(program.unpack(folder.path())?);
+    fn unpack(
+        &self,
+        program: Program,
+        folder: Scratch,
+        common: Option<&Unpacked>,
+    ) -> io::Result<Unpacked> {
+        let copy = Copy::of(&program, folder)?;
+        let folders = program.folders().into_iter().filter(|it| program.has(it));
+        let (folder, folders) = (&copy.folder, folders.map(PathBuf::from).collect());
+        let mut witnesses = vec![Witness::always(&copy.placeholders)];
+        // A path in a table still leads into the common copy.
+        witnesses.extend(common.map(|it| Witness::from_now_on(&it.copy.placeholders)));
         let mut command: Vec<OsString> = Vec::new();
-        let is_own = matches!(program.start, Start::Python(_));
+        let is_own = program.is_python();
         let python = is_own.then(|| program.launch());
         let starts = Starts::at_once(if is_own { self.most_starting } else { u32::MAX });
         match program.start {
@@ -214,11 +282,12 @@ impl Host {
             memory: self.memory,
             cores_per_slot: self.cores_per_slot,
             folder: Some(folder.path().into()),
-            placeholders: Some(placeholders.clone()),
+            witnesses,
+            alias: common.and_then(Unpacked::name).zip(Name::at(folder.path())),
             is_own,
         };
         let (used_at, spares) = (Mutex::new(Instant::now()), Mutex::default());
-        Ok(Unpacked { launch, python, starts, used_at, placeholders, spares, folder })
+        Ok(Unpacked { launch, python, starts, used_at, folders, spares, copy })
     }
 
     fn tidy(&self) {
@@ -226,8 +295,9 @@ impl Host {
         let ends = |it: &mut Idle| {
             // One that was killed for its memory would keep its parent.
             it.process.has_exited()
+                || it.process.is_due_to_end()
                 || is_unused(&it.program)
-                || it.program.placeholders.were_used()
+                || it.program.is_spoilt()
                 || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
         };
         let mut idle = self.idle.lock();
@@ -243,15 +313,41 @@ impl Host {
         drop(over);
         self.parents.tidy(UNUSED_FOR);
         self.mended.tidy(UNUSED_FOR);
-        Scratch::remove_left_over(&self.folder);
-        Scratch::remove_left_over(WIRES.as_ref());
+        Scratch::touch_all();
+        let places = self.places.lock().clone();
+        places.iter().for_each(|it| Scratch::remove_left_over(it));
     }
 }
 
 impl Unpacked {
+    /// Only a Python program's copy has one.
+    fn name(&self) -> Option<Name> {
+        Name::at(self.copy.folder.path())
+    }
+
+    /// Whether no run in it can count any more.
+    fn is_spoilt(&self) -> bool {
+        self.launch.witnesses.iter().any(Witness::has_objection)
+    }
+
+    /// Fits a task to this program that the job's `earlier` one has spawned.
+    fn take_over(&self, task: &mut DynamicTask, earlier: &Unpacked) {
+        // The task's children will not keep the earlier copy. But a project that was moved has other paths in this one.
+        let is_outermost =
+            |it: &&PathBuf| !it.parent().is_some_and(|it| earlier.folders.contains(it));
+        let has_stayed =
+            earlier.folders.iter().filter(is_outermost).all(|it| self.folders.contains(it));
+        if let Some((old, new)) = earlier.name().zip(self.name()).filter(|_| has_stayed) {
+            old.replace(&new, &mut task.arguments);
+        }
+        if self.python != earlier.python {
+            mending::note_other_hashes(task);
+        }
+    }
+
     /// A run that has used a placeholder may fail in any way, and only the worker knows the cause.
     fn explain(&self, error: Error) -> Error {
-        match (self.placeholders.ensure_unused(), error) {
+        match (self.launch.witnesses.iter().try_for_each(Witness::ensure_unmisled), error) {
             (Err(cause), Error::Reported(text)) => Error::Reported(format!("{cause}\n{text}")),
             (Err(error), _) | (Ok(()), error) => error,
         }
@@ -259,11 +355,14 @@ impl Unpacked {
 
     /// Whether their disk has failed or their folder was removed, for which no task is to blame.
     fn has_lost_its_files(&self) -> bool {
-        let error = tempfile::tempfile_in(self.folder.path()).err();
+        // Beside the copy, since a file that comes and goes in it would count as a loss.
+        let error = self.copy.folder.path().parent().and_then(|it| tempfile::tempfile_in(it).err());
         let is_broken = error.is_some_and(|error| {
             matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::ESTALE))
         });
-        is_broken || self.folder.path().try_exists().is_ok_and(|exists| !exists)
+        is_broken
+            || self.copy.placeholders.has_loss()
+            || self.copy.folder.path().try_exists().is_ok_and(|exists| !exists)
     }
 
     /// Whether it failed to start because of the command that came with it. Any other reason, such
@@ -272,7 +371,7 @@ impl Unpacked {
         use libc::{E2BIG, EACCES, EISDIR, ELIBBAD, ELOOP, ENAMETOOLONG, ENOENT, ENOEXEC, ENOTDIR};
         match cause.raw_os_error() {
             _ if self.launch.is_own => false,
-            Some(EACCES) => !self.folder.is_mounted_noexec(),
+            Some(EACCES) => !self.copy.folder.is_mounted_noexec(),
             Some(E2BIG | EISDIR | ELIBBAD | ELOOP | ENAMETOOLONG | ENOENT | ENOEXEC | ENOTDIR) => {
                 true
             }
@@ -284,7 +383,8 @@ impl Unpacked {
 #[test]
 fn a_shortage_is_no_fault_of_a_program() {
     let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
-    let program = host.unpack(Program::new(Start::Command(vec!["./prover".into()]))).unwrap();
+    let program = Program::new(Start::Command(vec!["./prover".into()]));
+    let program = host.unpack(program, Scratch::new_in(&host.folder).unwrap(), None).unwrap();
     let is_blamed = |number| program.is_to_blame_for(&io::Error::from_raw_os_error(number));
     assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_blamed), [false; 3]);
     assert_eq!([libc::ENOEXEC, libc::ENOENT].map(is_blamed), [true; 2]);

@@ -26,9 +26,10 @@ struct Installed {
 /// Starts a prover, and gives `worker` its task types. That prover ends with the calling thread.
 pub(crate) fn add(mut worker: Worker, launch: Launch, starts: Starts) -> Result<Worker, Error> {
     let first = Process::start(&launch, None)?;
+    let earlier = first.earlier_types.clone();
     let (types, idle) = (first.types.clone(), Mutex::new(vec![(None, first)]));
     let prover = Arc::new(Installed { launch, starts, types, idle });
-    for (name, version) in &prover.types {
+    for (name, version) in earlier.iter().map(|it| (&it.0, &it.1)).chain(&prover.types) {
         let prover = prover.clone();
         worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
     }
@@ -56,7 +57,10 @@ impl Installed {
             let mut idle = self.idle.lock();
             idle.iter().rposition(|it| it.1.slots == cx.slots()).map(|at| idle.remove(at))
         });
-        latest_first.find(|it| it.0.is_none_or(|own| own == cx.worker())).map(|it| it.1)
+        let is_fit = |it: &(Option<WorkerId>, Process)| {
+            it.1.spent_at.is_none() && it.0.is_none_or(|own| own == cx.worker())
+        };
+        latest_first.find(is_fit).map(|it| it.1)
     }
 
     fn start(&self, task: &DynamicTask, cx: &Context) -> Result<Process, Error> {
@@ -74,6 +78,8 @@ impl Installed {
     }
 
     fn tidy(&self) {
+        let spent = Vec::from_iter(self.idle.lock().extract_if(.., |it| it.1.is_due_to_end()));
+        drop(spent);
         self.idle.lock().iter_mut().for_each(|(_, process)| _ = process.tidy());
     }
 }

@@ -10,7 +10,9 @@
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
 //!  outline    what it says of those that stay behind
-//!  host       unpacking them on a worker, and removing them
+//!  saved      their formats in a table, that of each release
+//!  copy       unpacking them on a worker
+//!  host       running tasks there, and removing what is no longer used
 //!  mending    a new program for a job that runs
 //!  scratch    the folders for that
 //!  placeholders  noticing that a task has used what has stayed behind
@@ -28,6 +30,7 @@
 
 mod archive;
 mod child;
+mod copy;
 mod family;
 mod gather;
 mod host;
@@ -43,6 +46,7 @@ mod program;
 #[doc(hidden)]
 pub mod python;
 mod run;
+mod saved;
 mod scratch;
 mod stand_in;
 mod stderr;
@@ -54,6 +58,8 @@ use std::path::PathBuf;
 
 use allback::{Context, DynamicTask, Worker, WorkerOptions};
 
+#[doc(hidden)]
+pub use self::copy::Trial;
 use self::host::Host;
 use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
@@ -86,7 +92,8 @@ pub fn run_within(
         memory,
         cores_per_slot,
         folder: None,
-        placeholders: None,
+        witnesses: Vec::new(),
+        alias: None,
         is_own: false,
     };
     let worker = for_provers(
@@ -117,7 +124,8 @@ pub fn add_python(
         memory,
         cores_per_slot,
         folder: None,
-        placeholders: None,
+        witnesses: Vec::new(),
+        alias: None,
         is_own: true,
     };
     let starts = Starts::at_once(Starts::most_for(options));
@@ -151,7 +159,7 @@ pub fn allow_programs(
     ensure_callers_are_known()?;
     let host = Host::start(memory, options)?;
     let run = move |task, cx: &mut Context| {
-        Ok(host.mended.run(task, cx, |task, cx| host.run(task, cx))?)
+        Ok(host.mended.run(task, cx, |task, earlier, cx| host.run(task, earlier, cx))?)
     };
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
 }
@@ -236,6 +244,12 @@ pub enum Error {
     /// A task that is said to be shipped refers to no program.
     #[error("the task came without its program")]
     NoProgram,
+    /// A program is in this format, which only a later release can read.
+    #[error("the job's program is in format {0}, which needs a later release of allback")]
+    LaterFormat(u8),
+    /// Something has deleted a part of the worker's copy of a program. The task runs again, in a new copy.
+    #[error("this worker's copy of the job's files has been damaged")]
+    LostFiles,
     /// The worker's disk is full or failing. The task runs again.
     #[error("cannot write the prover's files in {}: {cause}", folder.display())]
     Unpack {
@@ -282,6 +296,7 @@ impl Error {
     fn excuse(&self, cx: &mut Context) {
         if let Error::Worker(allback::Error::Cancelled)
         | Error::Ended { was_killed: true, .. }
+        | Error::LostFiles
         | Error::Unfit(_) = self
         {
             cx.excuse();

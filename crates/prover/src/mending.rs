@@ -17,6 +17,9 @@ const SHAPE_MARK: &str = "@=";
 /// What a first task in JSON demands.
 const ANY_SHAPE: &str = "*";
 
+/// A pickle may name its protocol twice, and is then read as usual. No pickler does so.
+const OTHER_HASHES: [u8; 2] = *b"\x80\x02";
+
 /// The new programs of the jobs that this worker has lately run tasks of.
 #[derive(Default)]
 pub(crate) struct Mended(Mutex<HashMap<(WorkerId, JobId, i64), Known>>);
@@ -29,23 +32,23 @@ struct Known {
 }
 
 impl Mended {
-    /// `run` runs a task in the program that is its last table.
+    /// `run` runs a task in the program that is its last table. It is told from which other the task was moved there.
     pub fn run(
         &self,
         task: DynamicTask,
         cx: &mut Context,
-        run: impl Fn(DynamicTask, &mut Context) -> Result<(), Error>,
+        run: impl Fn(DynamicTask, Option<&TableRef>, &mut Context) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Some(number) = NewProgram(cx).number() else { return run(task, cx) };
+        let Some(number) = NewProgram(cx).number() else { return run(task, None, cx) };
         let (key, own) =
             ((cx.worker(), cx.job(), number), task.tables.last().ok_or(Error::NoProgram)?);
         let Some(new) = self.table(key, cx)?.filter(|new| new.id() != own.id()) else {
-            return run(task, cx);
+            return run(task, None, cx);
         };
         let mut moved = DynamicTask { shape: demand(&task), ..task.clone() };
         moved.tables.pop();
         moved.tables.push(new);
-        let name = match run(moved, cx) {
+        let name = match run(moved, Some(own), cx) {
             Err(Error::Misfit(name)) => name,
             result => return result,
         };
@@ -53,7 +56,7 @@ impl Mended {
         if self.0.lock().get_mut(&key).is_some_and(|it| it.misfits.insert(name)) {
             cx.log(&note);
         }
-        run(task, cx).map_err(|error| Error::Reported(format!("{error}\n{note}")))
+        run(task, None, cx).map_err(|error| Error::Reported(format!("{error}\n{note}")))
     }
 
     /// Lets go of the programs that no task has needed for so long.
@@ -93,6 +96,13 @@ pub(crate) fn ensure_fit(task: &DynamicTask, types: &Types) -> Result<(), Error>
         None => is_pickle(task) && task.arguments.ends_with(b"\0"),
     };
     if fits { Ok(()) } else { Err(Error::Misfit(task.name.clone())) }
+}
+
+/// Tells Python that a process with other hashes of texts has pickled the arguments. See `allback/_running.py`.
+pub(crate) fn note_other_hashes(task: &mut DynamicTask) {
+    if is_pickle(task) {
+        task.arguments.splice(..0, OTHER_HASHES);
+    }
 }
 
 fn demand(task: &DynamicTask) -> String {

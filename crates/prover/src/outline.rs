@@ -138,7 +138,8 @@ impl Program {
             Ok(it) if it.is_dir() => return self.add_names(path, name, most),
             Ok(it) if it.is_file() && it.len() <= MAX_FILE_BYTES => {
                 let (len, is_executable) = (it.len(), is_executable(&it));
-                self.describe(name, Kind::FileLeftBehind { len, is_executable });
+                let file = File::name_only(Kind::FileLeftBehind { len, is_executable });
+                self.files.insert(name.into(), File { modified: it.modified().ok(), ..file });
             }
             _ => {}
         }
@@ -159,7 +160,7 @@ impl Program {
     }
 
     fn describe(&mut self, name: &Path, kind: Kind) {
-        self.files.insert(name.into(), File { kind, bytes: Vec::new(), is_surrounding: true });
+        self.files.insert(name.into(), File::name_only(kind));
     }
 }
 

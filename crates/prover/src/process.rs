@@ -27,9 +27,10 @@ use rustix::net::{
 
 use crate::Error;
 use crate::child::Child;
+use crate::copy::Name;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
-use crate::placeholders::Placeholders;
+use crate::placeholders::Witness;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
@@ -62,8 +63,10 @@ pub(crate) struct Launch {
     pub cores_per_slot: u32,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
-    /// Those among its files.
-    pub placeholders: Option<Arc<Placeholders>>,
+    /// One for each copy of its files that it may look into.
+    pub witnesses: Vec<Witness>,
+    /// If it runs in a spare copy: the name of the common one, and that of its own.
+    pub alias: Option<(Name, Name)>,
     /// Whether it is this machine's Python, with this project's package.
     pub is_own: bool,
 }
@@ -88,6 +91,8 @@ pub(crate) struct Process {
     prefix: String,
     pub stderr: Stderr,
     pub types: Types,
+    /// The shapes that an earlier release has given to the same types.
+    pub earlier_types: Vec<(String, String)>,
     /// How long it took to greet.
     pub start_took: Duration,
     /// It runs only tasks of so many slots, since its libraries have chosen their threads by that.
@@ -100,9 +105,12 @@ pub(crate) struct Process {
     stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
-    placeholders: Option<Arc<Placeholders>>,
+    witnesses: Vec<Witness>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
+    /// When a run in Python has failed in it. It then gets no more tasks, or a retry would see what that run has left
+    /// in its variables, such as the states that it has seen.
+    pub spent_at: Option<Instant>,
     looked_at: Instant,
     /// The most memory that it may have.
     memory: Option<u64>,
@@ -180,8 +188,11 @@ impl Process {
         let line =
             line.map_err(|error| if launch.is_own { error.before_greeting() } else { error })?;
         if line == GREETING.as_bytes() {
-            let (link, types) = Link::open(&mut process, began, &is_cancelled)?;
-            (process.link, process.types) = (Some(Box::new(link)), types);
+            let (link, mut types) =
+                Link::open(&mut process, launch.alias.clone(), began, &is_cancelled)?;
+            (process.link, process.types) = (Some(Box::new(link)), types.iter().cloned().collect());
+            types.retain(|(name, shape)| process.types[name] != *shape);
+            process.earlier_types = types;
         } else {
             process.start_took = began.elapsed();
             process.pipeline = Pipeline::of(process.pid());
@@ -367,8 +378,10 @@ impl Process {
             lent: Vec::new(),
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
-            placeholders: launch.placeholders.clone(),
+            witnesses: launch.witnesses.clone(),
             has_spoken: false,
+            spent_at: None,
+            earlier_types: Vec::new(),
             looked_at,
             memory: launch.memory,
         })
@@ -420,7 +433,12 @@ impl Process {
 
     /// Fails if it may have seen a placeholder. That is to be asked after it has spoken, and before it is believed.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
-        self.placeholders.as_ref().map_or(Ok(()), |it| it.ensure_unused())
+        self.witnesses.iter().try_for_each(Witness::ensure_unmisled)
+    }
+
+    /// Whether it is spent, and has had a moment for its last words.
+    pub fn is_due_to_end(&self) -> bool {
+        self.spent_at.is_some_and(|it| it.elapsed() > 2 * DYING)
     }
 
     pub fn has_exited(&self) -> bool {

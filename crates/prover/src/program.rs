@@ -1,27 +1,21 @@
 //! A program that travels with its job, as its submitter sees it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Component, Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use allback::{Client, DynamicTask, TableRef};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::gather::unreadable;
-use crate::placeholders::{Placeholders, SIGN};
-use crate::scratch::set_modes;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
-/// The folder that has the read-only copy of a Python program's files.
-const COPY: &str = "files";
 /// The file that tells Python which folder a program was taken from.
-const ORIGIN: &str = ".allback-origin";
+pub(crate) const ORIGIN: &str = ".allback-origin";
 /// The file in which a Python client says how its job's interpreter must be started.
-const LAUNCH: &str = ".allback-launch";
+pub(crate) const LAUNCH: &str = ".allback-launch";
 
 /// Some files, and how to start a prover among them.
 ///
@@ -31,7 +25,7 @@ const LAUNCH: &str = ".allback-launch";
 /// client.submit("first", &program.first_task("board", b"14".into(), Vec::new()))?;
 /// # Ok(()) }
 /// ```
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Program {
     pub(crate) start: Start,
     /// A name that ends in a slash stands for a folder whose entries are all here.
@@ -48,7 +42,7 @@ pub struct Program {
 }
 
 /// How a program's prover is started, in the folder that has its files.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Start {
     /// By these words. The first is a path in that folder if it has a slash, or else a command of the worker's.
     Command(Vec<String>),
@@ -57,7 +51,7 @@ pub enum Start {
     Python(Vec<String>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct File {
     pub kind: Kind,
     #[serde(with = "serde_bytes")]
@@ -65,9 +59,16 @@ pub(crate) struct File {
     /// Whether it only happens to lie beside the code.
     #[serde(skip)]
     pub is_surrounding: bool,
+    /// It is [saved](crate::saved) apart, since a repeated submission is the same whatever the times are.
+    #[serde(skip)]
+    pub modified: Option<SystemTime>,
 }
 
 impl File {
+    pub fn name_only(kind: Kind) -> File {
+        File { kind, bytes: Vec::new(), is_surrounding: true, modified: None }
+    }
+
     pub fn has_travelled(&self) -> bool {
         matches!(self.kind, Kind::Plain | Kind::Executable)
     }
@@ -135,7 +136,12 @@ impl Program {
     /// Adds a file, unless there is one of that name.
     pub fn add_file(&mut self, name: PathBuf, bytes: Vec<u8>) {
         let is_surrounding = is_folder(&name);
-        self.files.entry(name).or_insert(File { kind: Kind::Plain, bytes, is_surrounding });
+        self.files.entry(name).or_insert(File {
+            kind: Kind::Plain,
+            bytes,
+            is_surrounding,
+            modified: None,
+        });
     }
 
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
@@ -160,16 +166,12 @@ impl Program {
     /// Like [`Program::put`]. To a repeated submission it is the same as any other with this `digest`.
     pub fn put_as(&self, client: &Client, digest: blake3::Hash) -> Result<Shipped, Error> {
         let bytes =
-            postcard::to_stdvec(self).map_err(|it| allback::Error::Encoding(it.to_string()))?;
+            crate::saved::encode(self).map_err(|it| allback::Error::Encoding(it.to_string()))?;
         Ok(Shipped { digest, table: client.put(bytes)? })
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Program> {
-        let program: Program = postcard::from_bytes(bytes).ok()?;
-        let is_inside =
-            |name: &PathBuf| name.components().all(|it| matches!(it, Component::Normal(_)));
-        let can_start = !matches!(&program.start, Start::Command(words) if words.is_empty());
-        (can_start && program.files.keys().all(is_inside)).then_some(program)
+    pub(crate) fn is_python(&self) -> bool {
+        matches!(self.start, Start::Python(_))
     }
 
     /// It is empty unless a Python client has made this program, and always fit for a variable of the environment.
@@ -177,50 +179,6 @@ impl Program {
         let file = self.files.get(Path::new(LAUNCH)).map(|it| &it.bytes[..]);
         let fit = file.filter(|it| it.len() < 4096 && !it.contains(&0));
         String::from_utf8_lossy(fit.unwrap_or_default()).into()
-    }
-
-    /// Python's files go into a folder inside `folder`, and are read-only.
-    pub(crate) fn unpack(&self, folder: &Path) -> io::Result<Placeholders> {
-        let is_sealed = matches!(self.start, Start::Python(_));
-        let (folder, write) =
-            if is_sealed { (folder.join(COPY), 0) } else { (folder.into(), 0o200) };
-        // A Python client names each file by its whole path.
-        let origin = if self.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" };
-        let mut placeholders = Placeholders::new(&folder, origin.as_ref());
-        let is_folder = |name, kind| is_folder(name) || kind == Kind::FolderLeftBehind;
-        let folders = self.files.iter().flat_map(|(name, it)| {
-            name.ancestors().skip(if is_folder(name, it.kind) { 0 } else { 1 })
-        });
-        let folders = BTreeSet::from_iter(folders.chain([Path::new("")]));
-        folders.iter().try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
-
-        for (name, file) in self.files.iter().filter(|(name, _)| !folders.contains(name.as_path()))
-        {
-            let create = |sign, is_executable| {
-                let mode = sign | write | if is_executable { 0o500 } else { 0o400 };
-                OpenOptions::new().write(true).create_new(true).mode(mode).open(folder.join(name))
-            };
-            match file.kind {
-                Kind::LeftBehind => placeholders.link(name)?,
-                // It must be readable, since inotify reports no opening that is refused.
-                Kind::FileLeftBehind { len, is_executable } => {
-                    create(SIGN, is_executable)?.set_len(len)?
-                }
-                kind => create(0, kind == Kind::Executable)?.write_all(&file.bytes)?,
-            }
-        }
-        set_modes(&folder, &|path| {
-            let file = self.files.get(path.strip_prefix(&folder).unwrap_or(path));
-            let has_stayed = file.is_some_and(|it| it.kind == Kind::FolderLeftBehind);
-            0o500 | write | if has_stayed { SIGN } else { 0 }
-        })?;
-        // Only now, since each has been opened above.
-        for (name, file) in &self.files {
-            if let Kind::FileLeftBehind { .. } | Kind::FolderLeftBehind = file.kind {
-                placeholders.watch(name)?;
-            }
-        }
-        Ok(placeholders)
     }
 
     /// A script may put that folder on Python's path, and a worker may have other texts there.
@@ -288,15 +246,18 @@ mod by_bytes {
     }
 }
 
-fn is_folder(name: &Path) -> bool {
+pub(crate) fn is_folder(name: &Path) -> bool {
     name.as_os_str().as_encoded_bytes().ends_with(b"/")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::process::Command;
 
     use super::*;
+    use crate::saved;
+    use crate::scratch::set_modes;
 
     fn folder_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let folder = tempfile::tempdir().unwrap();
@@ -323,8 +284,8 @@ mod tests {
         let (folder, there) =
             (folder_with(&[("run.sh", ""), ("logs/.keep", "")]), folder_with(&[]));
         fs::create_dir_all(folder.path().join("out/proofs")).unwrap();
-        let bytes = postcard::to_stdvec(&Program::at(folder.path()).unwrap()).unwrap();
-        Program::decode(&bytes).unwrap().unpack(there.path()).unwrap();
+        let bytes = saved::encode(&Program::at(folder.path()).unwrap()).unwrap();
+        saved::decode(&bytes).unwrap().0.unpack(there.path()).unwrap();
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
             assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), names);
         }

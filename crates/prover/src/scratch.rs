@@ -1,59 +1,186 @@
-//! A worker's temporary folders, which another worker removes if this one is killed.
+//! Workers' temporary folders. The last worker that has one removes it, or another does if that one is killed.
 
-use std::fs::{self, File, Permissions};
-use std::io;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
-use std::time::Duration;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, SystemTime};
+use std::{io, process, thread};
 
+use parking_lot::Mutex;
 use rustix::fs::{StatVfsMountFlags, fstatvfs};
-use tempfile::TempDir;
 
 /// How the name of a folder begins in which a worker has unpacked a program.
 pub const FOLDER_PREFIX: &str = "allback-program-";
 /// A folder that is younger than this may not be locked yet.
 const NEW_FOR: Duration = Duration::from_secs(15);
+/// Another machine's folder is left over once it has not been [touched](Scratch::touch_all) for so long.
+const UNTOUCHED_FOR: Duration = Duration::from_secs(24 * 3600);
 
-/// Dropping it removes the folder, even if that has been made read-only.
-pub(crate) struct Scratch {
-    folder: TempDir,
-    /// Tells other workers that the folder is not left over from a crash.
+/// In a worker: its process, and all of its folders.
+static OF_WORKER: OnceLock<(u32, Mutex<Vec<Weak<Held>>>)> = OnceLock::new();
+
+/// Dropping it removes the folder, even if that has been made read-only, unless another has it too.
+pub(crate) struct Scratch(Arc<Held>);
+
+struct Held {
+    path: PathBuf,
+    /// Its shared lock tells other workers that the folder is in use.
     lock: File,
 }
 
 impl Scratch {
+    /// One that no other worker uses. Other machines may see `place` too.
     pub fn new_in(place: &Path) -> io::Result<Scratch> {
-        let private = Permissions::from_mode(0o700);
-        let mut builder = tempfile::Builder::new();
-        let folder = builder.prefix(FOLDER_PREFIX).permissions(private).tempdir_in(place)?;
-        let lock = File::open(&folder)?;
+        fs::create_dir_all(place)?;
+        let (mut builder, prefix) = (tempfile::Builder::new(), own_prefix(place));
+        builder.prefix(&prefix).permissions(Permissions::from_mode(0o700));
+        let path = builder.tempdir_in(place)?.keep();
+        let lock = open_folder(&path)?;
         // Where there are no locks, nobody can take one in order to remove the folder either.
-        _ = lock.try_lock();
-        Ok(Scratch { folder, lock })
+        _ = lock.try_lock_shared();
+        Ok(Scratch::hold(Held { path, lock }))
+    }
+
+    /// The one at `path`, on a local disk. It is empty unless another worker has it.
+    pub fn shared(path: &Path) -> io::Result<Scratch> {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        // Others may be making or removing it at the same time.
+        for _ in 0..1000 {
+            let is_new = match DirBuilder::new().mode(0o700).create(path) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+                made => made.is_ok(),
+            };
+            let held = match open_folder(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                lock => Held { path: path.into(), lock: lock? },
+            };
+            if !held.is_users() {
+                return Err(io::Error::other("another user of this machine has that folder"));
+            }
+            let is_filled = !is_new && fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
+            if is_filled && held.lock.try_lock().is_ok() {
+                // Nobody has watched it meanwhile, and a crash of the machine may have emptied its files.
+                held.discard();
+                continue;
+            }
+            match held.lock.try_lock_shared() {
+                Ok(()) if held.is_in_place() => return Ok(Scratch::hold(held)),
+                Err(TryLockError::Error(error)) => return Err(error),
+                _ => thread::sleep(Duration::from_millis(2)),
+            }
+        }
+        Err(io::Error::other("another worker is slow to remove that folder"))
     }
 
     pub fn path(&self) -> &Path {
-        self.folder.path()
+        &self.0.path
     }
 
     pub fn is_mounted_noexec(&self) -> bool {
-        fstatvfs(&self.lock).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+        fstatvfs(&self.0.lock).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+    }
+
+    /// Removes it even if others have it, since it is damaged.
+    pub fn discard(&self) {
+        self.0.discard();
+    }
+
+    /// In a worker: has its folders removed as it exits. The threads that have them may outlive its `main`.
+    pub fn remove_at_exit() {
+        extern "C" fn release_all() {
+            of_worker().iter().for_each(|it| it.release());
+        }
+        if OF_WORKER.set((process::id(), Mutex::default())).is_ok() {
+            // SAFETY: the handler takes no arguments, and does not unwind.
+            unsafe { libc::atexit(release_all) };
+        }
+    }
+
+    /// Shows other machines, which do not see this one's locks, that this worker's folders are in use.
+    pub fn touch_all() {
+        of_worker().iter().for_each(|it| _ = it.lock.set_modified(SystemTime::now()));
     }
 
     /// Removes those in `place` whose workers are gone.
     pub fn remove_left_over(place: &Path) {
+        let own = own_prefix(place);
         for entry in fs::read_dir(place).into_iter().flatten().flatten() {
-            if entry.file_name().as_encoded_bytes().starts_with(FOLDER_PREFIX.as_bytes()) {
-                _ = remove_if_left_over(&entry.path());
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(FOLDER_PREFIX) {
+                let is_foreign = name.contains(MACHINE_MARK) && !name.starts_with(&own);
+                let age = if is_foreign { UNTOUCHED_FOR } else { NEW_FOR };
+                _ = remove_if_left_over(&entry.path(), age);
             }
         }
+    }
+
+    fn hold(held: Held) -> Scratch {
+        let held = Arc::new(held);
+        if let Some((_, all)) = OF_WORKER.get() {
+            let mut all = all.lock();
+            all.retain(|it| it.strong_count() > 0);
+            all.push(Arc::downgrade(&held));
+        }
+        Scratch(held)
     }
 }
 
 impl Drop for Scratch {
     fn drop(&mut self) {
-        _ = set_modes(self.path(), &|_| 0o700);
+        self.0.release();
     }
+}
+
+impl Held {
+    /// Another user could change what is in theirs, or swap a part of it for a link while it is removed.
+    fn is_users(&self) -> bool {
+        // SAFETY: geteuid touches no memory.
+        self.lock.metadata().is_ok_and(|it| it.uid() == unsafe { libc::geteuid() })
+    }
+
+    fn is_in_place(&self) -> bool {
+        let id = |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).ok();
+        id(self.path.symlink_metadata()).is_some_and(|it| Some(it) == id(self.lock.metadata()))
+    }
+
+    fn release(&self) {
+        _ = self.lock.unlock();
+        if !matches!(self.lock.try_lock(), Err(TryLockError::WouldBlock)) {
+            self.discard();
+        }
+    }
+
+    /// It is renamed first, so that nobody finds half of it, and its name is free at once.
+    fn discard(&self) {
+        let Ok(about) = self.lock.metadata() else { return };
+        let aside = self.path.with_extension(about.ino().to_string());
+        if self.is_in_place() {
+            let is_aside = fs::rename(&self.path, &aside).is_ok();
+            _ = remove_all(if is_aside { &aside } else { &self.path });
+        }
+    }
+}
+
+/// A forked child has none.
+fn of_worker() -> Vec<Arc<Held>> {
+    let own = OF_WORKER.get().filter(|(pid, _)| *pid == process::id());
+    own.map_or(Vec::new(), |(_, all)| all.lock().iter().filter_map(Weak::upgrade).collect())
+}
+
+const MACHINE_MARK: &str = "on-";
+
+/// How the names of unshared folders begin whose locks hold here. NFS keeps a lock on a folder to its own machine.
+fn own_prefix(place: &Path) -> String {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let mount = place.metadata().map_or(0, |it| it.dev());
+    let hash = blake3::hash(&[&boot[..], &mount.to_le_bytes()].concat());
+    format!("{FOLDER_PREFIX}{MACHINE_MARK}{}-", &hash.to_hex()[..10])
+}
+
+/// Even if it has been made read-only.
+pub(crate) fn remove_all(folder: &Path) -> io::Result<()> {
+    set_modes(folder, &|_| 0o700).and_then(|()| fs::remove_dir_all(folder))
 }
 
 /// Gives a folder and all those in it the modes that `mode` has for them.
@@ -68,15 +195,33 @@ pub(crate) fn set_modes(folder: &Path, mode: &dyn Fn(&Path) -> u32) -> io::Resul
     fs::set_permissions(folder, Permissions::from_mode(mode(folder)))
 }
 
-fn remove_if_left_over(path: &Path) -> io::Result<()> {
+fn open_folder(path: &Path) -> io::Result<File> {
     // Other users may put anything here, and to open a FIFO would wait for ever.
-    let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
-    let folder = File::options().read(true).custom_flags(flags).open(path)?;
-    let is_old = folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > NEW_FOR);
-    if !is_old || folder.try_lock().is_err() {
-        return Ok(());
+    File::options().read(true).custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW).open(path)
+}
+
+fn remove_if_left_over(path: &Path, least_age: Duration) -> io::Result<()> {
+    let held = Held { path: path.into(), lock: open_folder(path)? };
+    let is_old = held.lock.metadata()?.modified()?.elapsed().is_ok_and(|age| age > least_age);
+    if is_old && held.is_users() && held.lock.try_lock().is_ok() {
+        held.discard();
     }
-    set_modes(path, &|_| 0o700).and_then(|()| fs::remove_dir_all(path))
+    Ok(())
+}
+
+#[test]
+fn a_shared_folder_lasts_until_its_last_user_and_one_that_was_left_over_is_not_trusted() {
+    let place = tempfile::tempdir().unwrap();
+    let path = place.path().join(FOLDER_PREFIX);
+    fs::create_dir_all(path.join("torn")).unwrap();
+    let first = Scratch::shared(&path).unwrap();
+    assert!(!path.join("torn").exists());
+    fs::write(path.join("whole"), "").unwrap();
+    let second = Scratch::shared(&path).unwrap();
+    drop(first);
+    assert!(path.join("whole").exists());
+    drop(second);
+    assert_eq!(fs::read_dir(place.path()).unwrap().count(), 0);
 }
 
 #[test]
@@ -85,6 +230,35 @@ fn a_fifo_among_the_programs_is_not_waited_for() {
     let fifo = folder.path().join(FOLDER_PREFIX);
     assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
     let (sender, outcome) = std::sync::mpsc::channel();
-    std::thread::spawn(move || sender.send(remove_if_left_over(&fifo)));
+    std::thread::spawn(move || sender.send(remove_if_left_over(&fifo, NEW_FOR)));
     assert!(outcome.recv_timeout(Duration::from_secs(30)).unwrap().is_err());
+}
+
+#[test]
+fn another_users_folder_is_neither_used_nor_removed() {
+    let place = tempfile::tempdir().unwrap();
+    let (path, link) = (place.path().join(FOLDER_PREFIX), place.path().join("link"));
+    fs::create_dir_all(path.join("planted")).unwrap();
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    assert!(Scratch::shared(&link).is_err());
+    // Only root can give a folder away.
+    if std::os::unix::fs::chown(&path, Some(65534), None).is_ok() {
+        assert!(Scratch::shared(&path).is_err());
+        remove_if_left_over(&path, Duration::ZERO).unwrap();
+    }
+    assert!(path.join("planted").exists());
+}
+
+#[test]
+fn a_folder_that_another_machine_has_lately_touched_is_not_left_over() {
+    let place = tempfile::tempdir().unwrap();
+    let make = |prefix: String| {
+        let path = place.path().join(prefix + "copy");
+        fs::create_dir(&path).unwrap();
+        open_folder(&path).unwrap().set_modified(SystemTime::now() - 4 * NEW_FOR).unwrap();
+        path
+    };
+    let paths = [own_prefix(place.path()), format!("{FOLDER_PREFIX}{MACHINE_MARK}other-")].map(make);
+    Scratch::remove_left_over(place.path());
+    assert_eq!(paths.map(|it| it.exists()), [false, true]);
 }

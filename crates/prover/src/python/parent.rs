@@ -86,7 +86,8 @@ impl Parent {
             memory: None,
             cores_per_slot: settings.cores_per_slot,
             folder: Some("/".into()),
-            placeholders: None,
+            witnesses: Vec::new(),
+            alias: None,
             is_own: true,
         };
         let ((sender, started), (_thread, dropped)) = (mpsc::channel(), mpsc::channel());

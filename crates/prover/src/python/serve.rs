@@ -18,7 +18,7 @@ use super::wire::{
     Call, Child, Closing, Exception, Fault, Given, Method, Notice, Number, Output, Request, Source,
     Table, Task,
 };
-use crate::message::Types;
+use crate::copy::Name;
 use crate::process::{IsCancelled, Process, breach};
 use crate::{Error, mending, program};
 
@@ -49,19 +49,21 @@ impl Link {
     /// Answers the greeting of a process that was `started` then, and waits until it has loaded its tasks.
     pub fn open(
         process: &mut Process,
+        alias: Option<(Name, Name)>,
         started: Instant,
         is_cancelled: IsCancelled,
-    ) -> Result<(Link, Types), Error> {
+    ) -> Result<(Link, Vec<(String, String)>), Error> {
         let end =
             End::create().and_then(|(end, file)| process.send_files(&[file.as_fd()]).map(|()| end));
-        let end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
+        let mut end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
+        end.alias = alias;
         let mut link = Link { end, grace: Duration::ZERO, held: Held::default() };
         loop {
             match link.hear(process, is_cancelled)? {
                 None => {}
                 Some(Request::Ready(types)) => {
                     link.grace = started.elapsed().clamp(GRACE.start, GRACE.end);
-                    return Ok((link, types.into_iter().collect()));
+                    return Ok((link, types));
                 }
                 Some(_) => return Err(garbled()),
             }
@@ -101,7 +103,7 @@ impl Link {
         cx: &mut Context,
     ) -> Result<(), Error> {
         let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
-        let mut is_draining = false;
+        let (mut is_draining, mut must_stay) = (false, false);
         loop {
             let request = self.hear(process, &|| false)?;
             let first_new = self.held.next;
@@ -112,6 +114,7 @@ impl Link {
             }
             match request {
                 None => {}
+                Some(Request::Tell(Method::Stay)) => must_stay = true,
                 Some(Request::Tell(method)) => _ = calls.make(method, cx)?,
                 Some(Request::Ask(method)) => {
                     let answer =
@@ -122,6 +125,7 @@ impl Link {
                 Some(Request::Done(Some(traceback))) => {
                     // So that in the job's log the error comes after what led to it.
                     process.stderr.catch_up();
+                    process.spent_at = (!must_stay).then(Instant::now);
                     return Err(Error::Reported(traceback));
                 }
                 Some(_) => return Err(garbled()),
@@ -234,6 +238,7 @@ impl Calls<'_> {
             Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
             Method::Checkpoint(rest) => cx.checkpoint(&self.task(rest)?)?,
             Method::Excuse => cx.excuse(),
+            Method::Stay => {}
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,
             Method::Emit(body, tables) => cx.emit(&Output(body, held.tables(&tables)?))?,

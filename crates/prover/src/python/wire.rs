@@ -15,7 +15,7 @@ pub use crate::output::{Body, Output};
 /// The process's first and only line. The worker answers with the file of their [rings](super::ring).
 ///
 /// Raise the number with any change here or there: the command and the package may be installed apart.
-pub const GREETING: &str = "allback python 3";
+pub const GREETING: &str = "allback python 4";
 
 /// Names a table, a view, a writer or a pending table that the worker holds for the process. None is used twice.
 pub type Number = u64;
@@ -23,7 +23,7 @@ pub type Number = u64;
 /// From the process.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// It has loaded its tasks, which have these names and shapes.
+    /// It has loaded its tasks, which have these names and shapes. Of several with one name, the last is today's.
     Ready(Vec<(String, String)>),
     /// This and the next may come at any time, also between tasks.
     Release(Number),
@@ -43,6 +43,8 @@ pub enum Method {
     OnFailure(Call),
     Checkpoint(Call),
     Excuse,
+    /// Its process is to stay if this run fails, since a new one would load other code.
+    Stay,
     CancelScope,
     Flush(u64),
     Emit(Body, Vec<Number>),

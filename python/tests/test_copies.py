@@ -1,0 +1,112 @@
+"""A job's copy of its client's files is the same on every worker, and stays whole."""
+
+# ruff: noqa: F811
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from support import copies_of, pids, within
+from test_contract import ask
+from test_right_code import bare, client, output, put  # noqa: F401
+from test_same_when_shipped import join_env
+
+import allback
+
+SUITES = """
+    import os, time, allback
+    from pathlib import Path
+    @allback.task
+    def suites(cx, outside):
+        for folder in Path(__file__).with_name("problems").iterdir():
+            cx.spawn(suite, folder, outside)
+    @allback.task
+    def suite(cx, folder, outside):
+        Path(outside, "begun").touch()
+        while not Path(outside, "go").exists(): time.sleep(0.02)
+        cx.add("problems", len([*folder.glob("*.cnf")]))
+"""
+
+
+def count_despite(fault, outside):
+    put({"work.py": SUITES, **{f"problems/{n}/a.cnf": "" for n in range(4)}})
+    with allback.LocalCluster(1) as cluster:
+        client(cluster, f"import work\nclient.submit('job', work.suites, {str(outside)!r})")
+        within(60, (outside / "begun").exists)
+        # By then the log has the children.
+        within(60, lambda: cluster.job("job").status().tasks)
+        fault(*pids(cluster.dir, "worker"))
+        (outside / "go").touch()
+        return cluster.job("job").wait(120).counters["problems"]
+
+
+def test_a_path_that_tasks_pass_on_outlasts_its_worker(tmp_path_factory):
+    def lose_the_machine(worker):
+        copies = copies_of(worker)
+        os.kill(worker, signal.SIGKILL)
+        remove(copies)
+
+    assert count_despite(lose_the_machine, tmp_path_factory.mktemp("outside")) == 4
+
+
+def test_no_run_counts_in_a_copy_that_has_been_emptied(tmp_path_factory):
+    def empty(worker):
+        remove([it for copy in copies_of(worker) for it in Path(copy).rglob("problems/*")])
+
+    assert count_despite(empty, tmp_path_factory.mktemp("outside")) == 4
+
+
+def remove(folders):
+    assert folders
+    for folder in folders:
+        for inner in [Path(folder).parent, *(it for it, _, _ in os.walk(folder))]:
+            if "allback-program-" in str(inner):
+                os.chmod(inner, 0o700)
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def test_a_path_that_tasks_pass_on_leads_to_no_unwatched_placeholder(bare):
+    work = """
+        import allback, pathlib
+        @allback.task
+        def first(cx): cx.spawn(read, pathlib.Path("large.cnf").resolve())
+        @allback.task
+        def read(cx, path): return path.open().read(1)
+    """
+    put({"work.py": work, "large.cnf": "p"})
+    os.truncate("large.cnf", 40 << 20)
+    code = """
+        import work
+        try: print(client.run(work.first).results)
+        except allback.JobFailed as failure: print(failure)
+    """
+    assert "large.cnf has not travelled" in client(bare, code)
+
+
+def test_a_path_in_a_changed_variable_leads_into_the_copy(bare):
+    put({"rules.py": "import pathlib\nHOW = {'file': pathlib.Path(__file__), 'depth': 1}"})
+    start = "import rules\nrules.HOW['depth'] = 2"
+    assert ask(bare, "str(rules.HOW['file']) == rules.__file__", start) == "True"
+
+
+def test_files_keep_their_times(bare):
+    put({"a.txt": "", "b.txt": ""})
+    os.utime("a.txt", (2000, 2000))
+    os.utime("b.txt", (1000, 1000))
+    assert ask(bare, "[*map(os.path.getmtime, ['a.txt', 'b.txt'])]") == "[2000.0, 1000.0]"
+
+
+def test_submit_leaves_the_clients_log_alone(bare):
+    script = """
+        import logging, allback
+        logging.basicConfig(filename="results.log", filemode="w", format="%(message)s")
+        @allback.task
+        def square(cx, n): return n * n
+        if __name__ == "__main__":
+            for n in range(3):
+                logging.error(allback.Client().run(square, n).results)
+    """
+    put({"main.py": script})
+    output("main.py", env=join_env(bare))
+    assert Path("results.log").read_text().split() == ["[0]", "[1]", "[4]"]

@@ -1,0 +1,40 @@
+"""Clusters with Python jobs that earlier releases have stopped. `stopped_cluster.py` makes them."""
+
+import fcntl
+import subprocess
+from pathlib import Path
+
+import pytest
+from stopped_cluster import client, cluster
+
+CHECK = """\
+import time
+import allback, tasks
+
+proofs = [tasks.Proof(f"goal {n}", (1, 2, 3)) for n in range(6)]
+for ship, prefix in (True, "shipped"), (False, "installed"):
+    with allback.Client(ship=ship, timeout=120) as client:
+        client.resume(f"../{prefix}-copy")
+        for state in "done", "suspended", "running":
+            job = client.job(f"{prefix} {state}")
+            assert job.wait(120).counters == {"proved": 6}, job.name
+            assert sorted(job.results(), key=lambda it: it.goal) == proofs, job.name
+
+with allback.Client() as client:
+    deadline = time.monotonic() + 60
+    while "127.65.14.1:7401" not in str(client.status()["banks"][0]):
+        assert time.monotonic() < deadline, "the spare has not come back"
+        time.sleep(0.1)
+    assert [bank["id"] for bank in client.status()["banks"]] == [0, 1]
+"""
+
+
+@pytest.mark.parametrize("release", ["6b514bc1"])
+def test_python_jobs_results_and_copies_outlast_an_upgrade(release: str, tmp_path: Path) -> None:
+    archive = Path(__file__).with_name("stopped") / f"{release}.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    with open(__file__) as turn:
+        # The archives all have the same addresses.
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        with cluster(tmp_path, ["first", "spare", "second"]):
+            client(tmp_path, CHECK)
