@@ -132,6 +132,7 @@ All the decisions follow by subject.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
+- [One path for a copy](one-path-for-a-copy.md): a shipped Python program lies in the same folder on every machine.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.

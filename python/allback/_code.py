@@ -25,6 +25,18 @@ def globals_of(code: CodeType) -> list[str]:
     return [*dict.fromkeys(names)]
 
 
+def words_of(code: CodeType) -> set[str]:
+    """Its names and its texts."""
+    found = (it for inner in codes(code) for it in (*inner.co_names, *inner.co_consts))
+    return {it for it in found if type(it) is str}
+
+
+def lines_of(code: CodeType) -> range:
+    """The numbers of the lines that it was made of."""
+    ends = (end or 0 for inner in codes(code) for _, end, _, _ in inner.co_positions())
+    return range(code.co_firstlineno, max([code.co_firstlineno, *ends]) + 1)
+
+
 def imports_of(code: CodeType, package: str) -> Iterator[str]:
     """The modules that its statements may import, also inside functions, each after its packages."""
     for inner in codes(code):

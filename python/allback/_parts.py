@@ -14,6 +14,7 @@ import decimal
 import functools
 import gc
 import io
+import itertools
 import linecache
 import logging
 import marshal
@@ -296,7 +297,10 @@ _LOCK, _RLOCK = type(threading.Lock()), type(threading.RLock())
 def _special(it: Any, cls: Any) -> Reduced | None:
     """The parts of what `pickle` refuses, or would change."""
     if cls is CodeType:
-        return _make_code, (marshal.dumps(it), linecache.getlines(it.co_filename))
+        # The rest of its cell may have a password.
+        own, lines = _code.lines_of(it), linecache.getlines(it.co_filename)
+        shown = ["\n"] * (own.start - 1) + lines[own.start - 1 : own.stop - 1] if lines else []
+        return _make_code, (marshal.dumps(it), shown)
     if cls is CellType:
         with suppress(ValueError):
             return _make_cell, (), {"cell_contents": it.cell_contents}, None, None, assign
@@ -475,8 +479,11 @@ def _make_cell() -> CellType:
 
 
 def _make_code(data: bytes, lines: list[str]) -> Any:
-    """With the text of its cell, which a traceback then shows."""
+    """With its lines of its cell, which a traceback then shows."""
     code = marshal.loads(data)
+    known: Any = linecache.cache.get(code.co_filename, ())
+    pairs = itertools.zip_longest(lines, known[2] if len(known) > 2 else [], fillvalue="\n")
+    lines = [other if own == "\n" else own for own, other in pairs]
     linecache.cache[code.co_filename] = 0, None, lines, code.co_filename
     return code
 

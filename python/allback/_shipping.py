@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import bisect
 import hashlib
 import importlib.util
 import json
 import os
 import pickle
 import sys
+import zipfile
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -22,6 +24,9 @@ from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
+
+# Among the flags of a zip file's member.
+ENCRYPTED = 1
 
 
 def gather(
@@ -57,11 +62,10 @@ def gather(
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
     whole = {*imports.files, *imports.hand_made} - {imports.script}
-    variables.digest(
-        key for key, it in variables.all.items() if it.module in whole or it.kind == "module"
-    )
-    roots = (key for it in [task, *named] for key in variables.keys_of(it))
-    variables.digest(roots, and_what_they_name=True)
+    taken = [key for key, it in variables.all.items() if it.module in whole or it.kind == "module"]
+    variables.digest(taken)
+    roots = [key for it in [task, *named] for key in variables.keys_of(it)]
+    variables.digest_what_is_named([*taken, *roots])
     # An editable package is not on the path, and a task may be the first to import it.
     found = {it for it in variables.imported if "." not in it and sys.modules.get(it) is not None}
     for name in variables.imported - sys.modules.keys():
@@ -104,9 +108,25 @@ def _add(program: _native.Program, paths: Iterable[str]) -> None:
             path = os.path.dirname(path)
         if os.path.isfile(path):
             program.add(path, _place(path))
+            if not path.endswith((".py", ".so")) and zipfile.is_zipfile(path):
+                program.blank(_place(path), _secrets_in(path))
             path = os.path.dirname(path)
         if path not in _packages.COMMANDS:
             program.add_surroundings(path, _place(path))
+
+
+def _secrets_in(package: str) -> list[tuple[int, int]]:
+    """The ranges of a zipped package with what would stay behind in a folder. To read a blanked one is an error."""
+    ranges = []
+    with zipfile.ZipFile(package) as archive:
+        starts = sorted([*(it.header_offset for it in archive.filelist), archive.start_dir])
+        for member in (it for it in archive.filelist if it.file_size):
+            name, start = member.filename, member.header_offset
+            is_hidden = any(it.startswith(".") for it in Path(name).parts)
+            is_data = not name.endswith((".py", ".pyc")) and not member.flag_bits & ENCRYPTED
+            if is_hidden or (is_data and _native.is_private_key(archive.read(member))):
+                ranges.append((start, starts[bisect.bisect_right(starts, start)]))
+    return ranges
 
 
 def _place(path: str) -> str:

@@ -12,9 +12,9 @@ import hashlib
 import pickle
 import sys
 import typing
-from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
 
@@ -69,6 +69,18 @@ class Variable(NamedTuple):
         return 1 if is_code(self.value) else 2, "." not in self.path
 
 
+@dataclass
+class Mentions:
+    """What the value of one variable refers to."""
+
+    # The variables without which it cannot be pickled.
+    parts: list[str] = field(default_factory=list)
+    # Those of a notebook, a script or `builtins` that its code names.
+    names: list[str] = field(default_factory=list)
+    # All names and texts in its code, and `import NAME` for each package that it has or imports.
+    words: set[str] = field(default_factory=set)
+
+
 class Variables:
     def __init__(self, imports: _modules.Imports, copy: str = "") -> None:
         """Lists those of these modules. Their files may be in a job's `copy`."""
@@ -102,7 +114,9 @@ class Variables:
         self.needs: dict[str, list[str]] = {}
         # Those with an object that shows nothing of what it holds.
         self.opaque: set[str] = set()
-        self._wanted: deque[str] = deque()
+        self._mentions: dict[str, Mentions] = {}
+        # Those of the variable that is being digested.
+        self._now = Mentions()
         self.digester = _native.Digester(self.copy, self.imports.script)
         for key, it in self.all.items():
             if it.kind == "class":
@@ -110,11 +124,41 @@ class Variables:
                 # From Python 3.12 on, annotations may have a class's own dictionary in their closure.
                 self.digester.claim(key, gc.get_referents(vars(it.value))[0])
 
-    def digest(self, keys: Iterable[str], *, and_what_they_name: bool = False) -> None:
+    def digest(self, keys: Iterable[str]) -> None:
         for key in [*keys]:
             self._digest(key)
-        while and_what_they_name and self._wanted:
-            self._digest(self._wanted.popleft())
+
+    def digest_what_is_named(self, roots: Iterable[str]) -> None:
+        """Digests these and all that their code names. What only other code names may be a secret."""
+        script = self.imports.script
+        of_script = [key for key in self.digests if self.all[key].module == script]
+
+        def named(it: Mentions) -> list[str]:
+            may_name_any = not it.words.isdisjoint([f"import {script}", "import __main__"])
+            return [*it.parts, *it.names, *(of_script if may_name_any else ())]
+
+        self._follow(roots, named)
+        self._follow([*self.digests], lambda it: it.parts)
+
+    def words_of(self, roots: Iterable[str]) -> set[str]:
+        """Those of all code that these may lead to."""
+        by_name: dict[str, list[str]] = {}
+        for key in self.digests:
+            by_name.setdefault(self.all[key].path, []).append(key)
+
+        def named(it: Mentions) -> list[str]:
+            return [*it.parts, *(key for word in it.words for key in by_name.get(word, ()))]
+
+        return {word for it in self._follow(roots, named) for word in it.words}
+
+    def _follow(self, keys: Iterable[str], step: Callable[[Mentions], list[str]]) -> list[Mentions]:
+        found: dict[str, Mentions] = {}
+        for key in (wanted := [*keys]):
+            if key in self.all and key not in found:
+                self._digest(key)
+                found[key] = self._mentions[key]
+                wanted += step(found[key])
+        return [*found.values()]
 
     def keys_of(self, it: Any) -> list[str]:
         """The variable through which a pickle finds a function, a class or a task."""
@@ -153,12 +197,14 @@ class Variables:
                 description = describe(it)
                 return type(description)([cls.__name__, *description])
         parts = self.parts.of(it)
+        if isinstance(parts, str):
+            self._meet_package(parts.split()[0])
         if not isinstance(parts, tuple):
             return parts and (parts, it.__module__ if cls is BuiltinFunctionType else cls.__name__)
         if cls is FunctionType:
             self._meet(it)
         if cls is FunctionType or cls is Task:
-            self._wanted += self.keys_of(it)
+            self._now.parts += self.keys_of(it)
         return _parts.listed(parts)
 
     def _digest(self, key: str) -> None:
@@ -172,31 +218,45 @@ class Variables:
             return description or lineage(type(it))[:1]
 
         module, path, _, value, kind = self.all[key]
+        mentions = self._now = self._mentions[key] = Mentions()
         if kind == "class":
-            self._wanted += [*self._attributes[key], *self.keys_of(value)]
+            mentions.parts += [*self._attributes[key], *self.keys_of(value)]
             value = _parts.shape(value)
         self.digests[key], needs = self.digester.digest(key, value, self.named, describe)
         if kind != "class" and (bare := f"{module}.{path.rpartition('.')[0]}.<class>") in self.all:
             needs.append(bare)
         self.needs[key] = needs
-        self._wanted += needs
-        for address in self.digester.take_met():
+        mentions.parts += needs
+        met = self.digester.take_met()
+        for how, package, *_ in (self.named[it].split() for it in {*met}):
+            if how != "globals":
+                self._meet_package(package)
+        for address in met:
             if _contents.is_container(shared := self._of_packages.get(address)):
                 _, package, name = self.named[address].split(" ", 2)
                 it = Variable(package, f"<contents of {name}>", shared, None, "contents")
                 if it.key not in self.all:
                     self.all[it.key] = it._replace(value=_contents.of(shared))
                 self._digest(it.key)
+                mentions.parts.append(it.key)
+
+    def _meet_package(self, module: str) -> None:
+        self._now.words.add(f"import {module.partition('.')[0]}")
 
     def _meet(self, function: FunctionType) -> None:
         code, space = function.__code__, function.__globals__
         module = self._spaces.get(id(space))
         if module:
-            self.words.update(name for it in _code.codes(code) for name in it.co_names)
-            self.imported.update(_code.imports_of(code, space.get("__package__") or ""))
-            self._wanted += (f"builtins.{name}" for name in self._builtins if name in self.words)
+            names = {name for it in _code.codes(code) for name in it.co_names}
+            imported = {*_code.imports_of(code, space.get("__package__") or "")}
+            self.words |= names
+            self.imported |= imported
+            self._now.words |= _code.words_of(code) | {f"import {it}" for it in imported}
+            self._now.names += (f"builtins.{name}" for name in self._builtins if name in names)
+            if module == self.imports.script and names & _code.LOOKUPS:
+                self._meet_package(module)
         if module in self.imports.typed_in or module == self.imports.script:
-            self._wanted += (f"{module}.{name}" for name in _code.globals_of(code))
+            self._now.names += (f"{module}.{name}" for name in _code.globals_of(code))
 
     def _sketch(self, it: Any, depth: int = 4) -> str:
         """Orders a set. A poor order can only make equal sets seem to differ."""

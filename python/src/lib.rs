@@ -20,8 +20,8 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client, client::close_clients, context::Context, digest::Digester,
-        digest::objects_in, program::Program, table::TableRef, worker::connect, worker::serve,
-        writer::PendingTable, writer::Writer,
+        digest::objects_in, program::Program, program::is_private_key, table::TableRef,
+        worker::connect, worker::serve, writer::PendingTable, writer::Writer,
     };
 
     #[pymodule_export]

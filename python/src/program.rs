@@ -34,6 +34,10 @@ impl Program {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
     }
 
+    fn blank(&self, name: PathBuf, ranges: Vec<(usize, usize)>) {
+        ranges.into_iter().for_each(|(start, end)| self.0.lock().blank(&name, start..end));
+    }
+
     fn outline_around(&self, py: Python, start: PathBuf) -> PyResult<()> {
         exit::detach(py, || self.0.lock().outline_around(&start)).map_err(refuse)
     }
@@ -55,6 +59,11 @@ impl Program {
     fn digest(&self, with_surroundings: bool) -> String {
         self.0.lock().digest(with_surroundings).to_string()
     }
+}
+
+#[pyfunction]
+pub(crate) fn is_private_key(data: &[u8]) -> bool {
+    allback_prover::is_private_key(data)
 }
 
 pub(crate) fn refuse(error: Error) -> PyErr {

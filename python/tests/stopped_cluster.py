@@ -22,7 +22,7 @@ HOST = "127.65.14.1"
 REPLICAS = {"first": (0, 7400), "spare": (0, 7401), "second": (1, 7402), "retired": (2, 7403)}
 JOIN = f"{HOST}:7400"
 
-TASKS = '''\
+TASKS = """\
 import dataclasses, os, time
 from pathlib import Path
 import allback
@@ -44,7 +44,7 @@ def prove(cx, name, table, is_held):
         time.sleep(0.02)
     cx.add("proved")
     cx.emit(Proof(goal, tuple(cx.map(table))))
-'''
+"""
 
 FILL = """\
 import time
@@ -104,7 +104,9 @@ def make(top: Path) -> None:
         (top / f"project/problems/{n}").write_text(f"goal {n}")
     for name, (bank, port) in REPLICAS.items():
         if name != "spare":
-            command("bank", "create", f"--dir={top / name}", f"--bank={bank}", f"--peers={HOST}:{port}")
+            command(
+                "bank", "create", f"--dir={top / name}", f"--bank={bank}", f"--peers={HOST}:{port}"
+            )
     with cluster(top, list(REPLICAS)):
         time.sleep(5)
         client(top, FILL)

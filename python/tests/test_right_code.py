@@ -765,6 +765,12 @@ def test_a_zipped_package_travels_with_its_data_unless_it_has_a_key(bare):
     env = {"PYTHONPATH": os.path.abspath("lib.zip")}
     assert client(bare, SOLVES, env=env) == "7"
     with zipfile.ZipFile("lib.zip", "a") as archive:
+        archive.writestr("packed/.env", "TOKEN=sesame")
+        archive.writestr("packed/my.pem", "-----BEGIN PRIVATE KEY-----\nsesame")
+    assert client(bare, SOLVES, env=env) == "7"
+    look = "import packed\n" + task("return b'sesame' in open('lib.zip', 'rb').read()")
+    assert client(bare, look + "print(*client.run(solve).results)", env=env) == "False"
+    with zipfile.ZipFile("lib.zip", "a") as archive:
         archive.writestr("packed/node.key", "")
     assert "lib.zip holds a cluster's secrets" in client(bare, SOLVES, env=env)
 

@@ -13,6 +13,8 @@ use memchr::memmem;
 use miniz_oxide::inflate::stream::{self, InflateState};
 use miniz_oxide::{DataFormat, MZFlush, MZStatus};
 
+use crate::pem::is_base64;
+
 /// The secret files among credentials.
 pub const KEYS: [&str; 2] = ["node.key", "ca.key"];
 const TAR_ENDINGS: [&str; 5] = ["tar", "tgz", "tbz2", "txz", "tzst"];
@@ -93,12 +95,10 @@ impl Search {
 /// Whether there is a key as `allback credentials` writes them: Ed25519, with its public half. Libraries
 /// come with keys of other kinds for their tests.
 fn shows_key(bytes: &[u8]) -> bool {
-    let sign = b"PRIVATE KEY-----";
-    let mut lines =
-        memmem::find_iter(bytes, sign).map(|at| bytes[at + sign.len()..].trim_ascii_start());
-    // This program has both texts in it, and may be shipped too.
-    let is_whole = |line: &[u8]| line.get(64).is_some_and(u8::is_ascii_whitespace);
-    lines.any(|line| line.starts_with(b"MFECAQEwBQYDK2VwBCIEI") && is_whole(line))
+    // This program has the start of one in it, and may be shipped too. A key's first line has 64, and all of it 112.
+    let is_whole =
+        |text: &[u8]| matches!(text.iter().take_while(|it| is_base64(it)).count(), 64 | 112);
+    memmem::find_iter(bytes, b"MFECAQEwBQYDK2VwBCIEI").any(|at| is_whole(&bytes[at..]))
 }
 
 /// The start of what `command` makes of `packed`, which may go on with other things. A machine without
@@ -146,4 +146,11 @@ fn after_gzip_header(bytes: &[u8]) -> Option<&[u8]> {
 
 fn short(bytes: &[u8], at: usize) -> Option<usize> {
     Some(u16::from_le_bytes(*bytes.get(at..)?.first_chunk()?).into())
+}
+
+#[test]
+fn a_clusters_key_shows_in_json_too() {
+    let line = format!("MFECAQEwBQYDK2VwBCIEI{}\n", "A".repeat(43));
+    let notebook = serde_json::json!({ "text": ["-----BEGIN PRIVATE KEY-----\n", line] });
+    assert!(has_key("a.ipynb".as_ref(), format!("{notebook:#}").as_bytes()));
 }

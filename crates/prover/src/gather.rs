@@ -5,13 +5,13 @@
 //! would take it for missing.
 
 use std::ffi::OsStr;
-use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, io};
 
 use crate::Error;
 use crate::archive::{self, KEYS};
+use crate::pem::is_private_key;
 use crate::placeholders::is_placeholder;
 use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
 
@@ -19,8 +19,6 @@ use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
 const SMALL: (u64, usize) = (32 << 20, 2000);
 /// A folder that has one of these is a virtual environment or a build's output.
 const CACHE_SIGNS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "CACHEDIR.TAG"];
-/// So much of a file is searched for a key, which may follow a chain of certificates.
-const PEM_BYTES: u64 = 1 << 16;
 
 impl Program {
     /// Adds a file under `name`, or all that is in a folder but for what is hidden, caches, credentials
@@ -29,7 +27,8 @@ impl Program {
         if is_cluster(path) || (!path.is_dir() && is_secret(path)) {
             return Err(Error::Secret(path.into()));
         }
-        self.add_whole(path, name, true)
+        self.add_whole(path, name, true)?;
+        if self.has(name) { Ok(()) } else { Err(Error::Secret(path.into())) }
     }
 
     /// Adds a folder in which Python code lies or runs. Of one that is not small, or is the user's home,
@@ -97,6 +96,11 @@ impl Program {
         }
         let kind = if is_executable(&metadata) { Kind::Executable } else { Kind::Plain };
         let bytes = fs::read(path).map_err(unreadable(path))?;
+        // Code may have a key for its tests, and no job can do without its code.
+        if is_private_key(&bytes) && !is_code(path) && !bytes.starts_with(b"#!") {
+            self.leave_behind(path, name);
+            return Ok(());
+        }
         // To leave out an archive would take the user's other files along.
         if archive::has_key(path, &bytes) {
             return Err(Error::Secret(path.into()));
@@ -200,17 +204,6 @@ fn is_secret(path: &Path) -> bool {
     is_key(path)
         || path.canonicalize().is_ok_and(|target| is_key(&target))
         || (has_key && path.join("ca.pem").exists())
-        || (path.is_file() && has_private_key(path).unwrap_or(false))
-}
-
-/// Whether it is a file in PEM with a key, whatever its name. Code that only speaks of keys is not.
-fn has_private_key(path: &Path) -> io::Result<bool> {
-    let mut start = Vec::new();
-    fs::File::open(path)?.take(PEM_BYTES).read_to_end(&mut start)?;
-    let begins_key =
-        |line: &[u8]| line.starts_with(b"-----BEGIN ") && line.ends_with(b"PRIVATE KEY-----");
-    Ok(start.trim_ascii_start().starts_with(b"-----BEGIN ")
-        && start.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).any(begins_key))
 }
 
 /// A module, a compiled extension, or a library that one may link to.

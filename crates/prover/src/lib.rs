@@ -9,6 +9,7 @@
 //! ```text
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
+//!  pem        knowing a private key among them
 //!  outline    what it says of those that stay behind
 //!  saved      their formats in a table, that of each release
 //!  copy       unpacking them on a worker
@@ -39,6 +40,7 @@ mod mending;
 mod message;
 mod outline;
 mod output;
+mod pem;
 mod pipeline;
 mod placeholders;
 mod process;
@@ -61,6 +63,8 @@ use allback::{Context, DynamicTask, Worker, WorkerOptions};
 #[doc(hidden)]
 pub use self::copy::Trial;
 use self::host::Host;
+#[doc(hidden)]
+pub use self::pem::is_private_key;
 use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
 use self::python::starts::Starts;

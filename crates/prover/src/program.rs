@@ -144,6 +144,14 @@ impl Program {
         });
     }
 
+    /// Puts zeros in place of a part of a file.
+    #[doc(hidden)]
+    pub fn blank(&mut self, name: &Path, part: std::ops::Range<usize>) {
+        if let Some(bytes) = self.files.get_mut(name).and_then(|it| it.bytes.get_mut(part)) {
+            bytes.fill(0);
+        }
+    }
+
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
     pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
         self.add(&folder.join(""), Path::new("")).and_then(|()| self.outline())

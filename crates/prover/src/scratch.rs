@@ -258,7 +258,8 @@ fn a_folder_that_another_machine_has_lately_touched_is_not_left_over() {
         open_folder(&path).unwrap().set_modified(SystemTime::now() - 4 * NEW_FOR).unwrap();
         path
     };
-    let paths = [own_prefix(place.path()), format!("{FOLDER_PREFIX}{MACHINE_MARK}other-")].map(make);
+    let paths =
+        [own_prefix(place.path()), format!("{FOLDER_PREFIX}{MACHINE_MARK}other-")].map(make);
     Scratch::remove_left_over(place.path());
     assert_eq!(paths.map(|it| it.exists()), [false, true]);
 }
