@@ -5,7 +5,7 @@ use memchr::{memchr, memmem};
 const BEGIN: &[u8] = b"-----BEGIN ";
 const LABELS_END: &[u8] = b"PRIVATE KEY-----";
 /// A body with a shorter run of base64 only stands for a key, as `...` does in a manual.
-const LEAST_RUN: usize = 4;
+const LEAST_RUN: usize = 12;
 
 /// Whether it is a file in PEM with a private key, or any text that has a whole one, as in JSON.
 pub fn is_private_key(bytes: &[u8]) -> bool {
@@ -41,7 +41,11 @@ fn a_key_is_known_anywhere_in_a_text_but_a_mention_of_one_is_not() {
     let keys = [
         format!("Bag Attributes\n  localKeyID: 01\n{}", key("MIIEvQIBADAN")),
         serde_json::json!({ "private_key": key("MIIEvQIBADAN") }).to_string(),
-        format!("{}{}", "# a chain\n".repeat(10_000), key("Proc-Type: 4,ENCRYPTED\n\nMIIE")),
+        format!(
+            "{}{}",
+            "# a chain\n".repeat(10_000),
+            key("Proc-Type: 4,ENCRYPTED\n\nMIIEvQIBADAN")
+        ),
     ];
     assert_eq!(keys.map(|it| is_private_key(it.as_bytes())), [true; 3]);
     let others = [

@@ -295,7 +295,7 @@ mod tests {
         let bytes = saved::encode(&Program::at(folder.path()).unwrap()).unwrap();
         saved::decode(&bytes).unwrap().0.unpack(there.path()).unwrap();
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
-            assert_eq!(fs::read_dir(there.path().join(COPY).join(name)).unwrap().count(), names);
+            assert_eq!(fs::read_dir(there.path().join("files").join(name)).unwrap().count(), names);
         }
         set_modes(there.path(), &|_| 0o700).unwrap();
     }
