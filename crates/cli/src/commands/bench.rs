@@ -2,7 +2,9 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use allback::status::JobStatus;
@@ -11,7 +13,7 @@ use allback_workloads::meter::{self, Reading};
 use allback_workloads::{
     Bench, Fleet, Observer, Report, SHAPES_MEMORY_BUDGET, Successor, Workload,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::{DecimalBytes, HumanCount};
 use parking_lot::Mutex;
@@ -89,9 +91,13 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     let current = Arc::<Mutex<Option<(Client, String)>>>::default();
     let client = Arc::<OnceLock<Client>>::default();
     let shared = (client.clone(), current.clone());
-    let Some(mut report) =
-        interrupts.race(move || measure(args, out, cluster, &shared.0, &shared.1))?
-    else {
+    let deadline = match &workload {
+        Workload::Weather(weather) => weather.deadline(),
+        _ => Duration::MAX,
+    };
+    let (measure, watcher) =
+        (move || measure(args, out, cluster, &shared.0, &shared.1), client.clone());
+    let Some(mut report) = interrupts.race(move || within(deadline, &watcher, measure))? else {
         if let (None, Some((client, name))) = (&owner, current.lock().take()) {
             note(format_args!("cancelling job {name}"));
             interrupts.race(move || Ok(client.job(&name)?.cancel()?))?;
@@ -115,6 +121,23 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     }
     out.print(&report, describe(&report))?;
     Ok(exit_for(&report))
+}
+
+/// Abandons a `run` at its `deadline`, and says what it waits for. A call to a bank that is lost never returns.
+fn within(
+    deadline: Duration,
+    client: &OnceLock<Client>,
+    run: impl FnOnce() -> Result<Report> + Send + 'static,
+) -> Result<Report> {
+    let (_running, ended) = mpsc::channel::<()>();
+    let run = thread::spawn(move || (run(), _running).0);
+    if ended.recv_timeout(deadline) == Err(RecvTimeoutError::Timeout) {
+        let waits =
+            client.get().and_then(|it| it.status().ok()).into_iter().flat_map(|it| it.waits);
+        let waits = String::from_iter(waits.map(|wait| format!("\n{wait}")));
+        bail!("the run has not ended after {deadline:.0?}{waits}");
+    }
+    run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// This program's own command line, with another count and seed.
@@ -339,4 +362,14 @@ fn readable(name: &str, value: &Value) -> String {
         Value::String(text) => text.clone(),
         other => other.to_string(),
     }
+}
+
+#[test]
+fn a_run_that_never_returns_is_abandoned_at_its_deadline() {
+    let for_ever = || loop {
+        thread::park();
+    };
+    let error = within(Duration::from_millis(10), &OnceLock::new(), for_ever).err().unwrap();
+    assert_eq!(error.to_string(), "the run has not ended after 10ms");
+    assert!(within(Duration::MAX, &OnceLock::new(), || Ok(Report::default())).is_ok());
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::status::{ClusterStatus, JobStatus, Verdict, WorkerStatus};
+use allback::status::{ClusterStatus, JobStatus, Verdict, Wait, WorkerStatus};
 use allback::{Client, Job, Task};
 use serde_json::Value;
 
@@ -29,6 +29,8 @@ pub struct Bench<'a> {
     planned_move: Option<(Duration, Client, PathBuf)>,
     /// The cluster that it has left.
     former: Option<(Client, Watch)>,
+    /// What waited for an operator when the last job was given up.
+    waits: Vec<Wait>,
 }
 
 /// Is told how a run is going.
@@ -83,9 +85,10 @@ impl<'a> Bench<'a> {
         };
         report.count_workers(&start);
         let watch = Watch::new(client.clone(), start);
-        let (client, (jobs, machines, planned_move, former)) = (client.clone(), Default::default());
+        let (client, (jobs, machines, planned_move, former, waits)) =
+            (client.clone(), Default::default());
         let mut bench =
-            Bench { client, observer, watch, report, jobs, machines, planned_move, former };
+            Bench { client, observer, watch, report, jobs, machines, planned_move, former, waits };
         match workload {
             Workload::Search(search) => search.run(&mut bench),
             Workload::Weather(weather) => weather.run(&mut bench),
@@ -207,6 +210,7 @@ impl<'a> Bench<'a> {
             }
             if began.elapsed() > patience {
                 self.report.add_job(&status, &expected, began.elapsed().as_secs_f64());
+                self.waits = self.client.status()?.waits;
                 job.cancel().and_then(|()| job.wait())?;
                 self.jobs.push(job);
                 return Ok(None);
@@ -278,6 +282,7 @@ impl<'a> Bench<'a> {
     pub(crate) fn gave_up(&mut self, patience: Duration) {
         self.report.verdict = Verdict::Cancelled.word();
         self.problem(format!("the job had no verdict after {patience:?}"));
+        std::mem::take(&mut self.waits).iter().for_each(|wait| self.problem(wait.to_string()));
     }
 
     /// Waits until what is left of the last job's tables is too little to disturb the next job.

@@ -120,6 +120,12 @@ impl Weather {
         Ok(())
     }
 
+    /// A run that takes longer waits for what will not come, such as a bank that is lost. It leaves time to
+    /// start, and to cancel the job and free its tables once that is given up.
+    pub fn deadline(&self) -> Duration {
+        Duration::from_secs_f64(self.horizon() + 120.0 + f64::from(self.machines))
+    }
+
     fn has(&self, kind: Kind) -> bool {
         self.kinds.is_empty() || self.kinds.contains(&kind)
     }
