@@ -107,6 +107,7 @@ All the decisions follow by subject.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
 - [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence, and small tables get no grace.
+- [Surplus copies](surplus-copies.md): a full disk deletes them, and how that races with a worker that leaves.
 - [Fewer domains than copies](fewer-domains.md): one way to count copies for puts, repairs and leaving.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.
 - [Large tables, against plain threads](table-floors.md): one copy where the readers go, runs of chunks, and memory that is reused.

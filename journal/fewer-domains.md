@@ -11,7 +11,7 @@ and the ordinary sweep finds the tables that lack it.
 | Two copies, one in each domain | Two machines would then lose a table. |
 | Give a domain up when the putter cannot reach it | That saves the 2.5 s until the fence, but one machine's bad link would weaken all its tables. |
 | Only if the cluster once had three domains | Every bank would have to remember that, even one that was added after the loss. The tables are as safe either way. |
-| Delete the fourth copy after spreading | Only a free deletes a sound copy, which is worth more than the room. |
+| Delete the fourth copy after spreading | Only a free deletes a sound copy, which is worth more than the room. A disk that lacks room [now does](surplus-copies.md). |
 
 Two traps. A put may have saved a copy in the zone just before that was lost, and would then put both others in one zone; so a domain in which it has a copy always counts as there.
 And a new leader has not heard of other banks' disks, so it asks for three domains during its first second.

@@ -8,5 +8,6 @@ pub mod needs;
 pub mod once;
 pub mod restart;
 pub mod shared;
+pub mod surplus;
 pub mod unsaved_tables;
 pub mod window;

@@ -1,18 +1,28 @@
 //! A worker's disk, which outlives its processes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::TableId;
+use allback_protocol::link::Time;
 use allback_protocol::tables::{self, DiskId};
 
-use crate::Machine;
 use crate::network::address;
+use crate::{Machine, ms};
 
 pub(crate) struct Disk {
     pub id: DiskId,
     pub tables: BTreeSet<TableId>,
     /// Whether its worker runs and is not paused.
     pub is_served: bool,
+    /// When that was last so.
+    pub served_until: Time,
+    /// How long a repair to it takes, and when each that has begun ends.
+    pub repair_time: Time,
+    pub arriving: BTreeMap<TableId, Time>,
+    /// When it last confirmed each copy.
+    pub taken: BTreeMap<TableId, Time>,
+    /// The round in which it has offered its copies, until its next audit.
+    pub round: Option<u64>,
     /// Whether it takes no more copies until its worker starts again.
     pub is_closed: bool,
     pub domain: String,
@@ -25,10 +35,20 @@ impl Disk {
             id: DiskId(id),
             tables: BTreeSet::new(),
             is_served: false,
+            served_until: Time::ZERO,
+            repair_time: Time::ZERO,
+            arriving: BTreeMap::new(),
+            taken: BTreeMap::new(),
+            round: None,
             is_closed: false,
             domain,
             machine,
         }
+    }
+
+    /// Whether word of its copy can no longer be on its way home.
+    pub fn is_old(&self, table: TableId, now: Time) -> bool {
+        self.taken.get(&table).is_none_or(|&at| now >= at + ms(5600))
     }
 
     pub fn profile(&self) -> tables::Disk {

@@ -36,6 +36,8 @@ pub enum Fault {
     Drain(Machine),
     /// A worker has 10 s to leave for good. If it says that its copies are replaced, its disk goes with it.
     Notice(Machine),
+    /// Each repair to a worker's disk takes this long.
+    SlowRepairs(Machine, Duration),
     /// Nothing gets from the first machine to the second.
     Cut(Machine, Machine),
     /// Nothing gets from the machines in the first set to those in the second, one bit for each.
@@ -101,6 +103,7 @@ impl World {
             self.apply(Fault::Lag(machine, Duration::ZERO));
             self.apply(Fault::Stall(machine, Duration::ZERO));
             self.apply(Fault::SlowDisk(machine, self.shape.sync_time));
+            self.apply(Fault::SlowRepairs(machine, Duration::ZERO));
             if self.is_needed(machine) || self.machines[machine].is_paused {
                 self.start(machine);
             }
@@ -153,6 +156,12 @@ impl World {
                     node.give_notice(now + Duration::from_secs(10));
                     self.wake(machine);
                 }
+            }
+            Fault::SlowRepairs(machine, time) => {
+                self.shared.disks.borrow_mut().entry(machine).and_modify(|disk| {
+                    disk.repair_time = time;
+                    disk.arriving.clear();
+                });
             }
             Fault::Cut(from, to) => self.apply(Fault::CutSets(1 << from, 1 << to)),
             Fault::CutSets(from, to) => {
@@ -228,11 +237,14 @@ impl World {
         };
         self.apply(Fault::Wipe(machine));
         let (disks, mut checker) = (self.shared.disks.borrow(), self.shared.checker());
+        let trusted = disks.values().filter(|disk| {
+            disk.is_served || self.now() - disk.served_until <= self.shape.trusts_silence_for
+        });
         checker.report.copies_handed_over += tables.len() as u64;
         for table in tables {
             let is_saved =
                 checker.state.ids().any(|bank| checker.state.bank(bank).has_saved(table));
-            let has_copy = disks.values().any(|disk| disk.tables.contains(&table));
+            let has_copy = trusted.clone().any(|disk| disk.tables.contains(&table));
             let why = format_args!("P7: m{machine} left with the last copy of table {table}");
             checker.demand(has_copy || !is_saved, why);
         }

@@ -35,6 +35,7 @@ mod seeds;
 mod shape;
 mod shared;
 mod storm;
+mod successors;
 mod trace;
 mod weather;
 mod workload;
@@ -50,6 +51,7 @@ pub use shape::Shape;
 pub use storm::{
     besiege, dwindle, gamble, garble, interrupt, outage, simulate, turnover, unaudited,
 };
+pub use successors::successors;
 pub use weather::{Health, weather};
 pub use world::World;
 

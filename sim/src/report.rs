@@ -95,6 +95,8 @@ report! {
         time_outs,
         /// Copies on the disks of workers that were given notice, and left in good order.
         copies_handed_over,
+        /// Surplus copies that disks deleted.
+        copies_shed,
         /// Times that a worker began to drain because a run would not return.
         stuck_workers,
         /// Runs that were abandoned for being late on a slow worker.

@@ -47,6 +47,10 @@ pub struct Shape {
     pub copies: usize,
     /// How many failure domains the disks take turns at, unless each is its own.
     pub zones: Option<usize>,
+    /// Whether disks keep offering to delete their surplus copies.
+    pub has_crowded_disks: bool,
+    /// For how long after a disk's worker has died or was paused another may still leave on its strength.
+    pub trusts_silence_for: Duration,
     /// The credit of a new account or note.
     pub note_units: u32,
     /// The limit on the results of one job.
@@ -123,6 +127,8 @@ impl Default for Shape {
             clients: 1,
             copies: 2,
             zones: None,
+            has_crowded_disks: false,
+            trusts_silence_for: Duration::MAX,
             note_units: 2,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             work_per_entry: 32_000,
@@ -181,6 +187,8 @@ impl Shape {
             clients: rng.usize(1..=2),
             copies: rng.usize(1..=keepers.min(3)),
             zones: None,
+            has_crowded_disks: false,
+            trusts_silence_for: Duration::MAX,
             note_units: pick(rng, &[1, 2, 3, u32::MAX]),
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),

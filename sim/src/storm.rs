@@ -138,6 +138,7 @@ pub fn turnover(seed: u64, trace: bool) -> Report {
         (shape.keepers, shape.first_workers) = (shape.workers.len(), usize::MAX);
         shape.copies = [1, 2, 3, 3][shape.seed as usize % 4];
         shape.zones = (shape.seed % 3 == 0).then_some(3);
+        shape.has_crowded_disks = true;
     });
     storm.kinds.retain(|&kind| kind != Kind::LoseBank);
     storm.kinds.extend([Kind::Notice; 5]);

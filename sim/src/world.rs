@@ -1,15 +1,15 @@
 //! The machines, and the loop that gives each its turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allback_bank::{Rules, ServerConfig, Settings};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
-use allback_protocol::BankId;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Datagram;
 use allback_protocol::membership::Removal;
+use allback_protocol::{BankId, TableId};
 use fastrand::Rng;
 
 use crate::disk::Disk;
@@ -218,6 +218,11 @@ impl World {
         self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())
     }
 
+    pub(crate) fn tables_on(&self, machines: &[Machine]) -> BTreeSet<TableId> {
+        let disks = self.shared.disks.borrow();
+        machines.iter().flat_map(|machine| &disks[machine].tables).copied().collect()
+    }
+
     /// Whether a machine's process runs.
     pub fn is_running(&self, machine: Machine) -> bool {
         self.network.hosts[machine].is_listening
@@ -348,6 +353,7 @@ impl World {
     pub(crate) fn set_paused(&mut self, machine: Machine, is_paused: bool) {
         self.machines[machine].is_paused = is_paused;
         if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
+            disk.served_until = if disk.is_served { self.shared.now() } else { disk.served_until };
             disk.is_served = !is_paused && self.network.hosts[machine].is_listening;
         }
         self.wake(machine);

@@ -1,12 +1,21 @@
 //! Workers leave with their disks, and failure domains are lost for good.
 
-use allback_sim::{Fault, Machine, Mission, Shape, Step, World, ms, run_seeds, turnover};
+use allback_sim::{Fault, Machine, Shape, World, ms, run_seeds, successors, turnover};
 
 #[test]
 fn no_table_is_lost_while_workers_leave_with_their_disks() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let (report, failures) = run_seeds(0..60 * cores as u64, cores, 5, turnover);
     assert!(failures.is_empty(), "replay with `allback-sim --turnover --seed N`: {failures:#?}");
+    assert!(report.copies_handed_over > report.seeds, "{report:#?}");
+    assert!(report.copies_shed > 0, "{report:#?}");
+}
+
+#[test]
+fn a_hand_over_passes_over_successors_that_are_dead_paused_or_slow() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..30 * cores as u64, cores, 5, successors);
+    assert!(failures.is_empty(), "replay with `allback-sim --successors --seed N`: {failures:#?}");
     assert!(report.copies_handed_over > report.seeds, "{report:#?}");
 }
 
@@ -15,7 +24,7 @@ fn the_last_workers_stay_until_others_come() {
     let mut world = World::new(Shape { workers: vec![None; 4], keepers: 4, ..Shape::default() });
     let [a, b, c, d] = [0, 1, 2, 3].map(|n| world.worker(n));
     [c, d].into_iter().for_each(|late| world.inject(Fault::Kill(late)));
-    keep_a_table(&mut world);
+    world.keep_a_table();
     world.run_until(|world| copies(world, &[a, b]) == 2);
     [a, b].into_iter().for_each(|old| world.inject(Fault::Notice(old)));
     world.run(ms(4000));
@@ -37,7 +46,7 @@ fn a_worker_whose_tables_home_is_down_does_not_say_that_they_are_safe() {
     let mut world =
         World::new(Shape { banks: vec![1, 1], workers, keepers: 4, ..Shape::default() });
     let all = [0, 1, 2, 3].map(|n| world.worker(n));
-    keep_a_table(&mut world);
+    world.keep_a_table();
     world.run_until(|world| world.report().runs > 0);
     world.inject(Fault::Pause(world.replicas(0).start));
     let holder = all.into_iter().find(|&it| world.copies(it) == 1).unwrap();
@@ -54,7 +63,7 @@ fn a_worker_whose_tables_home_is_down_does_not_say_that_they_are_safe() {
 fn puts_go_on_in_two_zones_and_spread_out_when_the_third_is_back() {
     let (mut world, zones) = three_zones();
     zones[2].into_iter().for_each(|lost| world.inject(Fault::Wipe(lost)));
-    keep_a_table(&mut world);
+    world.keep_a_table();
     world.run_until(|world| world.report().runs > 0);
     assert!(matches!(zones.map(|zone| copies(&world, &zone)), [1, 2, 0] | [2, 1, 0]));
 
@@ -68,7 +77,7 @@ fn puts_go_on_in_two_zones_and_spread_out_when_the_third_is_back() {
 fn no_put_ends_in_a_single_zone() {
     let (mut world, zones) = three_zones();
     zones[1..].concat().into_iter().for_each(|lost| world.inject(Fault::Kill(lost)));
-    keep_a_table(&mut world);
+    world.keep_a_table();
     world.run(ms(15_000));
     assert_eq!(world.report().runs, 0);
     assert_eq!(world.settle().done, 1);
@@ -80,13 +89,6 @@ fn three_zones() -> (World, [[Machine; 3]; 3]) {
     world.run(ms(3000));
     let zones = [0, 1, 2].map(|zone| [0, 3, 6].map(|n| world.worker(zone + n)));
     (world, zones)
-}
-
-/// A client puts and pins a table, and reads it after a job of short tasks that takes 20 s.
-fn keep_a_table(world: &mut World) {
-    let last = world.task([]);
-    let root = (0..40).fold(last, |next, _| world.task([Step::Work(ms(500)), Step::spawn(next)]));
-    world.submit(Mission { puts: true, pins: true, ..Mission::new(root) });
 }
 
 fn copies(world: &World, machines: &[Machine]) -> usize {

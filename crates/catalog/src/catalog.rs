@@ -61,6 +61,18 @@ pub enum Change {
     Leaving(WorkerId),
     /// These leaving workers have gone.
     Left(Vec<WorkerId>),
+    /// A disk that lacks room is to do without some copies.
+    Shed(Shedding),
+}
+
+/// The copies that a disk has offered to delete, and that their tables do not need.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shedding {
+    pub(crate) worker: WorkerId,
+    pub(crate) disk: DiskId,
+    pub(crate) round: u64,
+    /// Each with the other disks that must still be on its record. Or else all might go on each other's strength.
+    pub(crate) tables: Vec<(TableId, Vec<DiskId>)>,
 }
 
 impl Catalog {
@@ -109,6 +121,15 @@ impl Catalog {
                 self.written_off.disks.remove(&disk);
                 tables.iter().for_each(|&table| self.end_write_off(table));
                 self.update(tables, |record| record.add(disk));
+            }
+            Change::Shed(Shedding { disk, tables, .. }) => {
+                for (table, keepers) in tables {
+                    self.update(vec![table], |record| {
+                        if keepers.iter().all(|keeper| record.disks.contains(keeper)) {
+                            record.disks.retain(|&other| other != disk);
+                        }
+                    });
+                }
             }
             Change::Lost(disk, tables) => {
                 self.update(tables, |record| record.disks.retain(|&other| other != disk));

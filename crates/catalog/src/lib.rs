@@ -18,7 +18,7 @@ mod shortage;
 mod traffic;
 mod tree;
 
-pub use catalog::{Catalog, Change, Record};
+pub use catalog::{Catalog, Change, Record, Shedding};
 pub use placer::{Action, Placer};
 
 /// A hash of this crate's sources. Replicas work together only if theirs are the same.

@@ -459,7 +459,7 @@ fn a_copy_that_is_set_aside_may_go_only_once_there_are_enough_others() {
     bank.catalog.apply(change);
     assert_eq!(bank.tell(0, lost.clone()), []);
     bank.report_copy(table(0), 5);
-    let told = Action::Send(worker(5), FromCatalog::Expect(vec![(table(0), DIGEST)]));
+    let told = Action::Send(worker(5), FromCatalog::Expect(vec![(table(0), Some(DIGEST))]));
     assert_eq!(bank.wait(Time::ZERO), [told]);
     assert_eq!(
         bank.tell(0, lost),
@@ -480,7 +480,7 @@ fn disks_are_told_at_once_which_bytes_are_on_record() {
     let mut bank = Bank::with_a_table();
     bank.report_copy(table(0), 2);
     let digest = bank.catalog.get(table(0)).unwrap().digest.unwrap();
-    let told = Action::Send(worker(2), FromCatalog::Expect(vec![(table(0), digest)]));
+    let told = Action::Send(worker(2), FromCatalog::Expect(vec![(table(0), Some(digest))]));
     assert!(bank.wait(Time::ZERO).contains(&told));
 }
 
@@ -735,4 +735,81 @@ fn a_domain_whose_disks_are_all_given_up_counts_as_gone() {
     assert_eq!(bank.place(0, &[], &avoid).len(), 2);
     bank.unsound(&[4], Condition::GivenUp);
     assert_eq!(bank.place(0, &[], &avoid).len(), 3);
+}
+
+impl Bank {
+    /// Has these workers offer the first table all at once, and says which may delete it.
+    fn crowd(&mut self, workers: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let offer = |from| self.tell(from, ToCatalog::Crowded(7, vec![table(0)]));
+        let (mut actions, mut told) = (Vec::from_iter(workers.into_iter().flat_map(offer)), vec![]);
+        while !actions.is_empty() {
+            for action in actions {
+                match action {
+                    Action::Propose(change) => {
+                        self.catalog.apply(change.clone());
+                        self.placer.handle_applied(&change, &self.catalog);
+                    }
+                    Action::Send(to, FromCatalog::Surplus(7, _)) => told.push(to.serial.into()),
+                    Action::Send(..) => {}
+                }
+            }
+            actions = self.wait(Time::ZERO);
+        }
+        told
+    }
+}
+
+#[test]
+fn disks_that_all_lack_room_leave_one_copy_in_each_domain() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(0..6, |n| n / 2);
+    (3..6).for_each(|disk| bank.report_copy(table(0), disk));
+    assert_eq!(bank.crowd(0..6), [0, 2, 4]);
+    assert_eq!(bank.catalog.get(table(0)).unwrap().disks, [1, 3, 5].map(DiskId));
+    assert_eq!(bank.crowd(0..6), []);
+}
+
+#[test]
+fn no_copy_is_surplus_on_the_strength_of_one_that_leaves_or_does_not_answer() {
+    let mut bank = Bank::with_a_table();
+    bank.report_copy(table(0), 3);
+    bank.unsound(&[0], Condition::Silent);
+    assert_eq!(bank.crowd([3]), []);
+    bank.unsound(&[], Condition::Silent);
+    assert_eq!(bank.leave(0, &[table(0)]), [table(0)]);
+    assert_eq!(bank.crowd([3]), []);
+}
+
+#[test]
+fn sweeps_of_idle_tables_leave_half_of_a_slow_link_and_tell_every_digest_in_the_end() {
+    let (mut bank, tables) = (Bank::new(), 50_000);
+    bank.disk_list(0..3, |n| n);
+    (0..tables).for_each(|n| bank.save(table(1_000_000 + n), 1000, [0, 1, 2]));
+    let mut told = BTreeSet::new();
+    for _ in 0..60 {
+        let mut bytes = 0;
+        for action in bank.wait(Time::from_millis(950)) {
+            let Action::Send(to, message) = action else { continue };
+            bytes += allback_protocol::codec::encode(&message).len();
+            if let FromCatalog::Expect(tables) = message {
+                told.extend(tables.iter().filter(|it| it.1.is_some()).map(|it| (to, it.0)));
+            }
+        }
+        assert!(bytes < 1_000_000, "it sent {bytes} bytes in a second");
+    }
+    assert_eq!(told.len() as u64, 3 * tables);
+}
+
+#[test]
+fn a_worker_stays_for_an_unsaved_table_only_while_somebody_is_saving_it() {
+    let (mut bank, table) = (Bank::with_a_table(), table(1));
+    bank.catalog.reserve_id(table);
+    for _ in 0..5 {
+        bank.tell(5, ToCatalog::Place { table, digest: DIGEST, covered: vec![], avoid: vec![] });
+        assert_eq!(bank.leave(0, &[table]), []);
+        bank.wait(Time::from_secs(6));
+    }
+    assert_eq!(bank.leave(0, &[table]), []);
+    bank.wait(Time::from_secs(6));
+    assert_eq!(bank.leave(0, &[table]), [table]);
 }

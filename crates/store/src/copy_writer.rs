@@ -23,7 +23,7 @@ pub(crate) struct CopyWriter<'a> {
 
 enum Target {
     /// The disk has a sound copy already, so this one needs no room.
-    Nowhere,
+    Nowhere(Arc<Folder>),
     /// A small copy is gathered in memory, and then saved together with others.
     Pack(Arc<Folder>, Vec<u8>),
     File {
@@ -53,7 +53,7 @@ impl<'a> CopyWriter<'a> {
         check_open(node)?;
         folder.dedicate(cluster).await?;
         let target = if folder.contains(table) && folder.verify(table).await.is_ok() {
-            Target::Nowhere
+            Target::Nowhere(folder)
         } else if let Err(behind) = node.precedence.admit(putter) {
             return Err(behind);
         } else if len < OWN_FILE_BYTES {
@@ -65,7 +65,8 @@ impl<'a> CopyWriter<'a> {
             if partial.as_ref().is_err_and(is_disk_full) {
                 node.cache.make_way_for_saves().await;
             }
-            let partial = partial.map_err(Refusal::from);
+            let partial =
+                partial.map_err(Refusal::from).inspect_err(|it| node.surplus.note_refusal(it));
             let partial = partial.inspect_err(|it| node.precedence.note(putter, Some(it)))?;
             Target::File { partial: Arc::new(partial), unsynced: 0 }
         };
@@ -75,7 +76,7 @@ impl<'a> CopyWriter<'a> {
     pub async fn write(&mut self, chunks: Vec<Chunk>) -> Result<(), Refusal> {
         check_open(self.node)?;
         match &mut self.target {
-            Target::Nowhere => {}
+            Target::Nowhere(_) => {}
             Target::Pack(_, bytes) => {
                 for (index, chunk) in chunks {
                     bytes[self.manifest.range(index)].copy_from_slice(&chunk);
@@ -96,14 +97,17 @@ impl<'a> CopyWriter<'a> {
     }
 
     pub async fn save(self) -> Result<(), Refusal> {
+        self.node.surplus.note_taken(self.table);
         let outcome = match self.target {
-            Target::Nowhere => Ok(()),
+            Target::Nowhere(folder) if folder.contains(self.table) => Ok(()),
+            Target::Nowhere(_) => return Err(Refusal::NoCopy),
             Target::Pack(folder, bytes) => folder.pack(self.table, &self.manifest, bytes).await,
             Target::File { partial, .. } => {
                 partial.drive().clone().write(move || partial.save(&self.manifest)).await
             }
         };
-        let outcome = outcome.map_err(Refusal::from);
+        let outcome =
+            outcome.map_err(Refusal::from).inspect_err(|it| self.node.surplus.note_refusal(it));
         self.node.precedence.note(self.putter, outcome.as_ref().err());
         // A copy that came after the disk's last list is handed over to nobody, so it must not count.
         outcome.and(check_open(self.node))

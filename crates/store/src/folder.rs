@@ -23,7 +23,7 @@ use allback_protocol::tables::{Digest, DiskId};
 use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::buffer::spare_capacity;
 use rustix::io::{Errno, pread};
 use tokio::sync::OnceCell;
@@ -32,7 +32,7 @@ use crate::StoreError;
 use crate::direct::Direct;
 use crate::drive::{Drive, check_room};
 use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
-use crate::pack::{damage, is_damage, read_manifest};
+use crate::pack::{damage, is_damage, read_manifest, room_for};
 use crate::packs::{Location, Packs};
 use crate::proof;
 use crate::standing::{Expected, Standing};
@@ -52,6 +52,8 @@ pub(crate) struct Folder {
     standing: Mutex<Standing>,
     /// Locked while a copy's name is given or taken, so that the wrong copy is never deleted.
     names: Mutex<()>,
+    /// The files of surplus copies that have yet to be deleted. Never locked during a system call.
+    doomed: Mutex<FxHashSet<TableId>>,
     dedicated: OnceCell<()>,
     _lock: FolderLock,
 }
@@ -264,6 +266,28 @@ impl Folder {
         self.delete_all(tables);
     }
 
+    /// Deletes sound copies. Their tables live on and may come here again, so it forgets them at once.
+    pub fn shed(self: Arc<Self>, mut tables: Vec<TableId>) {
+        tables.retain(|&table| self.contains(table));
+        self.packs.free(&tables);
+        tables.retain(|&table| self.forget_file(table));
+        self.doomed.lock().extend(&tables);
+        self.drive.clone().delete_each(&tables, move |table| {
+            let _file = File::open(self.path(table));
+            let _names = self.names.lock();
+            let is_doomed = self.doomed.lock().remove(&table);
+            if is_doomed && let Err(error) = fs::remove_file(self.path(table)) {
+                tracing::warn!("cannot delete a surplus copy of table {table}: {error}");
+            }
+        });
+    }
+
+    /// Says whether it had one.
+    fn forget_file(&self, table: TableId) -> bool {
+        let size = self.saved.lock().remove(&table);
+        size.inspect(|&size| _ = self.saved_bytes.fetch_sub(size, Relaxed)).is_some()
+    }
+
     fn delete_all(self: Arc<Self>, mut tables: Vec<TableId>) {
         self.packs.free(&tables);
         // A file stays aside until it has gone, which on a dead disk is never.
@@ -281,9 +305,10 @@ impl Folder {
 
     fn reserve(self: Arc<Self>, table: TableId, len: u64) -> io::Result<Reservation> {
         let size = len + Manifest::trailer_len(len);
+        let size = if len < OWN_FILE_BYTES { room_for(size) } else { size };
         let partials = self.unsaved_bytes.fetch_add(size, Relaxed) + size;
         // A copy that is set aside must not keep out the one that replaces it.
-        let packed = self.packs.find(table).map(|at| at.record.size);
+        let packed = self.packs.find(table).map(|at| room_for(at.record.size));
         let replaced = packed.or(self.saved.lock().get(&table).copied()).unwrap_or(0);
         let room = Reservation { folder: self, size };
         if room.folder.saved_bytes() + partials > room.folder.budget.saturating_add(replaced) {
@@ -360,6 +385,7 @@ impl Folder {
             unsaved_bytes: 0.into(),
             standing: Mutex::default(),
             names: Mutex::new(()),
+            doomed: Mutex::default(),
             dedicated: OnceCell::new(),
             _lock: lock,
         };
@@ -405,8 +431,7 @@ impl Folder {
                 tracing::warn!("cannot delete table {table}, and will try again: {error}");
             }
             _ => {
-                let size = self.saved.lock().remove(&table);
-                self.saved_bytes.fetch_sub(size.unwrap_or(0), Relaxed);
+                self.forget_file(table);
                 self.clear_aside(table);
             }
         }
@@ -464,6 +489,7 @@ impl PartialCopy {
         let names = folder.names.lock();
         folder.check_digest(self.table, manifest.digest(self.table))?;
         fs::rename(&self.path, folder.path(self.table))?;
+        folder.doomed.lock().remove(&self.table);
         drop(names);
         self.is_named.store(true, Relaxed);
         if let Err(error) = File::open(&folder.tables).and_then(|tables| tables.sync_all()) {

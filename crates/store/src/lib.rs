@@ -57,6 +57,7 @@ mod serve;
 mod source;
 mod standing;
 mod store;
+mod surplus;
 mod unsaved;
 mod upkeep;
 mod uplink;

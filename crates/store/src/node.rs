@@ -19,6 +19,7 @@ use crate::peers::Peers;
 use crate::precedence::Precedence;
 use crate::rent::Rentals;
 use crate::serve::Turns;
+use crate::surplus::Surplus;
 use crate::unsaved::Offers;
 use crate::uplink::Uplink;
 use crate::{TableWriter, errands};
@@ -33,6 +34,7 @@ pub(crate) struct StoreState {
     pub temp_dir: PathBuf,
     pub arrivals: Arrivals,
     pub precedence: Precedence,
+    pub surplus: Surplus,
     pub cache: Cache,
     pub watch: Arc<Watch>,
     pub gates: Gates,

@@ -111,6 +111,11 @@ impl PackRecord {
     }
 }
 
+/// The room that a copy of this `size`, with its trailer, takes in a pack.
+pub(crate) fn room_for(size: u64) -> u64 {
+    (HEADER_BYTES + size).next_multiple_of(BLOCK)
+}
+
 /// It covers the offset, so that a pack among a table's own bytes is not taken for records.
 fn check(fields: &[u8], offset: u64) -> [u8; 8] {
     let hash = blake3::Hasher::new().update(fields).update(&offset.to_le_bytes()).finalize();

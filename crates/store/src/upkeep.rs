@@ -48,6 +48,11 @@ pub(crate) async fn obey_homes(
             FromCatalog::Replaced(tables) => {
                 node.folder.clone().into_iter().for_each(|folder| folder.discard(tables.clone()));
             }
+            FromCatalog::Surplus(round, tables) => {
+                if let Some(folder) = &node.folder {
+                    node.surplus.delete(folder, round, tables);
+                }
+            }
             FromCatalog::Released(..) => {}
             FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
         }
@@ -55,11 +60,11 @@ pub(crate) async fn obey_homes(
 }
 
 /// Holds the disk against what a home expects of it.
-fn expect(node: &StoreState, tables: Vec<(TableId, Digest)>) {
+fn expect(node: &StoreState, tables: Vec<(TableId, Option<Digest>)>) {
     let Some(folder) = node.folder.clone() else { return };
     let (is_given_up, mut lost, mut unchecked) = (folder.drive.is_given_up(), vec![], vec![]);
     for (table, digest) in tables {
-        if folder.has_bytes(table) && folder.confirm(table, digest) {
+        if digest.is_some_and(|digest| folder.has_bytes(table) && folder.confirm(table, digest)) {
             unchecked.push(table);
         }
         if is_given_up || !folder.contains(table) {
@@ -91,6 +96,7 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
         due.await;
         due = period();
         let tables = audit(&node).await;
+        node.surplus.age();
         node.peers.tidy();
         node.outlines.tidy();
         node.homes.obstacles.tidy();
@@ -104,6 +110,7 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
 /// of half-finished puts. Says how many tables that are.
 pub(crate) async fn audit(node: &StoreState) -> usize {
+    let _auditing = node.surplus.begin_audit();
     let folder = node.folder.as_ref().filter(|folder| !folder.drive.is_given_up());
     folder.inspect(|folder| report_lost(node, folder, folder.aside()));
     let mut saved = folder.map(|folder| folder.tables()).unwrap_or_default();
@@ -190,6 +197,12 @@ pub(crate) async fn try_again(node: Arc<StoreState>) {
         }
     };
     tokio::join!(copies, packs);
+}
+
+/// Has surplus copies deleted whenever the disk lacks room.
+pub(crate) async fn make_room(node: Arc<StoreState>) {
+    let Some(folder) = &node.folder else { return };
+    node.surplus.offer_for_ever(folder, &node.homes.send).await;
 }
 
 /// Slowly reads every saved copy, so that damage is found while the other copies are still sound.

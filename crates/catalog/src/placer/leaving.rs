@@ -30,6 +30,9 @@ pub(super) struct Releases {
 }
 
 const MORE_MAY_JOIN: Time = Time::from_secs(2);
+/// A put of which nothing has been heard for so long has lost its putter. One that lives reports its copies within a
+/// lease of making the last, and has them checked if that has taken long.
+const ABANDONED: Time = Time::from_secs(10);
 
 impl Growth {
     pub fn watch(&mut self, list: &DiskList, now: Time) {
@@ -92,9 +95,10 @@ impl Placer {
             let may_go = match self.look_up(from, table, catalog) {
                 None => catalog.is_orphan(table),
                 // Its put may yet record this copy, so the worker stays for that, or for the free.
-                Some(Record { digest: None, .. }) => {
+                Some(&Record { digest: None, is_reserved, .. }) => {
                     self.holders.entry(table).or_default().insert(from, now);
-                    false
+                    // Only a table with a reserved id can outlive its putter unsaved.
+                    is_reserved && now >= *self.unplaced.entry(table).or_insert(now) + ABANDONED
                 }
                 Some(record) => {
                     self.repairs.inspect(table, record, self.placement, &self.disk_list);

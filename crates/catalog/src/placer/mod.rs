@@ -1,6 +1,7 @@
 //! Answers workers' questions about tables, and tells them what to copy and to delete.
 
 mod leaving;
+mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -52,9 +53,11 @@ pub struct Placer {
     frees: BTreeMap<WorkerId, Vec<TableId>>,
     /// So does word of the copies that have just been recorded, or that the sweep has just passed. Their
     /// workers then need no home to read them. Answers would wait behind word of a whole sweep at once.
-    expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
+    expected: BTreeMap<WorkerId, Vec<(TableId, Option<Digest>)>>,
     /// And word of the tables that leaving workers need no longer stay for.
     releases: BTreeMap<WorkerId, Releases>,
+    /// Since when a leaving worker has waited for each unsaved table, with no word of its put.
+    unplaced: BTreeMap<TableId, Time>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
     /// The same for a copy of each table that is written off.
@@ -80,6 +83,8 @@ pub enum Action {
 #[derive(Default)]
 struct Sweep {
     starts: Time,
+    /// How many have gone before it in this term.
+    number: u64,
     reached: Option<TableId>,
     census: Census,
 }
@@ -88,6 +93,10 @@ struct Sweep {
 const WARM_UP: Time = Time::from_secs(1);
 const SWEEP_PAUSE: Time = Time::from_secs(4);
 const RECORDS_PER_TIMEOUT: usize = 1024;
+/// Digests are nine tenths of what a sweep sends, and would fill a slow link. So more tables than this take turns
+/// to have theirs sent, one sweep in so many.
+const FEW_TABLES: u64 = 8192;
+const TURNS: u64 = 7;
 /// Several audits, each of which renews a holder.
 const HOLDER_MEMORY: Time = Time::from_secs(30);
 /// After this long without a new reader, the old ones may well have evicted the table.
@@ -115,6 +124,7 @@ impl Placer {
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
             releases: BTreeMap::new(),
+            unplaced: BTreeMap::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
@@ -162,6 +172,7 @@ impl Placer {
                 let sound = record.disks.iter().filter(|&&disk| self.disk_list.is_sound(disk));
                 if record.digest.is_none() {
                     self.announced.insert(table, digest);
+                    self.unplaced.remove(&table);
                 } else if sound.count() >= self.placement.copies {
                     // Not `Recorded`: a late one of those may speak of disks that have since gone.
                     let (disks, need) = (Vec::new(), Redundancy::full(0));
@@ -207,6 +218,7 @@ impl Placer {
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
+            ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
         }
     }
@@ -229,7 +241,12 @@ impl Placer {
 
     /// Learns which banks are away. Their workers are still live, but get new copies only for want of others.
     pub fn handle_away(&mut self, banks: impl IntoIterator<Item = BankId>) {
-        self.disk_list.set_away(banks.into_iter().collect());
+        let banks = BTreeSet::from_iter(banks);
+        // A putter at one of those may be alive, and unheard.
+        if !banks.is_empty() {
+            self.unplaced.clear();
+        }
+        self.disk_list.set_away(banks);
     }
 
     /// Learns that `change` has been applied to `catalog`.
@@ -245,7 +262,7 @@ impl Placer {
                         self.expected
                             .entry(worker)
                             .or_default()
-                            .push((copies.table, copies.digest));
+                            .push((copies.table, Some(copies.digest)));
                     }
                     if let Some(saver) = self.savers.remove(&copies.table) {
                         self.answer(saver, copies.table, Answer::Recorded);
@@ -259,6 +276,7 @@ impl Placer {
                 tables
             }
             Change::Lost(_, tables) => tables,
+            Change::Shed(shedding) => return self.finish_shedding(shedding, catalog),
             Change::Absent(_) | Change::Leaving(_) | Change::Left(_) => return,
         };
         for &table in changed {
@@ -280,6 +298,7 @@ impl Placer {
         self.trees.remove(&table);
         self.savers.remove(&table);
         self.announced.remove(&table);
+        self.unplaced.remove(&table);
         self.trials.remove(&table);
         self.returning_tables.remove(&table);
     }
@@ -542,7 +561,8 @@ impl Placer {
             }
         }
         if records.next().is_none() {
-            let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
+            let number = self.sweep.number + 1;
+            let next = Sweep { starts: now + SWEEP_PAUSE, number, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
             self.census = Some(finished.census);
             let absences = self.repairs.end_sweep();
@@ -561,12 +581,15 @@ impl Placer {
     /// Notes what to expect of each live disk, and drops absent ones from a record that has
     /// outlived many. Should one come back after all, its audit puts it on the record again.
     fn review_disks(&mut self, table: TableId, record: &Record) {
+        let has_turn =
+            self.tables <= FEW_TABLES || table.serial() % TURNS == self.sweep.number % TURNS;
         let mut absent = Vec::new();
         for &disk in &record.disks {
             match self.disk_list.by_disk(disk) {
                 Some(&(worker, _)) => {
                     let expected = self.expected.entry(worker).or_default();
-                    expected.extend(record.digest.map(|digest| (table, digest)));
+                    expected
+                        .extend(record.digest.map(|digest| (table, has_turn.then_some(digest))));
                 }
                 None => absent.push(disk),
             }

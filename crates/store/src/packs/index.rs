@@ -6,7 +6,7 @@ use std::ops::Range;
 use allback_protocol::TableId;
 use rustc_hash::FxHashMap;
 
-use crate::pack::{BLOCK, PackRecord};
+use crate::pack::{BLOCK, PackRecord, room_for};
 
 /// Where a small copy is. No two copies ever have the same while a worker runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,13 +94,13 @@ impl PackIndex {
         self.remove(record.table);
         self.tables.insert(record.table, at);
         self.pack(pack).records.insert(record.offset, record);
-        self.saved_bytes += record.size;
+        self.saved_bytes += room_for(record.size);
     }
 
     pub fn remove(&mut self, table: TableId) {
         if let Some(Location { pack, record }) = self.tables.remove(&table) {
             self.pack(pack).records.remove(&record.offset);
-            self.saved_bytes -= record.size;
+            self.saved_bytes -= room_for(record.size);
             self.note_garbage(pack, record.offset);
         }
     }

@@ -257,3 +257,37 @@ async fn a_change_of_the_working_directory_moves_no_folder() {
         assert_eq!(cluster.sound_copies(&table), 3);
     }
 }
+
+#[tokio::test]
+async fn surplus_copies_make_way_for_a_put() {
+    let make_way = async |len: usize| {
+        let cluster = Cluster::new();
+        let tight =
+            |name| Options { disk_budget: Some(len as u64 * 3 / 2), ..cluster.options(name) };
+        let (client, mut nodes) = (cluster.client().await, Vec::new());
+        for name in 0..3 {
+            nodes.push(cluster.start(tight(name)).await);
+        }
+        let old = cluster.put(&client, len).await;
+        // They are away for long enough to be replaced, and then come back.
+        let mut away = Vec::new();
+        for name in 3..6 {
+            let spare = cluster.start(tight(name)).await;
+            away.push(cluster.kill_and_fence(nodes.remove(0)));
+            within(30, "the repair", || on_record(&cluster, &old, &spare)).await;
+            nodes.push(spare);
+        }
+        for options in away {
+            nodes.push(cluster.start(options).await);
+        }
+        assert_eq!(cluster.sound_copies(&old), 6);
+
+        let new = Table::new(cluster.open(), len);
+        let put = async { while client.store.save(new.id, new.bytes.clone()).await.is_err() {} };
+        timeout(Duration::from_secs(60), put).await.expect("no room was made");
+        within(10, "the deletions", || cluster.sound_copies(&old) == 3).await;
+        assert_eq!(nodes.iter().filter(|node| on_record(&cluster, &old, node)).count(), 3);
+        old.read(&client).await;
+    };
+    tokio::join!(make_way(100_000), make_way(2 * MB));
+}

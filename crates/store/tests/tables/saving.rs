@@ -208,3 +208,19 @@ async fn a_put_that_is_finished_late_has_its_copies_though_their_disks_have_all_
     putter.store.record(pending.await.unwrap()).await.unwrap();
     assert_eq!(cluster.sound_copies(&table), 3);
 }
+
+#[tokio::test]
+async fn tiny_tables_take_no_more_than_the_disk_budget() {
+    let (cluster, budget) = (Cluster::new(), 100_000);
+    let mut nodes = Vec::new();
+    for name in 0..3 {
+        let options = Options { disk_budget: Some(budget), ..cluster.options(name) };
+        nodes.push(cluster.start(options).await);
+    }
+    while nodes[0].store.save(cluster.open(), vec![7; 8]).await.is_ok() {
+        let packs = fs::read_dir(cluster.dir.path().join("0/tables")).unwrap();
+        let taken: u64 = packs.map(|pack| pack.unwrap().metadata().unwrap().len()).sum();
+        assert!(taken <= budget, "they take {taken} bytes");
+    }
+    assert!(nodes[0].store.usage().saved_bytes > budget * 9 / 10);
+}

@@ -1,0 +1,62 @@
+//! When a disk that lacks room may delete a sound copy (journal/surplus-copies.md).
+//!
+//! The copy goes off the record first, through the log. So no leaving worker is released on its strength, and no
+//! other copy is deleted on it.
+
+use allback_protocol::tables::{DiskId, FromCatalog};
+use allback_protocol::{TableId, WorkerId};
+
+use super::{Action, Placer};
+use crate::{Catalog, Change, Record, Shedding};
+
+impl Placer {
+    /// Takes the disk of `worker` off the records of those `tables` that can do without it.
+    pub(super) fn shed(
+        &mut self,
+        worker: WorkerId,
+        round: u64,
+        tables: Vec<TableId>,
+        catalog: &Catalog,
+    ) {
+        let Some(disk) = self.disk_list.by_worker(worker).map(|(_, disk)| disk.id) else { return };
+        let with_keepers = |table| {
+            let record = catalog.get(table).filter(|record| record.disks.contains(&disk))?;
+            Some((table, self.keepers(record, disk)?))
+        };
+        let tables = Vec::from_iter(tables.into_iter().filter_map(with_keepers));
+        if !tables.is_empty() {
+            let shedding = Shedding { worker, disk, round, tables };
+            self.actions.push_back(Action::Propose(Change::Shed(shedding)));
+        }
+    }
+
+    /// Lets the worker delete what is off the record, and has another look at what other disks were quicker to shed.
+    pub(super) fn finish_shedding(&mut self, shedding: &Shedding, catalog: &Catalog) {
+        let &Shedding { worker, disk, round, ref tables } = shedding;
+        let (mut surplus, mut overtaken) = (Vec::new(), Vec::new());
+        for &(table, _) in tables {
+            let Some(record) = catalog.get(table) else { continue };
+            if record.disks.contains(&disk) {
+                overtaken.push(table);
+            } else if self.keepers(record, disk).is_some() {
+                surplus.push(table);
+            } else {
+                self.repairs.inspect(table, record, self.placement, &self.disk_list);
+            }
+        }
+        if !surplus.is_empty() {
+            self.actions.push_back(Action::Send(worker, FromCatalog::Surplus(round, surplus)));
+        }
+        self.shed(worker, round, overtaken, catalog);
+    }
+
+    /// The disks beside `disk` that a table can rely on, if they are all that it needs.
+    fn keepers(&self, record: &Record, disk: DiskId) -> Option<Vec<DiskId>> {
+        let mut others = self.disk_list.reliable_among(&record.disks);
+        others.retain(|other| other.id != disk);
+        let need = self.placement.need(&self.disk_list, &others);
+        let is_enough =
+            self.placement.is_informed && need.count(others.iter().copied()) >= need.copies;
+        is_enough.then(|| others.iter().map(|other| other.id).collect())
+    }
+}

@@ -1,0 +1,133 @@
+//! Makes room on a full disk by deleting the copies that their tables can do without.
+//!
+//! The disk offers its copies to their homes in a **round**. It must not delete one that a home may count again,
+//! so an audit ends the round, and a copy that another node has lately been told of is left out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::TableId;
+use allback_protocol::limits::MAX_LISTED;
+use allback_protocol::tables::{ToCatalog, Trouble};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::SendHome;
+use crate::folder::Folder;
+use crate::wire::Refusal;
+
+#[derive(Default)]
+pub(crate) struct Surplus {
+    offer: Mutex<Offer>,
+    lacks_room: Notify,
+}
+
+#[derive(Default)]
+struct Offer {
+    /// There is at most one between two audits.
+    round: Option<u64>,
+    audits: usize,
+    /// The copies that have been taken since the last regular audit, and in the period before.
+    taken: [FxHashSet<TableId>; 2],
+}
+
+/// No round begins while this lives.
+pub(crate) struct Auditing<'a>(&'a Surplus);
+
+/// After each part of a list, so that its home serves others meanwhile.
+const PAUSE: Duration = Duration::from_millis(20);
+
+impl Surplus {
+    /// Notes that a copy is about to be confirmed to its sender, who will tell home.
+    pub fn note_taken(&self, table: TableId) {
+        self.offer.lock().taken[0].insert(table);
+    }
+
+    pub fn note_refusal(&self, refusal: &Refusal) {
+        if matches!(refusal, Refusal::Disk(Trouble::Full, _)) {
+            self.lacks_room.notify_one();
+        }
+    }
+
+    pub fn begin_audit(&self) -> Auditing<'_> {
+        let offer = &mut *self.offer.lock();
+        (offer.round, offer.audits) = (None, offer.audits + 1);
+        Auditing(self)
+    }
+
+    /// Call it once in each period of audits.
+    pub fn age(&self) {
+        let [newer, older] = &mut self.offer.lock().taken;
+        *older = std::mem::take(newer);
+    }
+
+    /// Offers all copies whenever the disk lacks room.
+    pub async fn offer_for_ever(&self, folder: &Folder, send: &SendHome) {
+        loop {
+            self.lacks_room.notified().await;
+            let Some((round, mut tables)) = self.begin_round(folder) else { continue };
+            tables.sort_unstable();
+            let homes = tables.chunk_by(|a, b| a.home() == b.home());
+            for part in homes.flat_map(|tables| tables.chunks(MAX_LISTED)) {
+                send(part[0].home(), ToCatalog::Crowded(round, part.to_vec()));
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// Takes a home's answer.
+    pub fn delete(&self, folder: &Arc<Folder>, round: u64, mut tables: Vec<TableId>) {
+        let offer = self.offer.lock();
+        if offer.round == Some(round) {
+            tables.retain(|table| offer.is_old(table));
+            folder.clone().shed(tables);
+        }
+    }
+
+    fn begin_round(&self, folder: &Folder) -> Option<(u64, Vec<TableId>)> {
+        let mut offer = self.offer.lock();
+        (offer.audits == 0 && offer.round.is_none()).then(|| {
+            let mut tables = folder.tables();
+            tables.retain(|table| offer.is_old(table));
+            (*offer.round.insert(fastrand::u64(..)), tables)
+        })
+    }
+}
+
+impl Offer {
+    fn is_old(&self, table: &TableId) -> bool {
+        self.taken.iter().all(|taken| !taken.contains(table))
+    }
+}
+
+impl Drop for Auditing<'_> {
+    fn drop(&mut self) {
+        self.0.offer.lock().audits -= 1;
+    }
+}
+
+#[tokio::test]
+async fn no_copy_is_deleted_that_its_home_may_count_again() {
+    let (dir, surplus) = (tempfile::tempdir().unwrap(), Surplus::default());
+    let table = TableId::new(allback_protocol::BankId::FIRST, 17);
+    std::fs::create_dir(dir.path().join("tables")).unwrap();
+    for name in ["cluster-1", "tables/0.17"] {
+        std::fs::File::create(dir.path().join(name)).unwrap();
+    }
+    let folder = Arc::new(Folder::open(dir.path(), 0).unwrap().0);
+    let is_deleted_after = |meanwhile: &dyn Fn()| {
+        drop(surplus.begin_audit());
+        let (round, _) = surplus.begin_round(&folder).unwrap();
+        meanwhile();
+        surplus.delete(&folder, round, vec![table]);
+        !folder.contains(table)
+    };
+    assert!(!is_deleted_after(&|| drop(surplus.begin_audit())));
+    assert!(!is_deleted_after(&|| surplus.note_taken(table)));
+    assert!(!is_deleted_after(&|| surplus.age()), "word of it may still be on its way");
+    assert!(is_deleted_after(&|| surplus.age()));
+    let _auditing = surplus.begin_audit();
+    assert!(surplus.begin_round(&folder).is_none());
+}
