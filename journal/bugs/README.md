@@ -269,3 +269,25 @@ Each says what happened, what found it, and what fixed it.
 - [An installed task lost `getcontext().prec = 50`](installed-task-lost-its-context.md).
 - [A package on `PYTHONPATH` was taken for the user's own](package-on-pythonpath.md).
 - [A worker's second script could not pass its own objects](second-script.md).
+- [A backup panicked every replica, at every start](backup-of-lemmas-killed-the-bank.md).
+- [No put succeeded while the third domain had only a dead disk](dead-disk-in-the-third-domain.md).
+- [A run that was bound to fail still flushed, offered and took checkpoints](doomed-run-still-acted.md).
+- [`drain --wait` called folders unneeded that had the only copies](drain-took-silence-for-yes.md).
+- [Shipped files lost their times](files-lost-their-times.md).
+- [`finish_put` confirmed a table that had no copy](finish-put-confirmed-lost-copies.md).
+- [A hand-over wasted its notice on a dead, paused or slow disk](hand-over-wasted-its-notice.md).
+- [A half-saved table kept a worker from leaving](kept-stub-blocked-a-drain.md).
+- [Small tables were lost beside idle machines](no-repair-between-deaths.md).
+- [Passwords and keys travelled with a job](passwords-travelled-with-a-job.md).
+- [Paths that tasks passed on led into one worker's copy](paths-led-into-one-workers-copy.md).
+- [Python jobs and results did not outlast an upgrade](python-jobs-changed-in-an-upgrade.md).
+- [`ready` succeeded while one of the host's replicas was down](ready-with-a-replica-down.md).
+- [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
+- [One rolling restart filled the disks](restarts-filled-the-disks.md).
+- [A script's variables were lost to joblib, and its top to a late thread](script-had-another-name.md).
+- [A second client process turned "proved" into "no proof"](second-client-had-other-hashes.md).
+- [`submit` emptied the user's log](submit-emptied-the-log.md).
+- [Sweeps of idle tables filled the leader's link](sweeps-filled-a-link.md).
+- [Tiny tables took twenty times the disk budget](tiny-tables-passed-the-budget.md).
+- [`bench weather` did not say what it waited for, or never ended](weather-never-ended.md).
+- [Runs counted in a copy that had been deleted](workers-deleted-each-others-copies.md).
