@@ -53,7 +53,7 @@ What the followers' wake-ups cost in throughput was not measured by itself. With
 
 The notices of commits made an old race likelier: in a hand-over, the successor's plea for votes overtook the leader's resignation, and was refused. The successor now passes that on first.
 
-What remains: the checksum is of a summary, so it sees the number and size of a job's results and not their bytes. A follower that is sent a snapshot by a leader that differs agrees with it.
+The bytes of results and of delivered tasks [are covered too](bugs/results-had-no-checksum.md). What remains: a follower that is sent a snapshot by a leader that differs agrees with it.
 And the followers of such a leader exit, though they are the sound ones.
 
 ## Encodings

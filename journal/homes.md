@@ -117,7 +117,7 @@ The first bank used to hear of names five times a second. A job that was confirm
 | The client tells the first bank too | That bank serves a request for each job again. |
 | **The home sends the name in the entry that takes it, and its leader keeps the reply until the first bank has acknowledged that** | Chosen. The job starts meanwhile, and the first bank gets one batch for all of an entry's names. |
 
-Nobody waits for a first bank that is out of reach, so names that are taken then still have no witness. With two banks, no design can have one. The cost in jobs a second was not measured.
+Nobody waits for a first bank that is out of reach, so names that are taken then still have no witness. With two banks, no design can have one, so those are [perhaps lost](bugs/confirmed-job-was-unknown.md). The cost in jobs a second was not measured.
 
 ## A pin that came twice
 

@@ -17,11 +17,16 @@ impl FromPyObject<'_, '_> for Score {
     type Error = PyErr;
 
     fn extract(value: Borrowed<PyAny>) -> PyResult<Score> {
-        // An integer that is too large must be refused, and not rounded.
-        Ok(Score(match value.hasattr("__index__")? {
-            true => value.extract::<i64>()?.into(),
-            false => value.extract::<f64>()?.into(),
-        }))
+        if value.hasattr("__index__")? {
+            return Ok(Score(value.extract::<i64>()?.into()));
+        }
+        // A search that prunes by a rounded bound could drop its optimum.
+        let float = value.extract::<f64>()?;
+        if !float.is_nan() && value.ne(float)? {
+            let why = format!("{} would be rounded: offer an `int` or a `float`", value.repr()?);
+            return Err(pyo3::exceptions::PyValueError::new_err(why));
+        }
+        Ok(Score(float.into()))
     }
 }
 

@@ -246,7 +246,7 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
             let claim = Some(claim.serial);
             Delivery {
                 is_given_up: false,
-                has_flushed: false,
+                flushed_as: None,
                 label,
                 mark,
                 keyed,

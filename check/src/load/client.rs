@@ -601,9 +601,9 @@ impl Load {
         });
         match read {
             Ok(()) => {}
-            Err(Error::Refused(why @ (Refusal::NoSuchTable | Refusal::Lost(_)))) => {
-                record::write(Entry::PinGone { table: table.into(), why: why.to_string() })
-            }
+            Err(Error::Refused(
+                why @ (Refusal::NoSuchTable | Refusal::Lost(_) | Refusal::PerhapsLost(_)),
+            )) => record::write(Entry::PinGone { table: table.into(), why: why.to_string() }),
             Err(error) => record::write(Entry::Missing { what: format!("pin {table}: {error}") }),
         }
     }
@@ -833,7 +833,9 @@ pub fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error
 /// Makes a call about a job that the cluster has confirmed, and so must still have.
 fn confirmed<T>(job: JobNumber, call: impl FnMut() -> Result<T, Error>) -> Option<T> {
     match persist(call) {
-        Err(Error::Refused(why @ (Refusal::NoSuchJob | Refusal::Lost(_)))) => {
+        Err(Error::Refused(
+            why @ (Refusal::NoSuchJob | Refusal::Lost(_) | Refusal::PerhapsLost(_)),
+        )) => {
             record::write(Entry::JobGone { job, why: why.to_string() });
             None
         }

@@ -32,6 +32,9 @@ pub enum Error {
     /// A task flushed while it was spawning the members of a scope.
     #[error("a scope is flushed whole: flush after it, not inside it")]
     FlushInScope,
+    /// A run flushed further children under a name that it had used. They are still its children, and not flushed.
+    #[error("this run has flushed the name {0} already: give each flush a number of its own")]
+    FlushNameUsed(u64),
     /// A task took a checkpoint while it was spawning the members of a scope.
     #[error("a scope is saved whole: take the checkpoint after it, not inside it")]
     CheckpointInScope,

@@ -1,7 +1,9 @@
-//! Who may read: anyone on this machine, or anyone with the password.
+//! Who may read: anyone with the password or, without one, users of this machine.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{fs, io};
 
 use axum::http::header::{AUTHORIZATION, HOST, WWW_AUTHENTICATE};
@@ -12,10 +14,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
 use crate::Error;
+use crate::peer::Ends;
 
-#[derive(Clone)]
 pub(crate) enum Access {
-    Loopback,
+    Loopback { is_private: AtomicBool },
     Password(String),
 }
 
@@ -25,19 +27,32 @@ impl Access {
             Some(path) => read_password(path)
                 .map(Access::Password)
                 .map_err(|error| Error::Password(path.into(), error)),
-            None if address.ip().is_loopback() => Ok(Access::Loopback),
+            None if address.ip().is_loopback() => Ok(Access::Loopback { is_private: false.into() }),
             None => Err(Error::NeedsPassword(address)),
         }
     }
 
+    /// Without a password, lets only this process's user and root read from now on.
+    pub fn keep_private(&self) {
+        if let Access::Loopback { is_private } = self {
+            is_private.store(true, SeqCst);
+        }
+    }
+
     /// The answer to a request that may not read.
-    pub fn refusal(&self, headers: &HeaderMap) -> Option<Response> {
+    pub fn refusal(&self, headers: &HeaderMap, ends: Ends) -> Option<Response> {
+        let forbid = |why| Some((StatusCode::FORBIDDEN, why).into_response());
+        let is_owner = |user| [0, rustix::process::geteuid().as_raw()].contains(&user);
         match self {
-            Access::Loopback if names_loopback(headers) => None,
-            Access::Loopback => {
-                let why = "Without a password, this page answers only as localhost.\n";
-                Some((StatusCode::FORBIDDEN, why).into_response())
+            Access::Loopback { .. } if !names_loopback(headers) => {
+                forbid("Without a password, this page answers only as localhost.\n")
             }
+            Access::Loopback { is_private }
+                if is_private.load(SeqCst) && !ends.peers_user().is_some_and(is_owner) =>
+            {
+                forbid("Without --http-password-file, this page answers only its own user.\n")
+            }
+            Access::Loopback { .. } => None,
             Access::Password(password) if gives_password(headers, password) == Some(true) => None,
             Access::Password(_) => {
                 let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="allback", charset="UTF-8""#)];

@@ -7,6 +7,7 @@
 mod access;
 mod history;
 mod metrics;
+mod peer;
 mod sample;
 mod sampler;
 mod server;
@@ -44,6 +45,7 @@ pub struct Options {
 /// Serves the page and the metrics, until the process ends.
 pub struct Monitor {
     address: SocketAddr,
+    access: Arc<Access>,
     history: Arc<Mutex<History>>,
 }
 
@@ -65,16 +67,16 @@ impl Monitor {
     /// Starts serving. There is nothing to show until it is given samples.
     pub fn start(options: &Options) -> Result<Monitor, Error> {
         let wanted = options.http.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
-        let access = Access::new(wanted, options.http_password_file.as_deref())?;
+        let access = Arc::new(Access::new(wanted, options.http_password_file.as_deref())?);
         let listener = match TcpListener::bind(wanted) {
             Err(_) if options.http.is_none() => TcpListener::bind((wanted.ip(), 0)),
             listener => listener,
         };
         let history = Arc::<Mutex<History>>::default();
         let address = listener
-            .and_then(|listener| server::start(listener, access, history.clone()))
+            .and_then(|listener| server::start(listener, access.clone(), history.clone()))
             .map_err(|error| Error::Listen(wanted, error))?;
-        Ok(Monitor { address, history })
+        Ok(Monitor { address, access, history })
     }
 
     /// Where a browser finds the page. The metrics are at `metrics` below it.
@@ -97,6 +99,10 @@ impl Monitor {
     /// Samples a cluster for ever. While no bank answers, the last sample ages. If
     /// the cluster is restored from a backup, the history starts afresh.
     pub fn watch(&self, client: &Client) -> ! {
+        if client.has_credentials() {
+            // Other users of this machine are strangers to such a cluster.
+            self.access.keep_private();
+        }
         let mut client = client.clone();
         loop {
             let error = self.watch_until_turned_away(&client);

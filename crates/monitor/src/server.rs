@@ -6,17 +6,18 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::{io, thread};
 
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::ListenerExt;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
 
 use crate::access::Access;
 use crate::history::History;
+use crate::peer::Ends;
 use crate::{metrics, unix_ms, view};
 
 type Shared = Arc<Mutex<History>>;
@@ -24,7 +25,7 @@ type Shared = Arc<Mutex<History>>;
 /// Serves on a thread of its own, and returns the address.
 pub(crate) fn start(
     listener: TcpListener,
-    access: Access,
+    access: Arc<Access>,
     history: Shared,
 ) -> io::Result<SocketAddr> {
     let address = listener.local_addr()?;
@@ -33,7 +34,8 @@ pub(crate) fn start(
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     let mut latest = VecDeque::new();
     let listener = listener.tap_io(move |stream| make_room(&mut latest, stream));
-    let serve = axum::serve(listener, routes(access, history));
+    let routes = routes(access, history).layer(Extension(address));
+    let serve = axum::serve(listener, routes.into_make_service_with_connect_info::<SocketAddr>());
     thread::Builder::new()
         .name("http".into())
         .spawn(move || runtime.block_on(serve.into_future()))?;
@@ -58,7 +60,7 @@ fn make_room(latest: &mut VecDeque<TcpStream>, new: &impl AsFd) {
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-fn routes(access: Access, history: Shared) -> Router {
+fn routes(access: Arc<Access>, history: Shared) -> Router {
     let file = |kind: &'static str, text: &'static str| get(([(CONTENT_TYPE, kind)], text));
     let script = |text| file("text/javascript; charset=utf-8", text);
     Router::new()
@@ -74,8 +76,14 @@ fn routes(access: Access, history: Shared) -> Router {
         .with_state(history)
 }
 
-async fn guard(State(access): State<Access>, request: Request, next: Next) -> Response {
-    if let Some(refusal) = access.refusal(request.headers()) {
+async fn guard(
+    State(access): State<Arc<Access>>,
+    Extension(own): Extension<SocketAddr>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if let Some(refusal) = access.refusal(request.headers(), Ends { own, peer }) {
         return refusal;
     }
     let headers = [(CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-store")];

@@ -48,7 +48,8 @@ pub struct Commit<'a> {
     /// Running tasks that have ended a scope of which they had sent a part ahead. They have staged all of it.
     pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
-    pub flushed: Vec<(TaskId, u64, RunMarks)>,
+    /// After the name comes the version of a shipped first task, which its kind does not show, or else zero.
+    pub flushed: Vec<(TaskId, u64, u32, RunMarks)>,
     /// The runs of logged tasks that have failed.
     pub erred: Vec<FailedRun>,
     /// Those of them, and of the suspects of a crash, whose runs have named a task to take their place.
@@ -441,6 +442,11 @@ pub enum Refusal {
     /// The job has gone on or ended, and its [cut](suspension) has been dropped.
     #[error("the suspension was interrupted")]
     CutGone,
+    /// No job or pin has the name. A bank that was written off kept such names, and may have taken it unheard.
+    #[error(
+        "nothing has that name, but a job or pin may have been lost with bank {0}, which was written off"
+    )]
+    PerhapsLost(BankId),
 }
 
 #[test]

@@ -204,8 +204,8 @@ pub struct Delivery<'a> {
     pub hindered: u8,
     /// Whether it has been given up, and runs only to name the task that takes its place.
     pub is_given_up: bool,
-    /// Whether an earlier run has flushed.
-    pub has_flushed: bool,
+    /// The [version](crate::commit::Commit::flushed) under which an earlier run has flushed, if any has.
+    pub flushed_as: Option<u32>,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.

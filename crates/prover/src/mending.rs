@@ -105,6 +105,32 @@ pub(crate) fn note_other_hashes(task: &mut DynamicTask) {
     }
 }
 
+/// Errs if a first task has flushed under another version than these `types` have, which could give the same names to
+/// other children. Its own program may be such a one, if a mended one has flushed.
+pub(crate) fn keep_to_version(
+    task: &DynamicTask,
+    types: &Types,
+    cx: &mut Context,
+) -> Result<(), Error> {
+    let Some(shape) = types.get(&task.name) else { return Ok(()) };
+    let version = NewProgram::version(shape);
+    let fits = match NewProgram(cx).flushed_as() {
+        None => true,
+        // No version was kept: it is an heir, whose name has its shape, or an earlier release flushed.
+        Some(0) => task.shape != ANY_SHAPE,
+        Some(earlier) => earlier == version,
+    };
+    if fits {
+        NewProgram(cx).run_as(version);
+        Ok(())
+    } else if task.shape.is_empty() {
+        let cure = "give the job a program that has that version";
+        Err(Error::Reported(format!("`{}` has flushed under another version: {cure}", task.name)))
+    } else {
+        Err(Error::Misfit(task.name.clone()))
+    }
+}
+
 fn demand(task: &DynamicTask) -> String {
     match task.name.rsplit_once(SHAPE_MARK) {
         Some((_, rest)) => shaped("", rest.split(' ').next().unwrap_or(rest)),

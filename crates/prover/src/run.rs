@@ -75,6 +75,9 @@ fn converse(
     cx: &mut Context,
 ) -> Result<(), Error> {
     mending::ensure_fit(task, &process.types)?;
+    if program.is_some() && cx.depth() == 0 {
+        mending::keep_to_version(task, &process.types, cx)?;
+    }
     // A shipped task whose arguments are a pickle brings the name of any module that must be imported for it.
     let may_be_new =
         program.is_some() && process.link.is_some() && task.arguments.starts_with(b"\x80");

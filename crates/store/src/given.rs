@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ pub struct TableBytes(pub(crate) Place);
 #[derive(Clone)]
 pub(crate) enum Place {
     Memory(Bytes),
-    /// The user's file, and its length when it was opened.
-    File(Arc<File>, u64),
+    /// The user's file, its length when it was opened, and its hashes if they have been [taken](TableBytes::hashed).
+    File(Arc<File>, u64, Option<Arc<Manifest>>),
     Spool(Arc<Spool>),
     /// A writer could not keep what it was given, for this reason.
     Spilled(Arc<io::Error>),
@@ -62,14 +63,14 @@ impl TableBytes {
             let why = "the file has more than its size says: read it, and put its bytes";
             return Err(io::Error::new(ErrorKind::InvalidInput, why));
         }
-        Ok(TableBytes(Place::File(Arc::new(file), len)))
+        Ok(TableBytes(Place::File(Arc::new(file), len, None)))
     }
 
     /// How many bytes there are.
     pub fn len(&self) -> u64 {
         match &self.0 {
             Place::Memory(bytes) => bytes.len() as u64,
-            Place::File(_, len) => *len,
+            Place::File(_, len, _) => *len,
             Place::Spool(spool) => spool.manifest.len(),
             Place::Spilled(_) => 0,
         }
@@ -93,7 +94,7 @@ impl TableBytes {
                 Some(Bytes::copy_from_slice(bytes))
             }
             Place::Memory(bytes) => Some(bytes.clone()),
-            Place::File(file, len) => {
+            Place::File(file, len, _) => {
                 let mut bytes = vec![0; *len as usize];
                 file.read_exact_at(&mut bytes, 0).ok()?;
                 Some(bytes.into())
@@ -123,21 +124,36 @@ impl TableBytes {
     }
 
     pub(crate) async fn manifest(&self) -> io::Result<Arc<Manifest>> {
-        if let Place::Spool(spool) = &self.0 {
-            return Ok(spool.manifest.clone());
+        match &self.0 {
+            Place::Spool(spool) => return Ok(spool.manifest.clone()),
+            Place::File(.., Some(manifest)) => return Ok(manifest.clone()),
+            _ => {}
         }
         let chunks = self.len().div_ceil(CHUNK_BYTES as u64) as usize;
         let share = chunks.div_ceil(HASHERS).max(MIN_CHUNKS_PER_HASHER);
         let start = |first| {
             let (bytes, indices) = (self.clone(), first..chunks.min(first + share));
-            let hash = move |index| Ok(*blake3::hash(&bytes.read(index)?).as_bytes());
-            start_blocking(|| indices.map(hash).collect::<io::Result<Vec<_>>>())
+            start_blocking(move || bytes.hashes(indices))
         };
         let mut hashes = Vec::with_capacity(chunks);
         for hasher in (0..chunks).step_by(share).map(start).collect::<Vec<_>>() {
             hashes.extend(joined(hasher.await).await?);
         }
         Ok(Arc::new(Manifest::try_from((self.len(), hashes)).expect("each chunk was hashed")))
+    }
+
+    /// The same bytes. If they are a file's, no put of them saves what that has later.
+    pub fn hashed(self) -> Result<TableBytes, StoreError> {
+        let Place::File(file, len, None) = &self.0 else { return Ok(self) };
+        self.check()?;
+        let hashes = self.hashes(0..len.div_ceil(CHUNK_BYTES as u64) as usize);
+        let manifest = Manifest::try_from((*len, hashes.map_err(|cause| self.blame(&cause))?));
+        let manifest = Arc::new(manifest.expect("each chunk was hashed"));
+        Ok(TableBytes(Place::File(file.clone(), *len, Some(manifest))))
+    }
+
+    fn hashes(&self, chunks: Range<usize>) -> io::Result<Vec<[u8; 32]>> {
+        chunks.map(|index| Ok(*blake3::hash(&self.read(index)?).as_bytes())).collect()
     }
 
     /// A chunk that matches `manifest`, which must be of these bytes.
@@ -158,7 +174,7 @@ impl TableBytes {
         let range = index * CHUNK_BYTES..(self.len() as usize).min((index + 1) * CHUNK_BYTES);
         let file = match &self.0 {
             Place::Memory(bytes) => return Ok(bytes.slice(range)),
-            Place::File(file, _) => file,
+            Place::File(file, ..) => file,
             Place::Spool(spool) => &spool.file,
             Place::Spilled(_) => return Err(ErrorKind::NotFound.into()),
         };

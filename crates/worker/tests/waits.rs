@@ -62,7 +62,7 @@ impl Story {
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
-            has_flushed: false,
+            flushed_as: None,
             label,
             mark: Default::default(),
             keyed,

@@ -161,7 +161,8 @@ impl Job {
     pub fn retry_with(&self, program: &TableRef) -> Result<(), Error> {
         let (job, table, extent) = (self.id, program.id(), program.extent());
         let tables = [program.handle.clone()].into_iter().collect();
-        self.client.request(Request::SetProgram { job, table, extent }, tables)?;
+        let set = || self.client.request(Request::SetProgram { job, table, extent }, tables);
+        self.client.0.turns.take(super::Subject::Program(job), set)?;
         std::thread::sleep(NEWS_LAG);
         self.retry()
     }

@@ -11,6 +11,7 @@ mod removal;
 mod resume;
 mod succession;
 mod suspend;
+mod turns;
 mod watch;
 
 use std::ops::Range;
@@ -42,6 +43,7 @@ pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
+use self::turns::{Subject, Turns};
 use crate::error::check_name;
 use crate::node::{Banks, Identity, NewTable};
 use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};
@@ -71,6 +73,7 @@ struct ClientState {
     has_left: AtomicBool,
     banks: Banks,
     homes: Homes,
+    turns: Turns,
     options: ClientOptions,
     security: Security,
     /// Last, so that the others can still use it as they are dropped.
@@ -102,6 +105,7 @@ impl Client {
                 succession,
                 has_left,
                 homes: Homes::new(banks.clone()),
+                turns: Turns::default(),
                 banks,
                 options,
                 security,
@@ -257,19 +261,26 @@ impl Client {
     pub fn pin(&self, name: &str, table: &TableRef) -> Result<(), Error> {
         check_name(name)?;
         let request = Request::Pin { name: name.into(), table: table.id(), extent: table.extent() };
-        self.request(request, [table.handle.clone()].into_iter().collect()).map(drop)
+        let tables = [table.handle.clone()].into_iter().collect();
+        self.0.turns.take(Subject::Pin(name.into()), || self.request(request, tables)).map(drop)
+    }
+
+    /// Whether it speaks TLS, and so its cluster turns strangers away.
+    pub fn has_credentials(&self) -> bool {
+        self.0.security.has_credentials()
     }
 
     /// Forgets a pin, if it exists. The table is freed once nothing else refers to it.
     pub fn unpin(&self, name: &str) -> Result<(), Error> {
         check_name(name)?;
         self.check_may_change()?;
-        until_at_home(|| {
+        let attempt = || {
             // After an election the request is repeated, and must then spare what others have pinned since.
             let (home, made_by) = self.locate(Matter::of_pin(name))?;
             let query = Query::Request(Request::Unpin { name: name.into(), made_by }.into());
             self.0.background.wait(self.0.homes.ask_at(home, query)).map(drop)
-        })
+        };
+        self.0.turns.take(Subject::Pin(name.into()), || until_at_home(attempt))
     }
 
     /// The table that is pinned under `name`.

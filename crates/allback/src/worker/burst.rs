@@ -66,7 +66,8 @@ impl Burst {
         effects: &mut Effects,
         children: &mut Stack,
     ) -> Option<(Packed, &[u8], &[Handle])> {
-        if self.ancestor.is_none() || !effects.children.is_empty() {
+        // A cancel ends the run, or the results of those that follow would pass for the canceller's own.
+        if self.ancestor.is_none() || !effects.children.is_empty() || effects.cancels {
             return None;
         }
         if children.is_empty() && self.stack.len() <= 1 {
@@ -75,7 +76,7 @@ impl Burst {
         if self.done.counters.names() + effects.counters.names() > FULL_COUNTERS {
             return None;
         }
-        if !effects.emitted.is_empty() || effects.cancels {
+        if !effects.emitted.is_empty() {
             std::hint::cold_path();
             self.done_bytes += effects.bytes();
             self.has_room(children).then(|| self.done.absorb(effects))?;

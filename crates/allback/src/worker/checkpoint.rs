@@ -41,20 +41,17 @@ impl Context {
     pub fn checkpoint(&mut self, rest: &impl Task) -> Result<(), Error> {
         if self.spending.open_scopes > 0 {
             return Err(Error::CheckpointInScope);
-        } else if self.was_told_to_stop || self.spending.is_void {
+        } else if self.was_told_to_stop {
             // It has left some of its work undone, which `rest` would take to be done.
             return self.watch(Err(Error::Cancelled));
         }
         self.check_mapped()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
-        self.release_repeats();
-        let has_children = !self.children().is_empty() || self.spending.sent_children > 0;
-        if has_children
-            && (self.spending.flushes > 0
-                || self.with_own_run(|worker, run, _| worker.checkpoints().has_flushed_before(run)))
-        {
+        if self.has_unflushed_children() && self.has_ever_flushed() {
             return Err(Error::UnflushedAtCheckpoint);
         }
+        // The heir's own type says which version may run it.
+        self.flushes.iter_mut().for_each(|flushes| flushes.version = 0);
         let mut effects = std::mem::take(&mut self.effects);
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
         self.label = Label { kind: heir.label.kind, ..self.label };

@@ -12,6 +12,7 @@ mod crash;
 mod dynamic;
 mod failure;
 mod fetching;
+mod flush;
 mod handlers;
 mod idle_list;
 mod kinds;

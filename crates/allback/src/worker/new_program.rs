@@ -6,6 +6,7 @@ use std::time::Duration;
 use allback_protocol::bound::PROGRAM;
 use allback_protocol::codec;
 use allback_protocol::commit::Request;
+use allback_protocol::goal::GoalKey;
 use allback_worker::{Handles, Outcome};
 
 use crate::{Context, Error, Refusal, TableRef};
@@ -29,6 +30,21 @@ impl NewProgram<'_> {
             }
             sleep(LOOK_INTERVAL);
         }
+    }
+
+    /// The number for a type's `shape`, which is never zero. Banks store it, so it must not change.
+    pub fn version(shape: &str) -> u32 {
+        (GoalKey::of(shape.as_bytes()).low as u32).max(1)
+    }
+
+    /// The version under which an earlier run of this task has flushed, if any has. It is zero if that gave none.
+    pub fn flushed_as(&self) -> Option<u32> {
+        self.0.flushed_before()
+    }
+
+    /// Has the bank remember this `version` if the run flushes.
+    pub fn run_as(&mut self, version: u32) {
+        self.0.flushes.get_or_insert_default().version = version;
     }
 
     /// Asks the job's home for the latest. There is none once the job has ended.

@@ -17,6 +17,7 @@ use allback_worker::{Effects, Run};
 use tokio::runtime;
 
 use super::context::{Context, Gathered, Pause, Then};
+use super::flush::Flushes;
 use super::spending::Spending;
 use crate::TaskError;
 
@@ -82,7 +83,7 @@ impl Context {
         let Context { name, was_hindered, spending, .. } = *self;
         let gathered = self.gathered.take().map(Box::new);
         let reader = self.reader.has_mapped().then(|| Box::new(std::mem::take(&mut self.reader)));
-        Ok(Lent { name, was_hindered, reader, spending, gathered })
+        Ok(Lent { name, was_hindered, reader, spending, gathered, flushes: self.flushes.take() })
     }
 }
 
@@ -92,6 +93,7 @@ struct Lent {
     was_hindered: bool,
     reader: Option<Box<Reader>>,
     spending: Spending,
+    flushes: Option<Box<Flushes>>,
     gathered: Option<Box<Gathered>>,
 }
 
@@ -100,7 +102,7 @@ impl Lent {
         (cx.name, cx.gathered) = (self.name, self.gathered.map(|gathered| *gathered));
         cx.was_hindered = self.was_hindered;
         self.reader.into_iter().for_each(|reader| cx.reader = *reader);
-        cx.spending = self.spending;
+        (cx.spending, cx.flushes) = (self.spending, self.flushes);
         cx.tags.forget();
         cx
     }

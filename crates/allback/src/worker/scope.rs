@@ -2,9 +2,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use allback_protocol::codec;
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::limits::{Limit, MAX_OPEN_SCOPES};
-use allback_protocol::scope::{Continuation, Piece};
+use allback_protocol::scope::{Closing, Continuation, Piece};
 use allback_protocol::task::{Members, Place};
 use allback_worker::{Call, Emitted, Handle};
 use serde::Serialize;
@@ -157,8 +158,8 @@ impl Context {
     ///
     /// If it adds up to more than [`MAX_RESULTS_BYTES`](crate::MAX_RESULTS_BYTES), the job fails.
     pub fn results<T: Serialize + DeserializeOwned>(&self) -> Result<Vec<T>, Error> {
-        let results = self.gathered.as_ref().ok_or(Error::NoContinuation)?.results.iter();
-        results
+        let results = self.gathered.as_ref().and_then(|gathered| gathered.results.as_ref());
+        (results.ok_or(Error::NoContinuation)?.iter())
             .map(|result| payload::decode_result(&result.payload, result.tables.clone()))
             .collect()
     }
@@ -182,6 +183,21 @@ impl Gathered {
                 payload: payload.into(),
                 bound: None,
             });
-        Gathered { results: results.collect(), closing: continuation.closing }
+        let is_handed_on = matches!(continuation.results[..], [Piece { payload: [], .. }]);
+        Gathered {
+            results: (!is_handed_on).then(|| results.collect()),
+            closing: continuation.closing,
+        }
+    }
+
+    /// Tells the task that takes a continuation's place how the scope closed, or it would take it for finished.
+    pub(super) fn hand_on(&self, heir: &mut Call) {
+        if self.closing != Closing::default() {
+            let task = Piece { tables: heir.tables.len(), payload: &heir.payload };
+            // No result is empty, so this stands for those that are not handed on.
+            let results = vec![Piece { tables: 0, payload: &[] }];
+            let payload = codec::encode(&Continuation { task, results, closing: self.closing });
+            (heir.label.kind, heir.payload) = (heir.label.kind.with_results(), payload[..].into());
+        }
     }
 }

@@ -1,8 +1,6 @@
 //! How much of its [limits](crate::limits) a run has used up.
 
-use allback_protocol::limits::{
-    Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
-};
+use allback_protocol::limits::{Limit, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes};
 use allback_worker::{Emitted, Made, WINDOW_STEP_BYTES};
 
 use crate::Error;
@@ -30,14 +28,11 @@ pub(super) struct Spending {
     pub fills_every_scope: bool,
     /// Whether it has a time limit.
     pub has_limit: bool,
-    /// Whether its effects so far are void. Any that went ahead would count again if more followed them.
-    pub is_void: bool,
     results_bytes: u32,
     /// How many of those it has not sent ahead.
     unsent_results_bytes: u32,
     /// The size of its offers, which may wrap.
     offers_bytes: u32,
-    pub flushes: u32,
     tables: u32,
     /// When it first waited for a put, in nanoseconds since 1970, or else zero.
     pub puts_since: u64,
@@ -51,7 +46,7 @@ impl Spending {
             return Err(Error::OverLimit(Limit::JobResults));
         }
         self.results_bytes = bytes as u32;
-        let is_time = passes_step(&mut self.unsent_results_bytes, size(result)) && !self.is_void;
+        let is_time = passes_step(&mut self.unsent_results_bytes, size(result));
         Ok(is_time.then_some(self.unsent_results_bytes as usize))
     }
 
@@ -69,7 +64,6 @@ impl Spending {
     #[inline]
     pub fn must_ask_for_children(&self) -> bool {
         self.children_bytes >= self.asked_children_bytes as usize + WINDOW_STEP_BYTES
-            && !self.is_void
     }
 
     /// Gives the children that it has not sent, and their size, in order to ask that.
@@ -104,14 +98,6 @@ impl Spending {
     pub fn note_checkpoint(&mut self) {
         self.keep_children(0, 0);
         (self.has_goals, self.unsent_results_bytes) = (false, 0);
-    }
-
-    pub fn flush(&mut self) -> Result<(), Error> {
-        if self.flushes as usize == MAX_FLUSHES {
-            return Err(Error::OverLimit(Limit::Flushes));
-        }
-        self.flushes += 1;
-        Ok(())
     }
 
     /// It has put so many tables, or taken them out of another.

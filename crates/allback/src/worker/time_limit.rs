@@ -48,34 +48,30 @@ impl Context {
         Ok(())
     }
 
-    /// Encodes a task as a child of this one, without spawning it.
+    /// Encodes a task that may take this one's place, as a child that is not spawned.
     pub(super) fn replacement(&mut self, place: Place, task: &impl Task) -> Result<Call, Error> {
         self.children();
         let bytes = self.spending.children_bytes;
         self.add_child(place, task)?;
-        let call = self.children().pop().expect("it was just spawned");
+        let mut call = self.children().pop().expect("it was just spawned");
         self.spending.children_bytes = bytes;
+        self.gathered.iter().for_each(|gathered| gathered.hand_on(&mut call));
         Ok(call)
     }
 
     /// Has the [limit](Context::limit) count as exceeded already, for a task that has run out of something
-    /// else than time. The task should return `Ok` at once. Without a limit this gives `false`, and does nothing.
-    ///
-    /// # Panics
-    /// If it is spawning the members of a scope.
+    /// else than time. Nothing that the run does after this counts, and it should return. Without a limit this gives
+    /// `false`, and does nothing.
     pub fn exceed_limit(&mut self) -> bool {
-        assert!(self.spending.open_scopes == 0, "a limit cannot be exceeded inside `scope`");
-        let Some(instead) =
-            self.with_own_run(|worker, run, _| worker.time_limits().instead(run).cloned())
-        else {
+        if self.with_own_run(|worker, run, _| worker.time_limits().instead(run).is_none()) {
             return false;
-        };
-        self.youngest.clear();
-        self.effects.clear();
-        self.spending.is_void = true;
-        self.tags.forget();
-        self.repeats = Default::default();
-        self.effects.children.push(instead);
+        }
+        while !self.with_own_run(|worker, run, now| worker.time_limits().exceed(run, now))
+            && !self.identity.has_ended()
+        {
+            // The next commit is full, and has no room for the task to run instead.
+            std::thread::sleep(Duration::from_millis(1));
+        }
         true
     }
 

@@ -6,7 +6,8 @@
 //! Nor does a leader that differs: its frames wait until a majority has its checksum.
 //!
 //! To hash the whole state would take seconds. The checksum covers what others come to rely on: which task
-//! each worker has under which number, every batch for another bank, and the sizes and totals of the rest.
+//! each worker has under which number and with which bytes, every result, every batch for another bank, and the sizes
+//! and totals of the rest.
 
 use std::collections::VecDeque;
 
@@ -69,18 +70,24 @@ impl Bank {
         self.channels.prefixes().for_each(|prefix| codec::append(&mut summary, &prefix));
         let sizes = (self.bytes(), self.blob_bytes(), self.catalog.bytes(), self.events.count());
         codec::append(&mut summary, &(sizes, self.totals, self.ledger.next_account()));
+        codec::append(&mut summary, &self.jobs.files.trail());
 
         let Checksums(latest) = &mut self.checksums;
-        let mut checksum =
-            crc32fast::Hasher::new_with_initial(latest.front().copied().unwrap_or(0));
-        checksum.update(&summary);
+        let checksum = extend(latest.front().copied().unwrap_or(0), &summary);
         latest.truncate(KEPT - 1);
-        latest.push_front(checksum.finalize());
+        latest.push_front(checksum);
     }
 }
 
+/// The checksum of what `checksum` covers, followed by `bytes`.
+pub(super) fn extend(checksum: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
 #[test]
-fn a_replica_that_has_handed_out_the_same_tasks_in_another_order_takes_no_later_entry() {
+fn a_replica_that_has_handed_out_tasks_in_another_order_or_with_other_bytes_takes_no_later_entry() {
     use allback_protocol::BankId;
     use allback_protocol::mark::Mark;
     use allback_protocol::task::Kind;
@@ -88,20 +95,21 @@ fn a_replica_that_has_handed_out_the_same_tasks_in_another_order_takes_no_later_
     use super::task::Task;
 
     let tick = codec::encode(&Command::Clock { unix_ms: 0 });
-    let replica = |marks: [u32; 2]| {
+    let replica = |marks: [u32; 2], payload: u8| {
         let mut bank = Bank::new(BankId::FIRST);
         let client = codec::decode(&[0; 64]).unwrap();
         bank.apply(&codec::encode(&Command::Join(client)));
         let (&worker, identity) = bank.identities.live.iter_mut().next().unwrap();
         for mark in marks.map(Mark) {
-            let task = Task::first(bank.ledger.open(), Kind(0), Vec::new(), &[], worker);
+            let task = Task::first(bank.ledger.open(), Kind(0), Vec::new(), &[payload], worker);
             identity.tasks.deliver(Task { mark, ..task }, false);
         }
         bank.apply(&tick);
         bank
     };
-    let entry = codec::encode(&replica([1, 2]).checksum().unwrap());
-    let (mut same, mut other) = (replica([1, 2]), replica([2, 1]));
+    let entry = codec::encode(&replica([1, 2], 0).checksum().unwrap());
+    assert!(replica([1, 2], 1).verify(&entry).is_err());
+    let (mut same, mut other) = (replica([1, 2], 0), replica([2, 1], 0));
     // Other entries may have been on their way when the leader made this one.
     for _ in 0..4 {
         assert!(same.verify(&entry).is_ok() && other.verify(&entry).is_err());

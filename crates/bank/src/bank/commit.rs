@@ -155,11 +155,11 @@ impl Bank {
         for (parent, end) in commit.scope_ends {
             identity.staged.entry(parent).and_modify(|staged| staged.end_scope(end, deferred));
         }
-        for (parent, name, sums) in commit.flushed {
+        for (parent, name, version, sums) in commit.flushed {
             if let Some(task) = identity.tasks.get_mut(&parent) {
                 reports.extend(marks::of_flush(task, name, sums, ledger));
             }
-            parts.add_unplaced(flush(identity, parent, name, deferred));
+            parts.add_unplaced(flush(identity, parent, name, version, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             reports.extend(task.map(|task| TaskReport::over_limit(task, Limit::Flushes, ledger)));
         }
@@ -256,11 +256,13 @@ fn flush(
     identity: &mut Identity,
     parent: TaskId,
     name: u64,
+    version: u32,
     deferred: &mut DeferredWork,
 ) -> Vec<ChildBatch> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     if task.depth == 0 && task.flushes() == 0 {
         task.keep_to_version(&identity.profile.types);
+        task.history.get_or_insert_default().flushed_as = version;
     }
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(Staged::take_children).unwrap_or_default();

@@ -24,8 +24,9 @@ impl Heirs {
     pub fn take_from(&mut self, id: TaskId, task: &mut Task) {
         if let Some(&heir) = self.by_finished.get(&id) {
             let mut history = task.history.take().unwrap_or_default();
-            // That describes the old payload.
+            // Those describe the old payload.
             history.json_kind = None;
+            history.flushed_as = 0;
             self.histories.insert(heir, history);
         }
     }

@@ -120,7 +120,9 @@ impl HeldTasks {
     /// The number is new, or that of a task which was just removed and is not keyed any more.
     pub(super) fn insert(&mut self, id: TaskId, task: Task) {
         let (_, _, units) = task.job.credit();
-        for word in [task.mark.0.into(), units as u64, task.payload.len() as u64] {
+        // A continuation's payload has the results of its scope.
+        let payload = super::checksum::extend(task.payload.len() as u32, &task.payload);
+        for word in [task.mark.0.into(), units as u64, payload.into()] {
             self.trail = (self.trail.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         }
         self.sizes.add(task.memory_size());

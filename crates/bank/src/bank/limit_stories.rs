@@ -469,11 +469,11 @@ fn one_table_too_many_is_refused_until_another_is_dropped() {
 fn a_task_that_flushes_too_many_names_fails_its_job() {
     let mut story = Story::new(Rules::default());
     let (job, task) = (story.submit(0), TaskId::delivered(0));
-    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name, Default::default())).collect();
+    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name, 0, Default::default())).collect();
     story.commit(Commit { flushed, ..Commit::default() });
     assert!(story.bank.cancelled.accounts().is_empty());
     story.commit(Commit {
-        flushed: vec![(task, u64::MAX, Default::default())],
+        flushed: vec![(task, u64::MAX, 0, Default::default())],
         ..Commit::default()
     });
     assert!(names(story.finish(0, job, 0), Limit::Flushes));
@@ -581,6 +581,47 @@ fn an_unpin_that_is_repeated_spares_a_pin_that_was_made_since() {
         story.bank.pins.iter().len()
     };
     assert_eq!([&unpin, &pin, &unpin].map(&mut pins_after), [0, 1, 1]);
+}
+
+#[test]
+fn a_pin_that_is_long_on_its_way_undoes_no_call_that_began_after_it() {
+    let mut story = Story::new(Rules::default());
+    let [old, new] = story.open_tables(2)[..] else { panic!("it was refused") };
+    let begin = |story: &mut Story, table| {
+        let pin = Request::Pin { name: "model".into(), table, extent: Default::default() };
+        story.open_tables(1);
+        let (home, made_by) = (story.bank.id, story.bank.position);
+        Request::Forward { home, made_by, call: made_by, request: codec::encode(&pin).into() }
+    };
+    let pinned_after = |story: &mut Story, requests: &[&Request]| {
+        requests.iter().for_each(|&request| _ = story.ask([request.clone()]));
+        Vec::from_iter(story.bank.pins.iter().map(|(_, share, _)| share.account()))
+    };
+    let (stale, later) = (begin(&mut story, old), begin(&mut story, new));
+    assert_eq!(pinned_after(&mut story, &[&stale, &later]), [new]);
+    assert_eq!(pinned_after(&mut story, &[&stale]), [new]);
+    let unpin = Request::Unpin { name: "model".into(), made_by: story.bank.position };
+    assert_eq!(pinned_after(&mut story, &[&unpin, &stale]), []);
+    let again = begin(&mut story, old);
+    assert_eq!(pinned_after(&mut story, &[&again]), [old]);
+}
+
+#[test]
+fn a_program_that_is_long_on_its_way_does_not_replace_a_later_one() {
+    let mut story = Story::new(Rules::default());
+    let mut shipped = submission(0);
+    if let Request::Submit { kind, .. } = &mut shipped {
+        *kind = Kind::of(allback_protocol::kind::SHIPPED);
+    }
+    let [Reply::Job(job)] = story.ask([shipped])[..] else { panic!("it was refused") };
+    let [stale, later] = [1, 2].map(|call| {
+        let set =
+            Request::SetProgram { job, table: story.open_tables(1)[0], extent: Default::default() };
+        let (home, made_by) = (story.bank.id, story.bank.position);
+        Request::Forward { home, made_by, call, request: codec::encode(&set).into() }
+    });
+    assert!(matches!(story.ask([later])[..], [Reply::Ok]));
+    assert!(matches!(story.ask([stale])[..], [Reply::Refused(Refusal::Elsewhere(_))]));
 }
 
 #[test]
@@ -990,7 +1031,7 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
     leave(&mut story, Vec::new());
     join(&mut story, "1");
     assert_eq!(delivered(&story), Some(json), "until it flushes, any version will do");
-    leave(&mut story, vec![(TaskId::delivered(0), 0, Default::default())]);
+    leave(&mut story, vec![(TaskId::delivered(0), 0, 0, Default::default())]);
     join(&mut story, "2");
     assert_eq!(delivered(&story), None);
     join(&mut story, "1");

@@ -6,19 +6,17 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use allback_protocol::encoded::Encoded;
 use allback_protocol::task::Output;
 use allback_protocol::{JobId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 use super::largest::Largest;
+use super::output_page::{self, OutputPage};
 use super::parts::{MOST_SMALL, PartId, Parts};
 use super::sizes::MemorySize;
 use crate::Rules;
 
-/// A page this large takes no more results. A reader decodes up to one page in vain.
-const PAGE_BYTES: usize = 64 << 10;
 /// A job's pages go to a file once they take this much for each of [`Rules::run_keys`]: by default 4 MB.
 const FILE_BYTES_PER_KEY: usize = 20;
 /// The pages that all jobs have in memory may be as large as so many files.
@@ -35,11 +33,14 @@ const MUCH_ON_DISK_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outputs {
     /// Those that are in memory, each with the number of its first result.
-    pages: Vec<(u64, Encoded<Output>)>,
+    pages: Vec<(u64, OutputPage)>,
     len: u64,
     /// What [`OutputFiles::in_memory`] has for this job.
     #[serde(default)]
     noted_bytes: usize,
+    /// A checksum of them all, as they came.
+    #[serde(default)]
+    trail: u32,
 }
 
 /// The earlier pages of all jobs.
@@ -50,6 +51,8 @@ pub(crate) struct OutputFiles {
     in_memory: Largest,
     /// The sum of [`Filed::counted_bytes`].
     counted_bytes: usize,
+    #[serde(default)]
+    trail: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -64,6 +67,9 @@ struct FiledPage {
     results: Range<u64>,
     part: PartId,
     bytes: Range<usize>,
+    /// A part is in memory until its file is written, and again when it is merged. Earlier releases kept none.
+    #[serde(default)]
+    checksum: Option<u32>,
 }
 
 impl Outputs {
@@ -74,14 +80,12 @@ impl Outputs {
     /// [`OutputFiles::note`] should follow.
     pub(super) fn extend(&mut self, outputs: Vec<Output>) {
         for output in outputs {
-            if self.pages.last().is_none_or(|(_, page)| page.len() >= PAGE_BYTES) {
-                self.pages.push((self.len, Encoded::default()));
+            if self.pages.last().is_none_or(|(_, page)| page.is_full()) {
+                self.pages.push((self.len, OutputPage::default()));
             }
             let (_, page) = self.pages.last_mut().expect("there is one now");
-            codec::append(page, &output);
-            if page.len() >= PAGE_BYTES {
-                page.shrink_to_fit();
-            }
+            page.push(&output);
+            self.trail = self.trail.rotate_left(1).wrapping_add(page.checksum());
             self.len += 1;
         }
     }
@@ -91,7 +95,7 @@ impl Default for OutputFiles {
     fn default() -> Self {
         let (by_job, in_memory, counted_bytes) = Default::default();
         let parts = Parts::merged_below(SMALL_FILE_BYTES, MOST_SMALL);
-        OutputFiles { by_job, parts, in_memory, counted_bytes }
+        OutputFiles { by_job, parts, in_memory, counted_bytes, trail: 0 }
     }
 }
 
@@ -105,16 +109,26 @@ impl OutputFiles {
         let filed = self.by_job.get(&job).map_or(&[][..], |it| &it.pages);
         let filed = filed[filed.partition_point(|page| page.results.end <= from)..].iter();
         let filed = filed.flat_map(move |page| {
-            decode(page.results.start, &self.parts.consult(page.part).read(page.bytes.clone()))
+            let bytes = self.parts.consult(page.part).read(page.bytes.clone());
+            page.checksum.inspect(|&checksum| output_page::check(&bytes, checksum));
+            decode(page.results.start, &bytes)
         });
         let earlier = latest.pages.partition_point(|(first, _)| *first <= from).saturating_sub(1);
         filed.chain(
-            latest.pages[earlier..].iter().flat_map(move |(first, page)| decode(*first, page)),
+            latest.pages[earlier..]
+                .iter()
+                .flat_map(move |(first, page)| decode(*first, page.read())),
         )
+    }
+
+    /// Covers the bytes of every result so far, for the [checksum](super::checksum).
+    pub(super) fn trail(&self) -> u32 {
+        self.trail
     }
 
     /// Notes how much a job has in memory now.
     pub(super) fn note(&mut self, job: JobId, latest: &mut Outputs, rules: &Rules) {
+        self.trail = super::checksum::extend(self.trail, &latest.trail.to_le_bytes());
         let bytes = latest.pages.iter().map(|(_, page)| page.len()).sum();
         if bytes >= file_bytes(rules) / LEAST_PART_OF_A_FILE {
             self.in_memory.change(job, std::mem::replace(&mut latest.noted_bytes, bytes), bytes);
@@ -135,15 +149,16 @@ impl OutputFiles {
             let (mut file, mut places) = (Vec::new(), Vec::new());
             while let Some((first, page)) = pages.next_if(|_| file.len() <= 2 * file_bytes(rules)) {
                 let end = pages.peek().map_or(latest.len, |(next, _)| *next);
-                places.push((first..end, file.len()..file.len() + page.len()));
-                file.extend_from_slice(&page);
+                places.push((first..end, file.len()..file.len() + page.len(), page.checksum()));
+                file.extend_from_slice(page.read());
                 let counted = page.len() + SURCHARGE_BYTES * (end - first) as usize;
                 filed.counted_bytes += counted;
                 self.counted_bytes += counted;
             }
             file.shrink_to_fit();
             let part = self.parts.add(file);
-            filed.pages.extend(places.into_iter().map(|(results, bytes)| FiledPage {
+            filed.pages.extend(places.into_iter().map(|(results, bytes, checksum)| FiledPage {
+                checksum: Some(checksum),
                 results,
                 part,
                 bytes,

@@ -18,7 +18,7 @@ pub(super) struct Pin {
     pub share: Share,
     pub extent: Extent,
     pub since: Stamp,
-    /// That of the entry which made it.
+    /// That of the bank when the call began, which may then have been long on its way.
     pub position: u64,
 }
 
@@ -37,8 +37,9 @@ impl Pins {
         has_room.then_some(()).ok_or(Refusal::OverLimit(Limit::Pins))
     }
 
-    pub(super) fn is_made_after(&self, name: &str, position: u64) -> bool {
-        self.0.get(name).is_some_and(|pin| pin.position > position)
+    /// The position at which the call began that made this pin.
+    pub(super) fn began_at(&self, name: &str) -> Option<u64> {
+        self.0.get(name).map(|pin| pin.position)
     }
 
     /// Says whether the name is new.
@@ -46,9 +47,9 @@ impl Pins {
         self.0.insert(name, pin).map(|old| ledger.give_back(old.share)).is_none()
     }
 
-    /// Forgets a pin, unless it was made after position `made_by`. Says whether one has gone.
+    /// Forgets a pin, unless its call began after position `made_by`. Says whether one has gone.
     pub(super) fn unpin(&mut self, name: &str, made_by: u64, ledger: &mut Ledger) -> bool {
-        !self.is_made_after(name, made_by)
+        self.began_at(name) <= Some(made_by)
             && self.0.remove(name).map(|pin| ledger.give_back(pin.share)).is_some()
     }
 

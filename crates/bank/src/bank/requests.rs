@@ -10,6 +10,7 @@ use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
 
+use super::homes::changes::Subject;
 use super::homes::forwarding::{self, Envelope};
 use super::identities::Identity;
 use super::jobs::FirstTask;
@@ -146,7 +147,13 @@ impl Bank {
                 Reply::Ok
             }
             Request::Retry(job) => self.retry_parked(job)?,
+            Request::SetProgram { job, .. }
+                if self.changes.may_be_after(Subject::Program(job), made_by) =>
+            {
+                return Err(Refusal::Elsewhere(self.id));
+            }
             Request::SetProgram { job, extent, .. } => {
+                self.changes.note(Subject::Program(job), self.position);
                 self.jobs.programs().set(job, extent, shares)?;
                 self.parts.stir(job);
                 Reply::Ok
@@ -159,17 +166,26 @@ impl Bank {
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
             Request::Remove(order) => self.removals.take_order(order, &self.directory)?,
-            Request::Pin { name, .. } if self.pins.is_made_after(&name, made_by) => Reply::Ok,
+            Request::Pin { name, .. } if self.pins.began_at(&name) > Some(made_by) => Reply::Ok,
+            // Of two that began together, only one whose client is alive asks again.
+            Request::Pin { name, .. }
+                if self.pins.began_at(&name) == Some(made_by)
+                    || self.changes.may_be_after(Subject::Pin(&name), made_by) =>
+            {
+                return Err(Refusal::Elsewhere(self.id));
+            }
             Request::Pin { name, extent, .. } => {
                 self.pins.admit(&name)?;
                 let share = shares.pop().ok_or(Refusal::NoSuchTable)?;
-                let pin = Pin { share, extent, since: self.events.now(), position: self.position };
+                let position = made_by.min(self.position);
+                let pin = Pin { share, extent, since: self.events.now(), position };
                 if self.pins.pin(name.clone(), pin, &mut self.ledger) {
                     self.names.add(self.id, Name::Pin(name));
                 }
                 Reply::Ok
             }
             Request::Unpin { name, made_by } => {
+                self.changes.note(Subject::Pin(&name), self.position);
                 match self.pins.unpin(&name, made_by, &mut self.ledger) {
                     true => self.names.remove(self.id, Name::Pin(name)),
                     false => self.names.forget_loss(&Name::Pin(name)),

@@ -98,6 +98,9 @@ pub(crate) struct History {
     pub flushed: BTreeSet<u64>,
     /// The kind that a first task in JSON had until it flushed. Its payload is still JSON.
     pub json_kind: Option<Kind>,
+    /// The version that flushed, if it is a shipped first task, or else zero.
+    #[serde(default)]
+    pub flushed_as: u32,
     /// Whether it is a table's clean-up, and not just a descendant of one. Few are, so this is kept here.
     pub is_cleanup: bool,
     /// Whether such a one has been given a job of its own.
@@ -257,6 +260,7 @@ impl History {
             next,
             replacement,
             ref error,
+            flushed_as,
             // These are of its tries on this cluster's machines.
             errors: _,
             fences: _,
@@ -276,6 +280,7 @@ impl History {
             needs: Needs { is_suspect, ..needs },
             is_given_up: replacement == Some(Replacement::Due),
             parked: (next == Some(Next::Pardon)).then(|| error.clone()),
+            flushed_as,
         }
     }
 }
@@ -415,7 +420,11 @@ impl Task {
                 .history
                 .as_ref()
                 .is_some_and(|it| it.replacement == Some(Replacement::Due)),
-            has_flushed: self.flushes() > 0,
+            flushed_as: self
+                .history
+                .as_ref()
+                .filter(|_| self.flushes() > 0)
+                .map(|it| it.flushed_as),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),

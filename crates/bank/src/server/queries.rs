@@ -365,7 +365,9 @@ impl Leader {
 fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
     use Query::{Best, Job, JobNamed, Lemma, Lemmas, Outputs};
     match query {
-        JobNamed(name) => bank.names.loss_of(&Name::Job(name.clone())).map_or(Ok(()), Err),
+        JobNamed(name) if bank.jobs.named(name).is_none() => {
+            bank.names.loss_of(&Name::Job(name.clone())).map_or(Ok(()), Err)
+        }
         Job { job, .. }
         | Outputs { job, .. }
         | Best { job, .. }

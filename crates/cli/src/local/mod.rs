@@ -67,6 +67,12 @@ pub struct Options {
     /// Have the workers run the programs that come with jobs
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     pub allow_programs: bool,
+    // Gains: a cluster with TLS runs its callers' code on a machine that allows no namespaces. Off, since
+    // whoever may submit can then read every key. Turn it on if you hand out no credential.
+    // See journal/bugs/shield-only-warned.md.
+    /// Do not hide the cluster's keys and its banks' folders from tasks
+    #[arg(long, env = "ALLBACK_TRUST_CLIENTS")]
+    pub trust_clients: bool,
     /// Whether TLS was asked for. The credentials are made in the cluster's folder.
     #[arg(skip)]
     pub tls: bool,
@@ -287,7 +293,7 @@ impl Cluster {
     /// Nothing tells what a user's own program does, so any is taken to run its callers' code.
     pub fn secrets(&self) -> Vec<PathBuf> {
         let may_run_code = self.options.allow_programs || !self.options.program.is_empty();
-        if !(self.is_shared && may_run_code) {
+        if !(self.is_shared && may_run_code) || self.options.trust_clients {
             return Vec::new();
         }
         let banks = self.nodes.iter().filter(|node| node.role == Role::Bank);
@@ -318,7 +324,7 @@ impl Cluster {
 
     fn launch(&self, role: Role) -> Result<()> {
         let runs_tasks = role == Role::Worker && !self.options.tables_only;
-        let shield = runs_tasks.then(|| Shield::new(self.secrets())).flatten();
+        let shield = if runs_tasks { Shield::new(self.secrets())? } else { None };
         let mut nodes = self.nodes.iter().filter(|node| node.role == role);
         nodes.try_for_each(|node| self.processes.add(node.program(self, shield.clone())))
     }

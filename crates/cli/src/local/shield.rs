@@ -17,6 +17,7 @@ use std::ptr::null;
 use std::sync::Arc;
 
 use allback::credential::Role;
+use anyhow::Context;
 use rustix::fs::{Mode, OFlags, fstat};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -48,9 +49,9 @@ struct Cover {
 }
 
 impl Shield {
-    /// Gives none if there is nothing to hide, or if this machine allows no namespaces.
-    pub fn new(hidden: Vec<PathBuf>) -> Option<Shield> {
-        let first = hidden.first()?;
+    /// Gives none if there is nothing to hide, and an error if this machine allows no namespaces.
+    pub fn new(hidden: Vec<PathBuf>) -> anyhow::Result<Option<Shield>> {
+        let Some(first) = hidden.first() else { return Ok(None) };
         let pinned: Arc<[_]> = hidden.iter().map(|it| open_folder(it.as_path()).ok()).collect();
         let tried = |users| {
             let (shield, mut nothing) = (
@@ -61,14 +62,13 @@ impl Shield {
             nothing.status().map(|_| shield)
         };
         let shield = user_namespace().and_then(|it| tried(Some(Arc::new(it))));
-        let shield = shield.or_else(|_| tried(None));
-        let warn = |error: &io::Error| {
-            tracing::warn!(
-                "tasks can read the keys in {}, since this machine allows no namespace to hide them: {error}",
+        shield.or_else(|_| tried(None)).map(Some).with_context(|| {
+            format!(
+                "any client's task could read the keys in {}, since this machine allows no namespace to hide them. \
+                 If nobody but you gets a credential, pass --trust-clients to `allback up`",
                 first.display(),
-            );
-        };
-        shield.inspect_err(warn).ok()
+            )
+        })
     }
 
     /// Has `command` start behind the shield, or not at all.
@@ -218,7 +218,7 @@ fn check(outcome: libc::c_int) -> io::Result<()> {
 #[test]
 fn a_process_behind_the_shield_may_lock_as_much_as_it_could_have_outside() {
     let folder = tempfile::tempdir().unwrap();
-    let Some(shield) = Shield::new(vec![folder.path().into()]) else { return };
+    let Ok(Some(shield)) = Shield::new(vec![folder.path().into()]) else { return };
     let (mut outside, mut inside) = (Command::new("sh"), Command::new("sh"));
     let none = Rlimit { current: Some(0), ..getrlimit(Resource::Memlock) };
     // SAFETY: this is a plain system call.
@@ -233,13 +233,13 @@ fn a_folder_is_hidden_however_it_is_named_and_whatever_takes_its_place() {
     let top = tempfile::tempdir().unwrap();
     let path = |name: &str| top.path().join(name);
     ["a/keys", "a/bank", "z"].iter().for_each(|it| fs::create_dir_all(path(it)).unwrap());
-    if Shield::new(vec![path("z")]).is_none() {
+    if Shield::new(vec![path("z")]).is_err() {
         return;
     }
     fs::create_dir(path("a/keys/worker")).unwrap();
     fs::write(path("a/keys/worker/node.key"), "shown ").unwrap();
     fs::write(path("a/keys/ca.key"), "secret ").unwrap();
-    let shield = Shield::new(vec![path("z/../a/keys"), path("z/../a/bank")]).unwrap();
+    let shield = Shield::new(vec![path("z/../a/keys"), path("z/../a/bank")]).unwrap().unwrap();
     let seen = || {
         let mut look = Command::new("sh");
         shield.apply(look.args(["-c", "cat $0/*/*/* $0/*/*/*/*"]).arg(top.path())).unwrap();

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::ffi::OsString;
+use std::fs::Metadata;
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -285,11 +286,12 @@ impl State {
     }
 
     /// A shield covers only the folders that were there when its process started. So if a replica's has been
-    /// deleted, those processes are killed before the new one has any secret, and start again with it covered.
+    /// deleted or moved, those processes are killed before the new one has any secret, and start again with it covered.
     fn hide_folder(&mut self, number: usize) -> Result<()> {
         let process = &mut self.all[number];
-        let is_there = |it: &File| it.metadata().is_ok_and(|it| it.nlink() > 0);
         let Some(path) = &process.program.replica else { return Ok(()) };
+        let inode = |about: std::io::Result<Metadata>| about.ok().map(|it| (it.dev(), it.ino()));
+        let is_there = |it: &File| inode(it.metadata()) == inode(path.metadata());
         if !process.folder.as_ref().is_some_and(is_there) {
             let new = allback_net::make_private(path).and_then(|()| File::open(path));
             process.folder = Some(new.with_context(|| format!("cannot use {}", path.display()))?);

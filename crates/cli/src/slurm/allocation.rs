@@ -91,7 +91,7 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
         ("ALLBACK_CACHE_DIR", std::env::var_os("TMPDIR")),
     ];
     env.extend(defaults.into_iter().filter(|(name, _)| variable(name).is_none()));
-    let shield = Shield::new(hide.clone());
+    let shield = Shield::new(hide.clone())?;
     let worker = |n| Program {
         name: format!("worker-{n}"),
         command: program.clone(),

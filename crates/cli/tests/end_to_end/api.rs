@@ -36,6 +36,28 @@ fn a_wait_ends_in_time_while_the_first_bank_is_away() {
 }
 
 #[test]
+fn a_clients_calls_for_one_pin_take_effect_in_the_order_in_which_they_began() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 3");
+    let (client, bank) = (&up.client(), up.pids("bank")[0]);
+    let [old, new] = &["old", "new"].map(|bytes| client.put(bytes).unwrap());
+    let names = Vec::from_iter((0..20).map(|n| format!("pin-{n}")));
+    signal(bank, libc::SIGSTOP);
+    // As in Python, where a call goes on after Ctrl-C.
+    thread::scope(|threads| {
+        names.iter().for_each(|name| _ = threads.spawn(|| client.pin(name, old).unwrap()));
+        thread::sleep(Duration::from_millis(500));
+        names[..10].iter().for_each(|name| _ = threads.spawn(|| client.pin(name, new).unwrap()));
+        names[10..].iter().for_each(|name| _ = threads.spawn(|| client.unpin(name).unwrap()));
+        thread::sleep(Duration::from_millis(200));
+        signal(bank, libc::SIGCONT);
+    });
+    let pinned =
+        Vec::from_iter(names.iter().map(|name| client.pinned(name).ok().map(|it| it.id())));
+    assert_eq!(pinned, [[Some(new.id()); 10], [None; 10]].concat());
+}
+
+#[test]
 fn many_jobs_run_at_once_and_stay_apart() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, TWO_BANKS);
@@ -102,6 +124,20 @@ fn a_rerun_does_not_double_flushed_children() {
     }
     let status = done(&job);
     assert_eq!((status.counters["tasks"], status.tally.finished), (300, 301));
+}
+
+#[test]
+fn a_run_cannot_flush_other_children_under_a_name_that_it_has_used() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let run = |name, steps| up.client().submit(name, &Do::All(steps)).unwrap();
+    let child = || Do::Spawn(Do::Count.into());
+
+    let twice = run("twice", vec![child(), Do::Flush(7), child(), Do::Flush(7)]);
+    let verdict = twice.wait().unwrap().verdict;
+    assert!(format!("{verdict:?}").contains("has flushed the name 7 already"), "{verdict:?}");
+    let harmless = run("harmless", vec![child(), Do::Flush(7), Do::Flush(7), child()]);
+    assert_eq!(done(&harmless).counters["tasks"], 2);
 }
 
 #[test]

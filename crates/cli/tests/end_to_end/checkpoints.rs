@@ -78,6 +78,10 @@ enum Odd {
     Limited {
         counts: bool,
     },
+    Refuted,
+    Cancel,
+    /// A continuation that goes on from a checkpoint, then past a limit, and only then asks how its scope ended.
+    AskLate(u8),
 }
 
 impl Task for Odd {
@@ -97,6 +101,20 @@ impl Task for Odd {
                 Err("no luck")?
             }
             Odd::Sum => cx.add("sum", cx.results::<u64>()?.iter().sum()),
+            Odd::Refuted => cx.scope(&Odd::AskLate(0), |cx| cx.spawn(&Odd::Cancel))?,
+            Odd::Cancel => cx.cancel_scope()?,
+            Odd::AskLate(0) => {
+                cx.checkpoint(&Odd::AskLate(1))?;
+                Err("no luck")?
+            }
+            Odd::AskLate(1) => {
+                cx.limit(Duration::MAX, &Odd::AskLate(2))?;
+                cx.exceed_limit();
+            }
+            Odd::AskLate(_) => {
+                assert!(matches!(cx.results::<u64>(), Err(Error::NoContinuation)));
+                cx.emit(&cx.scope_was_cancelled())?;
+            }
             Odd::Misuse => {
                 let in_scope = cx.scope(&Odd::Sum, |cx| cx.checkpoint(&Odd::Leaf));
                 assert!(matches!(in_scope, Err(Error::CheckpointInScope)));
@@ -184,4 +202,13 @@ fn a_task_keeps_its_goal_its_tries_and_a_limit_that_cannot_double_anything() {
     assert_eq!(done(&submit("idle", Odd::Limited { counts: false })).counters["leaves"], 1);
     assert_eq!(done(&submit("busy", Odd::Limited { counts: true })).counters["leaves"], 1);
     assert!(failure(&submit("hopeless", Odd::SaveAndErr)).contains("no luck"));
+}
+
+#[test]
+fn what_takes_a_continuations_place_is_told_how_its_scope_ended() {
+    let turn = Turn::take();
+    let up = cluster(&turn);
+    let job = up.client().submit("refuted", &Odd::Refuted).unwrap();
+    done(&job);
+    assert_eq!(Vec::from_iter(job.results::<bool>().map(Result::unwrap)), [true]);
 }

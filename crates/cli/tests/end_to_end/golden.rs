@@ -11,12 +11,14 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::stops::expect_voters;
-use crate::{annex, estate};
+use crate::{annex, estate, wing};
 
 /// The replica whose folder is as the old release left it, without a stop.
 const UNSTOPPED: &str = "bank-1-2";
 /// Its release had none of what the annex uses.
 const FORMAT_1: &str = "fac8da89.tar.xz";
+/// Its release had none of what the wing uses.
+const FORMAT_2: &str = "6d647472.tar.xz";
 
 #[test]
 fn the_jobs_of_every_earlier_release_finish_exactly() {
@@ -66,6 +68,9 @@ fn finish(archive: &Path, turn: &Turn) {
     expect_voters(&client, 6);
     if !archive.ends_with(FORMAT_1) {
         annex::check(&client);
+    }
+    if !archive.ends_with(FORMAT_1) && !archive.ends_with(FORMAT_2) {
+        wing::check(&client);
     }
     estate::check(&client);
     up.expect_no_tables(&client);

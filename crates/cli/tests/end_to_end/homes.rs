@@ -216,6 +216,32 @@ fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
     assert_eq!(client.job(endless.name()).unwrap().id(), done(&again).id);
 }
 
+#[test]
+fn a_job_that_its_home_confirmed_alone_is_not_called_unknown_after_a_write_off() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 3);
+    let client = connect(&site.addresses.concat().join(","));
+    let names = Vec::from_iter((0..20).map(|n| name_at(&client, 1, &format!("job {n}"))));
+    let unused = name_at(&client, 2, "unused");
+    (0..3).for_each(|seat| site.stop(0, seat));
+    for name in &names {
+        client.submit_json(name, "unknown", "{}").unwrap();
+    }
+    (0..3).for_each(|seat| site.stop(1, seat));
+    (0..3).for_each(|seat| site.run(0, seat));
+
+    eventually("it is written off", || run(&mut site.command("write-off bank 1")).code == Some(0));
+    // Whichever bank keeps such a name next must know that it cannot tell.
+    eventually("bank 2 has some of the names", || {
+        names.iter().any(|name| client.home_of(name).unwrap() == BankId(2))
+    });
+    for name in &names {
+        let error = client.job(name).err().unwrap().to_string();
+        assert!(error.contains("may have been lost with bank 1"), "{error}");
+    }
+    assert!(matches!(client.job(&unused), Err(Error::Refused(Refusal::NoSuchJob))));
+}
+
 /// Tries keys until it is at this bank, and does the rest there. An endless task stays there.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct At(u16, u64, Do);

@@ -78,6 +78,41 @@ fn a_task_is_read_only_by_a_program_that_has_its_version() {
     with_program(&turn, &up, "retry installed", TREE, "").assert_error("no program to replace");
 }
 
+/// Its first task has the version `$1`, and flushes 12 cases in batches of that size. It errs at case `$2`.
+const BATCHES: &str = r#"echo allback 2 split@$1 case
+while read -r _ n type _; do
+    [ "$type" = case ] && echo "$n add cases 1" && echo "$n done" && continue
+    for i in $(seq 12); do
+        [ $i = $2 ] && echo "$n error : a bug in version $1" && continue 2
+        echo "$n spawn case"
+        [ $((i % $1)) = 0 ] && echo "$n flush $((i / $1))" && read -r _
+    done
+    echo "$n done"
+done
+"#;
+
+#[test]
+fn a_first_task_stays_with_the_version_of_whichever_program_flushed() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 3 --banks 1");
+    let submit = "submit job split --on-failure park --wait --json";
+    with_program(&turn, &up, submit, BATCHES, "2 1").json_lines(5);
+    let job = up.client().job("job").unwrap();
+    let parks = |words, reason| {
+        with_program(&turn, &up, "retry job --json", BATCHES, words).json();
+        eventually(reason, || {
+            let status = job.status().unwrap();
+            assert_eq!(status.verdict, None, "{:?}", status.counters);
+            status.parked.reasons.concat().contains(reason)
+        });
+    };
+    parks("3 5", "a bug in version 3");
+    // Neither the new program nor the task's own has the batches of the one that flushed.
+    parks("4 never", "has flushed under another version");
+    with_program(&turn, &up, "retry job --json", BATCHES, "3 never").json();
+    assert_eq!(done(&job).counters["cases"], 12);
+}
+
 /// Flushes a child of its own shape, and then goes on only if its worker has both shapes.
 #[derive(Serialize, Deserialize)]
 struct OldGoal {

@@ -178,6 +178,15 @@ fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_sec
 
 #[test]
 fn a_replicas_folder_that_is_deleted_and_made_anew_is_hidden_from_tasks_too() {
+    expect_new_folder_hidden(|folder| fs::remove_dir_all(folder));
+}
+
+#[test]
+fn a_replicas_folder_that_is_moved_and_made_anew_is_hidden_from_tasks_too() {
+    expect_new_folder_hidden(|folder| fs::rename(folder, folder.with_extension("old")));
+}
+
+fn expect_new_folder_hidden(remove: fn(&Path) -> std::io::Result<()>) {
     if !run(Command::new("unshare").args(["-Urm", "true"])).stderr.is_empty() {
         return;
     }
@@ -186,7 +195,7 @@ fn a_replicas_folder_that_is_deleted_and_made_anew_is_hidden_from_tasks_too() {
     let (replica, folder, program) =
         (up.pids("bank")[2], up.dir.join("bank-0-2"), turn.path("program"));
     signal(replica, libc::SIGSTOP);
-    eventually("the folder is deleted", || fs::remove_dir_all(&folder).is_ok());
+    eventually("the folder has gone", || remove(&folder).is_ok());
     signal(replica, libc::SIGKILL);
     eventually("the replica has started again", || folder.join("lock").exists());
 
@@ -270,4 +279,45 @@ fn idle_connections_to_the_status_page_make_room_for_new_ones() {
     write!(link, "GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
     link.read_to_string(&mut answer).unwrap();
     assert!(answer.contains("200 OK"), "{answer}");
+}
+
+#[test]
+fn another_user_reads_the_status_page_only_of_a_cluster_that_it_could_join() {
+    let other = "setpriv --reuid 54321 --regid 54321 --clear-groups";
+    let sh = |script: String| run(Command::new("sh").args(["-c", &script]));
+    if sh(format!("{other} true")).code != Some(0) {
+        return;
+    }
+    for (flag, answer) in [("", "200"), ("--tls", "403")] {
+        let turn = Turn::take();
+        let up = Up::new(&turn, &format!("{SMALL} {flag}"));
+        let read = |user, words| {
+            sh(format!("{user} curl -s --noproxy '*' {words} {}metrics", up.status_page())).stdout
+        };
+        eventually("its owner sees the bank", || read("", "").contains("allback_bank_up{"));
+        assert_eq!(read(other, "-o /dev/null -w %{http_code}"), answer);
+    }
+}
+
+#[test]
+fn a_cluster_that_cannot_hide_its_keys_runs_no_clients_code_unless_it_trusts_them() {
+    // These limits belong to the new user namespace.
+    let forbid = "for kind in user mnt; do echo 0 >/proc/sys/user/max_${kind}_namespaces; done";
+    let start = |then: String| {
+        let mut sh = Command::new("unshare");
+        sh.args(["-Ur", "sh", "-ec", &format!("{forbid}; exec {then}")]);
+        sh
+    };
+    if run(&mut start("true".into())).code != Some(0) {
+        return;
+    }
+    let turn = Turn::take();
+    let up =
+        format!("{ALLBACK} up {SMALL} --tls --allow-programs --dir {}", turn.path("d").display());
+    let mut refused = Process::capture(&mut start(up.clone()));
+    within(60, "`up` gives up", || !refused.is_running());
+    refused.finish().assert_error("--trust-clients");
+
+    let _up = Process::capture(&mut start(format!("{up} --trust-clients")));
+    eventually("the cluster is ready", || turn.path("d/env").exists());
 }

@@ -34,6 +34,8 @@ pub enum Putter {
     Produce(u32),
     /// It runs only when no other task waits.
     Consume(TableRef),
+    /// Starts to put this file, and changes its last byte. It emits the table, or none if the put fails.
+    Scribbles(std::path::PathBuf),
 }
 
 impl Task for Putter {
@@ -95,6 +97,16 @@ impl Task for Putter {
             }
             Putter::Produce(tasks) => (0..tasks).try_for_each(|_| cx.spawn(&Putter::Produce(0)))?,
             Putter::Consume(_) => {}
+            Putter::Scribbles(path) => {
+                std::fs::write(&path, vec![1; 30_000_000])?;
+                let file = std::fs::File::options().write(true).open(&path)?;
+                let put = cx.start_put(allback::TableBytes::file(&path)?)?;
+                std::os::unix::fs::FileExt::write_all_at(&file, &[2], 29_999_999)?;
+                match cx.finish_put(put) {
+                    Ok(table) => cx.emit(&table)?,
+                    Err(error) => assert!(error.to_string().contains("the file has changed")),
+                }
+            }
             Putter::Hoards(0) => {
                 let inner = cx.put(vec![1; 2_000_000])?;
                 cx.put_with(vec![1; 2_400_000], &[inner])?;
@@ -126,6 +138,18 @@ fn a_line_that_runs_ahead_of_its_saves_leaves_the_first_of_them_room() {
     let client = up.client();
     done(&client.submit("job", &Putter::Line(100, None)).unwrap());
     up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_table_has_no_byte_that_its_file_got_after_start_put() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let client = up.client();
+    let job = client.submit("job", &Putter::Scribbles(turn.path("scratch"))).unwrap();
+    done(&job);
+    for table in job.results::<TableRef>() {
+        assert_eq!(client.map(&table.unwrap()).unwrap().last(), Some(&1));
+    }
 }
 
 #[test]

@@ -36,6 +36,7 @@ fn worker_program() {
             .task::<Do>()
             .task::<crate::estate::Estate>()
             .task::<crate::annex::Annex>()
+            .task::<crate::wing::Wing>()
             .task::<crate::containers::Litter>()
             .task::<crate::containers::Runt>()
             .task::<crate::seats::Orchard>()

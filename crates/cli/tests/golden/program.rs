@@ -6,6 +6,9 @@ mod annex;
 #[allow(dead_code, reason = "a later release checks the outcomes")]
 #[path = "../end_to_end/estate.rs"]
 mod estate;
+#[allow(dead_code, reason = "a later release checks the outcomes")]
+#[path = "../end_to_end/wing.rs"]
+mod wing;
 
 use std::process::ExitCode;
 
@@ -13,9 +16,11 @@ use allback::{Client, ClientOptions, Worker};
 
 fn main() -> ExitCode {
     let Some(join) = std::env::args().nth(1) else {
-        return Worker::new().task::<estate::Estate>().task::<annex::Annex>().main();
+        let worker = Worker::new().task::<estate::Estate>().task::<annex::Annex>();
+        return worker.task::<wing::Wing>().main();
     };
     let client = Client::connect(ClientOptions::new(join.split(','))).unwrap();
+    wing::fill(&client, &std::env::current_dir().unwrap().join("place"));
     annex::fill(&client);
     estate::fill(&client);
     client.leave();

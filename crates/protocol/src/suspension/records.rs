@@ -113,6 +113,9 @@ pub struct History {
     pub flushed: BTreeSet<u64>,
     /// The kind by which workers decode it, if it is a first task in JSON that has flushed.
     pub json_kind: Option<Kind>,
+    /// The version that flushed, if it is a shipped first task, or else zero.
+    #[serde(default)]
+    pub flushed_as: u32,
     /// Its slots, its memory, and whether it must run alone.
     pub needs: Needs,
     /// Whether it has been given up, and runs only to name the task that takes its place.

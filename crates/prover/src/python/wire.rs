@@ -190,7 +190,9 @@ impl From<Error> for Fault {
             Error::Fenced => Exception::Fenced,
             Error::Cancelled => Exception::Cancelled,
             Error::Table(TablesFull { .. } | NoCache { .. } | NoSpool(_)) => Exception::TablesFull,
-            Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable) => Exception::NotFound,
+            Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable | Refusal::PerhapsLost(_)) => {
+                Exception::NotFound
+            }
             Error::Refused(Refusal::NameTaken) => Exception::NameTaken,
             Error::Refused(_) => Exception::Refused,
             Error::Table(Stalled { .. })

@@ -27,7 +27,7 @@ pub(crate) struct Failure {
     pub is_replaceable: bool,
     /// As in [`Delivery`](allback_protocol::task::Delivery).
     pub is_given_up: bool,
-    pub has_flushed: bool,
+    pub flushed_as: Option<u32>,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,
     /// Whether its run has heard that it is to end at its next checkpoint.

@@ -72,7 +72,7 @@ impl Starting<'_> {
             hindered: delivery.hindered,
             failure: standing::Failure {
                 is_given_up: delivery.is_given_up,
-                has_flushed: delivery.has_flushed,
+                flushed_as: delivery.flushed_as,
                 ..Default::default()
             },
         });

@@ -31,7 +31,7 @@ fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
     let payload = &[];
     let delivery = Delivery {
         is_given_up: false,
-        has_flushed: false,
+        flushed_as: None,
         label,
         mark: Default::default(),
         keyed,

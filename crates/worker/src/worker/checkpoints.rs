@@ -55,9 +55,9 @@ impl Checkpoints<'_> {
         ticket
     }
 
-    /// Whether an earlier run of the same task has flushed.
-    pub fn has_flushed_before(&self, run: &Run) -> bool {
-        self.worker.tasks[run.0].failure.has_flushed
+    /// The version under which an earlier run of the same task has flushed, if any has.
+    pub fn flushed_before(&self, run: &Run) -> Option<u32> {
+        self.worker.tasks[run.0].failure.flushed_as
     }
 
     /// Whether `run` should save its progress, and go on elsewhere or later.

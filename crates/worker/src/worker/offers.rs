@@ -45,8 +45,16 @@ impl Sending<'_> {
     /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.
     ///
     /// The run must wait for the answer.
-    pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
-        let then = |ticket, marks: &mut Marks| Then::Flush(name, marks.flush(run.0), ticket);
+    pub fn flush(
+        &mut self,
+        run: &Run,
+        name: u64,
+        version: u32,
+        children: Vec<Call>,
+        now: Time,
+    ) -> Ticket {
+        let then =
+            |ticket, marks: &mut Marks| Then::Flush(name, version, marks.flush(run.0), ticket);
         self.stage_during(run, children, Vec::new(), then, now)
     }
 

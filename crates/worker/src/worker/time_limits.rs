@@ -48,11 +48,17 @@ impl TimeLimits<'_> {
         }
         self.limit(run, Duration::ZERO, instead, now);
         // The run may crash at any moment, so this cannot wait for the stopwatch.
+        self.exceed(run, now);
+        true
+    }
+
+    /// Has `run` be over its limit at once, if its task can be parted from it just now. Says whether it is abandoned.
+    pub fn exceed(&mut self, run: &Run, now: Time) -> bool {
         if !self.worker.is_abandoned(run) && self.worker.tasks.can_part(run.0) {
             self.worker.tasks.finishing().time_out(run.0, now);
             self.worker.loans().settle_loans(now);
         }
-        true
+        self.worker.is_abandoned(run)
     }
 
     /// The time until [`TimeLimits::resume_limit`] does not count toward the limit of `run`.

@@ -7,6 +7,7 @@
 //! A bank that drains gives back all of its shelves, and answers only for the names that it has. If it took new jobs,
 //! it might never be rid of those that cannot move. `journal/homes.md` has the reasons.
 
+pub(super) mod changes;
 pub(super) mod forwarding;
 mod names;
 

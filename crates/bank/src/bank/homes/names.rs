@@ -34,6 +34,9 @@ pub(crate) struct Names {
     /// How many it has ever heard of.
     #[serde(default)]
     heard: u64,
+    /// The shelves that a bank kept when it was written off. It may have confirmed names of which nobody else heard.
+    #[serde(default)]
+    orphaned: BTreeMap<Shelf, BankId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub(crate) enum NamesMessage {
     Shelves(Vec<Shelf>),
     /// To the first bank: whether each of these is in use at the sender.
     Uses(Vec<(Name, bool)>),
+    /// Ahead of these shelves: the bank with which each was written off.
+    Orphaned(Vec<(Shelf, BankId)>),
 }
 
 impl Names {
@@ -70,9 +75,10 @@ impl Names {
         self.note(own, name, false);
     }
 
-    /// Why a name that this bank answers for is not in use, if a write-off is the reason.
+    /// Why a name that this bank answers for is not in use, if a write-off is or may be the reason.
     pub fn loss_of(&self, name: &Name) -> Option<Refusal> {
-        self.abroad.get(name).copied().map(Refusal::Lost)
+        let doubt = self.orphaned.get(&name.shelf()).copied().map(Refusal::PerhapsLost);
+        self.abroad.get(name).copied().map(Refusal::Lost).or(doubt)
     }
 
     /// Stops saying that a name was lost.
@@ -133,6 +139,10 @@ impl Names {
         }
         for (to, shelves) in leaving {
             self.set_keeper(&shelves, to);
+            let orphaned = shelves.iter().filter_map(|it| Some((*it, *self.orphaned.get(it)?)));
+            let orphaned = Vec::from_iter(orphaned);
+            messages
+                .extend((!orphaned.is_empty()).then_some((to, NamesMessage::Orphaned(orphaned))));
             messages.push((to, NamesMessage::Shelves(shelves)));
         }
         messages
@@ -144,6 +154,7 @@ impl Names {
                 self.set_keeper(&shelves, own);
                 self.has_emptied = true;
             }
+            NamesMessage::Orphaned(shelves) => self.orphaned.extend(shelves),
             NamesMessage::Uses(uses) => {
                 for (name, is_used) in uses {
                     if !is_used {
@@ -159,8 +170,10 @@ impl Names {
 
     /// At the first bank: takes back the shelves of a bank whose removal is complete.
     pub(in crate::bank) fn inherit(&mut self, bank: BankId, is_loss: bool) {
-        self.lent.retain(|_, keeper| *keeper != bank);
-        if !is_loss {
+        let shelves = Vec::from_iter(self.lent.extract_if(.., |_, keeper| *keeper == bank));
+        if is_loss {
+            self.orphaned.extend(shelves);
+        } else {
             Vec::from_iter(self.at(bank, None).cloned())
                 .iter()
                 .for_each(|name| self.forget_loss(name));

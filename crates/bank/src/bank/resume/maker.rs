@@ -81,9 +81,11 @@ impl<'a> Maker<'a> {
             history,
         } = record;
         let history = history.map(|history| {
-            let records::History { flushed, json_kind, needs, is_given_up, parked: _ } = *history;
+            let records::History { flushed, flushed_as, json_kind, needs, is_given_up, parked: _ } =
+                *history;
             let replacement = is_given_up.then_some(Replacement::Due);
-            History { flushed, json_kind, needs, replacement, ..History::default() }.into()
+            History { flushed, flushed_as, json_kind, needs, replacement, ..History::default() }
+                .into()
         });
         let (job, tables) = (self.share_of_job(bank), self.shares(bank, tables.iter()));
         let first = Task::first(job, kind, tables, &payload, WorkerId::reader(bank.id));
