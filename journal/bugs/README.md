@@ -291,3 +291,17 @@ Each says what happened, what found it, and what fixed it.
 - [Tiny tables took twenty times the disk budget](tiny-tables-passed-the-budget.md).
 - [`bench weather` did not say what it waited for, or never ended](weather-never-ended.md).
 - [Runs counted in a copy that had been deleted](workers-deleted-each-others-copies.md).
+- [Python rounded a `Fraction` that was offered to a bound](bound-was-rounded.md).
+- [A confirmed job was "no such job" after a write-off](confirmed-job-was-unknown.md).
+- [A dead client's pin replaced a later one](dead-clients-pin-won.md).
+- [A goal kept the results of every tiny task that cancelled it](every-canceller-counted.md).
+- [What a run did after `exceed_limit` counted beside its replacement](exceeded-run-counted.md).
+- [A flush dropped children that it had acknowledged](flush-name-used-twice.md).
+- [A first task that had flushed moved to another version](flushed-first-task-changed-version.md).
+- [After a checkpoint, a continuation took its cancelled scope for finished](heir-forgot-the-cancel.md).
+- [An interrupted `pin` undid the same program's next one](interrupted-pin-won.md).
+- [Tasks saw a replica's new folder if the old one had been moved aside](moved-replica-folder-was-bare.md).
+- [A bit that flipped at a leader changed a result for good](results-had-no-checksum.md).
+- [Without namespaces, a client's task could read the authority's key](shield-only-warned.md).
+- [`start_put` saved bytes that its file got later](start-put-read-later.md).
+- [Other users of a login node could read the status page](status-page-open-to-other-users.md).

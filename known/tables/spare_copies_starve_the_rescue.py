@@ -26,7 +26,7 @@ def scene(c):
     began = time.monotonic()
     for name in OLD:
         c.processes[name].terminate()
-    if rig.until(lambda: not tables.difference(*map(c.files, NEW)), 31):
+    if tables and rig.until(lambda: not tables.difference(*map(c.files, NEW)), 31):
         print(f"every table has a new copy after {time.monotonic() - began:.0f} s")
     rig.until(
         lambda: all(c.processes[it].poll() is not None for it in OLD), began + 35 - time.monotonic()
@@ -37,6 +37,25 @@ def scene(c):
         shutil.rmtree(c.top / name)
     time.sleep(2)
     print("copies:", {it: len(c.files(it)) for it in NEW})
+    if not tables:
+        # Those under 1 MiB are in packs, so only their readers can tell.
+        rig.sh(*"tc qdisc replace dev lo root pfifo".split())
+        os.environ["USES"] = "1"
+        c.start(
+            "reader",
+            "allback",
+            "worker",
+            "--slots",
+            64,
+            "--waiting-tasks",
+            1000,
+            "--",
+            "sh",
+            rig.PROVER,
+        )
+        if c.wait("job", 25) != 0:
+            print(c.first_wait(), "Finished tasks:", c.status()["jobs"][0]["tally"]["finished"])
+            return "small tables are lost despite 30 s of notice"
     if lost := tables.difference(*map(c.files, NEW)):
         os.environ["USES"] = "1"
         c.start("reader", "allback", "worker", "--slots", 12, "--", "sh", rig.PROVER)
