@@ -93,7 +93,7 @@ enum Command {
     /// Serve a cluster's status page and Prometheus metrics
     Monitor(node::MonitorArgs),
     /// Stop every bank, for an upgrade or a backup. Jobs go on at the next start
-    Stop(allback::ClientOptions),
+    Stop(commands::stop::Args),
     /// Put data folders back from a backup
     Restore(restore::Args),
     /// Make a new cluster's credentials, or one more for it
@@ -148,7 +148,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),
-        Command::Stop(options) => commands::stop::run(options, out),
+        Command::Stop(args) => commands::stop::run(args, out),
         Command::Restore(args) => restore::run(args, out),
         Command::Credentials(args) => credentials::make(args, out),
         Command::Revoke(args) => credentials::revoke(args, out),

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::Configuration;
-use crate::{Position, Saved, Snapshot};
+use crate::{Entry, Position, Saved, Snapshot};
 
 /// Where a log has ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,5 +44,13 @@ impl Barrier {
     /// Whether the seats that pass the test are enough to go on from here.
     pub fn has_quorum(&self, test: impl Fn(&Address) -> bool) -> bool {
         self.configuration.has_quorum(|seat| test(&seat.address))
+    }
+}
+
+impl Saved {
+    /// The entries that the state machine is to apply after the snapshot, once they are committed.
+    pub fn commands(&self) -> impl Iterator<Item = &Entry> {
+        let commands = self.entries.iter().filter(|it| !it.is_configuration && !it.data.is_empty());
+        commands.take_while(|it| it.data != Barrier::ENTRY)
     }
 }

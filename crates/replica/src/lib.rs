@@ -25,6 +25,7 @@ mod notice;
 mod options;
 mod pace;
 mod porter;
+mod replay;
 mod replication;
 mod restart_token;
 mod revocations;
@@ -40,7 +41,7 @@ use allback_protocol::BankId;
 
 pub use bridge::{Bridge, Request};
 pub use error::Error;
-pub use folder::{Folder, restore_folder};
+pub use folder::{Folder, check_banks, restore_folder};
 pub use gone::{Succession, declare_gone};
 pub use notice::give_notice;
 pub use options::{CreateOptions, GoneOptions, Options};

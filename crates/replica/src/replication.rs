@@ -76,6 +76,7 @@ struct Driver {
     written: UnboundedReceiver<Result<usize, Error>>,
     /// For the disk thread.
     has_other_seats: Arc<AtomicBool>,
+    has_heard_a_leader: Arc<AtomicBool>,
     bank: BankId,
     /// Why the bank has no leader.
     wait: Option<Wait>,
@@ -146,6 +147,8 @@ impl Replication {
         let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
         let has_other_seats = Arc::new(AtomicBool::new(false));
         let other_seats = has_other_seats.clone();
+        let has_heard_a_leader = Arc::new(AtomicBool::new(false));
+        let heard_a_leader = has_heard_a_leader.clone();
         let drive = async move {
             let porter = match Porter::start(listen, security.clone(), door).await {
                 Ok(porter) => porter,
@@ -169,6 +172,7 @@ impl Replication {
                 writes,
                 written,
                 has_other_seats,
+                has_heard_a_leader,
                 bank,
                 wait: None,
                 complain_at: Instant::now(),
@@ -185,7 +189,9 @@ impl Replication {
         let write = move || {
             let opened = match folder {
                 Ok(folder) => Ok((folder, Vec::new())),
-                Err(outdated) => replace_outdated(&dir, bank, outdated, &writes_in),
+                Err(outdated) => {
+                    replace_outdated(&dir, bank, outdated, &writes_in, &heard_a_leader)
+                }
             };
             match opened {
                 Ok((folder, first)) => {
@@ -313,6 +319,9 @@ impl Driver {
         for output in outputs {
             match &output {
                 Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
+                Output::Seats(seats) if !seats.is_empty() => {
+                    self.has_heard_a_leader.store(true, Relaxed);
+                }
                 Output::Need(need) => {
                     self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))
                 }
@@ -349,13 +358,18 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<
 ///
 /// It takes part as if its disk were empty, so it writes nothing until there is a leader or a roll call. Either
 /// needs a majority that has the bank's state under this release. Without that, its folder stays as it is.
+/// So does that of a spare, which hears a leader and gets nothing to write until it is needed.
 fn replace_outdated(
     dir: &Path,
     bank: BankId,
     outdated: Error,
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
+    has_heard_a_leader: &AtomicBool,
 ) -> Result<(Folder, Vec<Write>), Error> {
-    let writes = queue.recv_timeout(OUTDATED_PATIENCE).unwrap_or_default();
+    let writes = match queue.recv_timeout(OUTDATED_PATIENCE) {
+        Err(_) if has_heard_a_leader.load(Relaxed) => queue.recv().unwrap_or_default(),
+        writes => writes.unwrap_or_default(),
+    };
     match writes.first() {
         // A bank in its first term was created anew at the same addresses, and does not have that state.
         None | Some(Write::Append(Append { term: ..=1, .. })) => Err(outdated),

@@ -1,5 +1,7 @@
 //! Notices that the disk is about to fill, while there is still room for the entries that end a job.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -10,6 +12,8 @@ use std::time::Duration;
 use allback_bank::Server;
 use allback_protocol::link::Time;
 
+use crate::error::At;
+use crate::stop::Space;
 use crate::{Error, Request};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -23,6 +27,7 @@ const SHED_BYTES: u64 = 256 << 20;
 const SHED_BYTES_IF_SHORT: u64 = 16 << 20;
 
 pub(crate) struct Room {
+    file_system: (String, u64),
     free_bytes: Arc<AtomicU64>,
     look_at: Time,
     is_short: bool,
@@ -34,6 +39,10 @@ pub(crate) struct Room {
 impl Room {
     /// Watches the disk of `dir` on a thread of its own, since asking a disk can hang.
     pub fn watch(dir: PathBuf) -> Result<Room, Error> {
+        // Containers have host names of their own, but share the kernel that numbers the devices.
+        let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+        let device = fs::metadata(&dir).at(&dir)?.dev();
+        let file_system = (kernel.unwrap_or_else(|_| allback_net::host_name()), device);
         let free_bytes = Arc::new(AtomicU64::new(u64::MAX));
         let shared = Arc::downgrade(&free_bytes);
         let watch = move || {
@@ -45,7 +54,14 @@ impl Room {
             }
         };
         thread::Builder::new().name("room".into()).spawn(watch).map_err(Error::System)?;
-        Ok(Room { free_bytes, look_at: Time::ZERO, is_short: false, is_out: false, most_state: 0 })
+        Ok(Room {
+            file_system,
+            free_bytes,
+            look_at: Time::ZERO,
+            is_short: false,
+            is_out: false,
+            most_state: 0,
+        })
     }
 
     /// What to tell consensus, if the disk stands otherwise than it did, or much of it could be freed.
@@ -71,10 +87,11 @@ impl Room {
         is_news.then_some(Request::Room { is_short, is_out })
     }
 
-    /// How much more room a stop needs: for the portable state, and for the log that is made of that.
-    pub fn lacks_for_stop(&self, server: &Server) -> u64 {
+    /// A stop needs room for the portable state, and for the log that is made of that.
+    pub fn for_stop(&self, server: &Server) -> Space {
         let state = server.bank().bytes() as u64 + server.bank().blob_bytes();
-        (2 * state).saturating_sub(self.free_bytes.load(Relaxed))
+        let (file_system, free_bytes) = (self.file_system.clone(), self.free_bytes.load(Relaxed));
+        Space { file_system, needed_bytes: 2 * state, free_bytes }
     }
 
     /// Whether the state has lost much since this last said so, now that it takes so many `bytes`.

@@ -95,8 +95,8 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
                 None => replication.request(Request::Notice),
             },
             Some(call) = replication.calls.recv() => {
-                let (order, leads, lacks_bytes) = (call.order, bridge.leads(), room.lacks_for_stop(&server));
-                call.answer(&report(options, &server, &finder, Stage::Running { leads, lacks_bytes })).await;
+                let (order, leads, space) = (call.order, bridge.leads(), room.for_stop(&server));
+                call.answer(&report(options, &server, &finder, Stage::Running { leads, space })).await;
                 if !matches!(order, Order::Guide | Order::Leave) {
                     held_until = Instant::now() + at_barrier::HOLD;
                 }

@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 
 use allback_net::make_private;
 use allback_protocol::Restoration;
+use allback_replica::Error;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::exit::Exit;
+use crate::local::replica_folders;
 use crate::output::{Output, note};
 
 /// Where in the new folder the copy is made. Nothing in it can be mistaken for a finished restore.
@@ -36,9 +38,9 @@ struct Restored {
     /// The links that were left out, and may have stood for the cluster's data.
     #[serde(skip)]
     missing: Vec<PathBuf>,
-    /// Why each replica's folder that needs another release was only copied.
+    /// The copies of replicas' folders, with those that need another release and were only copied.
     #[serde(skip)]
-    outdated: Vec<allback_replica::Error>,
+    replica_dirs: Vec<PathBuf>,
 }
 
 pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
@@ -58,10 +60,7 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
 
     let (staging, mut restored) = (dir.join(STAGING), Restored::default());
     let copied = copy(&backup, &staging, Restoration::named(&name), &mut restored).and_then(|()| {
-        // If they are few, they have missed the stop and will catch up. Otherwise there was none.
-        if restored.outdated.len() >= restored.replicas.max(1) {
-            return Err(restored.outdated.swap_remove(0).into());
-        }
+        check_banks(&restored.replica_dirs, &staging, &backup)?;
         ensure!(restored.replicas + restored.workers > 0, "it holds no data of any cluster");
         Ok(())
     });
@@ -90,6 +89,26 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
+/// Fails if a bank was not stopped. Its words name the folders of the backup, and not their `copies`.
+fn check_banks(copies: &[PathBuf], staging: &Path, backup: &Path) -> Result<()> {
+    let original = |copy: &Path| backup.join(copy.strip_prefix(staging).unwrap_or(copy));
+    let local = replica_folders(staging).unwrap_or_default();
+    let copies = Vec::from_iter(copies.iter().map(|it| (it.clone(), local.get(it).copied())));
+    let missed = allback_replica::check_banks(&copies).map_err(|mut error| {
+        if let Error::OtherVersion { dir, .. } = &mut error {
+            *dir = original(dir);
+        }
+        error
+    })?;
+    for copy in missed {
+        note(format_args!(
+            "Another release has written {}. Its bank starts only if most of its seats were stopped.",
+            original(&copy).display()
+        ));
+    }
+    Ok(())
+}
+
 fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restored) -> Result<()> {
     make_private(to)?;
     for entry in fs::read_dir(from)? {
@@ -110,11 +129,13 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
         }
     }
     match allback_replica::restore_folder(to, restoration) {
-        // Asked of the backup, the error names that and not the copy.
-        Err(allback_replica::Error::OtherVersion { .. }) => {
-            restored.outdated.extend(allback_replica::Folder::check_release(from).err());
+        Ok(false) => {}
+        Ok(true) => {
+            restored.replicas += 1;
+            restored.replica_dirs.push(to.into());
         }
-        is_replica => restored.replicas += usize::from(is_replica?),
+        Err(Error::OtherVersion { .. }) => restored.replica_dirs.push(to.into()),
+        Err(error) => return Err(error.into()),
     }
     if allback_store::restore_folder(to, restoration)? {
         restored.workers += 1;

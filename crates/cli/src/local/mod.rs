@@ -36,7 +36,7 @@ pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
 pub use self::shield::Shield;
-pub use self::stop::{security_for_orders, stop_cluster};
+pub use self::stop::{replica_folders, security_for_orders, stop_cluster};
 pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
 use crate::output::note;
 

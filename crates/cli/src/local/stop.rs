@@ -1,13 +1,14 @@
 //! How a local cluster ends, so that a later release can go on with its folder.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::ClientOptions;
+use allback::{BankId, ClientOptions};
 use allback_net::Security;
 use allback_protocol::credential::Role::{Operator, Replica};
-use allback_replica::{Error, Stopped};
+use allback_replica::Stopped;
 use anyhow::Result;
 
 use super::layout::Layout;
@@ -18,10 +19,10 @@ use crate::output::note;
 /// A broken cluster holds up the end of its command for about this long.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// Stops the banks of any cluster.
-pub fn stop_cluster(options: &ClientOptions) -> Result<Stopped> {
+/// Stops the banks of any cluster, or `only` one.
+pub fn stop_cluster(options: &ClientOptions, only: Option<BankId>) -> Result<Stopped> {
     let security = security_for_orders(options)?;
-    Ok(allback_replica::stop(&options.join, security, options.connect_timeout)?)
+    Ok(allback_replica::stop(&options.join, only, security, options.connect_timeout)?)
 }
 
 /// Reads a credential from which replicas take orders.
@@ -42,7 +43,7 @@ impl Owner {
                 let credentials = cluster.credentials.as_ref().map(|all| all.join("replica"));
                 let options =
                     ClientOptions { join: cluster.join, credentials, connect_timeout: PATIENCE };
-                return stop_cluster(&options).map(drop);
+                return stop_cluster(&options, None).map(drop);
             }
             // The other replicas have yet to tell `allback stop` that they exit.
             let (began, replicas) = (Instant::now(), cluster.count(Role::Bank));
@@ -62,14 +63,17 @@ impl Owner {
 }
 
 /// Fails if the cluster in `dir` needs another release, before anything there is changed.
-///
-/// The first bank tells. Any other may have been removed, and its folders left behind.
 pub(super) fn check_release(dir: &Path) -> Result<()> {
-    let mut replicas = nodes::of(&Layout::read(dir)?, dir);
-    replicas.retain(|node| node.role == Role::Bank && node.bank == 0);
-    let errors =
-        replicas.iter().filter_map(|it| allback_replica::Folder::check_release(&it.dir).err());
-    let mut outdated = errors.filter(|it| matches!(it, Error::OtherVersion { .. }));
-    // A minority has missed the stop, and catches up.
-    outdated.nth(replicas.len() / 2).map_or(Ok(()), |error| Err(error.into()))
+    let folders = replica_folders(dir)?.into_iter().map(|(dir, bank)| (dir, Some(bank)));
+    allback_replica::check_banks(&Vec::from_iter(folders))?;
+    Ok(())
+}
+
+/// The folder and the bank of each replica, if `dir` has a local cluster.
+pub fn replica_folders(dir: &Path) -> Result<BTreeMap<PathBuf, BankId>> {
+    let nodes = nodes::of(&Layout::read(dir)?, dir).into_iter();
+    Ok(nodes
+        .filter(|it| it.role == Role::Bank)
+        .map(|it| (it.dir, BankId(it.bank as u16)))
+        .collect())
 }

@@ -14,7 +14,7 @@ use crate::stops::expect_voters;
 use crate::{annex, estate, wing};
 
 /// The replica whose folder is as the old release left it, without a stop.
-const UNSTOPPED: &str = "bank-1-2";
+pub const UNSTOPPED: &str = "bank-1-2";
 /// Its release had none of what the annex uses.
 const FORMAT_1: &str = "fac8da89.tar.xz";
 /// Its release had none of what the wing uses.
@@ -86,7 +86,7 @@ fn archives() -> Vec<PathBuf> {
 }
 
 /// Gives the folder of the cluster, which has been moved to ports that are free.
-fn unpack(archive: &Path, turn: &Turn) -> PathBuf {
+pub fn unpack(archive: &Path, turn: &Turn) -> PathBuf {
     succeed(Command::new("tar").arg("-xf").arg(archive).current_dir(turn.path("")));
     let (cluster, file) = (turn.path("cluster"), turn.path("cluster/layout.json"));
     let mut layout = fs::read(&file).unwrap();
@@ -129,7 +129,7 @@ fn replace(bytes: &mut [u8], old: &str, new: &str) {
 }
 
 #[track_caller]
-fn succeed(command: &mut Command) {
+pub fn succeed(command: &mut Command) {
     let ran = run(command);
     assert_eq!(ran.code, Some(0), "{ran:?}");
 }

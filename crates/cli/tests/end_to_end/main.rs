@@ -72,6 +72,7 @@ mod suspending;
 mod tasks;
 mod time_limits;
 mod unsaved_tables;
+mod upgrades;
 mod void_effects;
 mod windows;
 mod wing;

@@ -149,6 +149,43 @@ fn the_address_of_one_follower_is_enough() {
 }
 
 #[test]
+fn the_address_of_any_bank_is_enough() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 2);
+    expect_voters(&connect(&site.join()), 6);
+    let stopped = run(&mut allback(&format!("stop --json --join {}", site.addresses[1][0])));
+    assert_eq!(stopped.json()["banks"], 2);
+}
+
+#[test]
+fn banks_can_be_stopped_one_by_one() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (client, _workers) = (connect(&site.join()), [site.test_worker(), site.test_worker()]);
+    expect_voters(&client, 6);
+    let job = client.submit("tree", &Do::tree(8, 10)).unwrap();
+    assert_eq!(site.ask("stop --json --bank 0").json()["banks"], 1);
+    assert!((0..3).all(|seat| !is_saved(&site.dir(1, seat))));
+    run(&mut allback(&format!("stop --json --bank 1 --join {}", site.addresses[1][0]))).json();
+    assert!(saved_in(&site.root()) >= 4);
+    site.running.clear();
+    site.run_all();
+    assert_eq!(done(&job).counters["tasks"], 511);
+}
+
+#[test]
+fn a_stop_ends_without_a_replica_whose_disk_hangs() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 1);
+    expect_voters(&connect(&site.join()), 3);
+    let stuck = site.dir(0, 0).join("portable-state.new");
+    assert_eq!(run(std::process::Command::new("mkfifo").arg(stuck)).code, Some(0));
+    let mut stop = Process::capture(&mut site.command("stop --json --connect-timeout 5s"));
+    within(60, "the stop has ended", || !stop.is_running());
+    assert_eq!(stop.finish().json()["missed"], json!([site.addresses[0][0]]));
+}
+
+#[test]
 fn a_cluster_that_lacks_a_bank_is_not_stopped() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);

@@ -10,6 +10,7 @@ mod end;
 mod files;
 mod portable;
 mod recovery;
+mod releases;
 mod restore;
 mod scrub;
 mod segment;
@@ -30,6 +31,7 @@ use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 pub(crate) use self::portable::save as save_portable;
 use self::recovery::{FORMAT, Found, Record, note_last_index};
+pub use self::releases::check_banks;
 pub use self::restore::restore_folder;
 use self::scrub::Scrub;
 use self::segment::Segment;
@@ -47,6 +49,8 @@ pub struct Folder {
     segment: Segment,
     end: EndFile,
     has_other_seats: bool,
+    /// Until it has been, the log is only what was made of the portable state, if there is one.
+    is_written: bool,
     /// The number of each segment, and the highest index in it. The last is being written.
     segments: VecDeque<(u64, u64)>,
     /// Saves a snapshot or deletes files, which must not hold up the log. It returns the
@@ -132,6 +136,7 @@ impl Folder {
             segment: Segment::open(&file(dir, LOG, number), number, end.bytes)?,
             end: end_file,
             has_other_seats: false,
+            is_written: false,
             segments,
             chore: None,
             unsaved: None,
@@ -157,11 +162,6 @@ impl Folder {
             kept.display()
         );
         Ok(Folder::open(dir, bank)?.0)
-    }
-
-    /// Fails if the folder's log needs another release. It changes nothing, and reads little.
-    pub fn check_release(dir: &Path) -> Result<(), Error> {
-        if dir.join(files::PORTABLE).exists() { Ok(()) } else { recovery::check_version(dir) }
     }
 
     /// Makes writes durable, as one record if they are small. After an error, drop the folder: a
@@ -262,6 +262,10 @@ impl Folder {
     }
 
     fn sync_record(&mut self) -> Result<(), Error> {
+        if !self.is_written {
+            portable::discard(&self.dir)?;
+            self.is_written = true;
+        }
         if self.segment.bytes() >= SEGMENT_BYTES {
             return self.start_segment();
         }

@@ -4,7 +4,8 @@
 //! [`Head`] and the [bank](allback_bank::portable). Each of the others follows its length, and has one blob,
 //! so that every core can work on those. Only the line is the same in every release.
 //!
-//! As long as the file exists, it counts and the log beside it does not.
+//! As long as the file exists, it counts and the log beside it does not. So it goes just before that log
+//! first changes. A bank that cannot start under a new release changes nothing, and can go back to the old one.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write as _};
@@ -74,7 +75,7 @@ fn compress<W: io::Write>(sink: W) -> io::Result<zstd::Encoder<'static, W>> {
 /// Replaces the log by one that begins with the portable state, if there is any.
 ///
 /// The new log is made in a subfolder, so that nothing else has changed if the state cannot be read. The
-/// state goes last, so that a start which is interrupted anywhere can be repeated.
+/// state stays until it is [discarded](discard), so that a start which is interrupted anywhere can be repeated.
 pub fn resume(dir: &Path) -> Result<(), ReadError> {
     let (path, staging) = (dir.join(PORTABLE), dir.join(RESUMING));
     _ = fs::remove_file(unfinished(dir));
@@ -86,9 +87,34 @@ pub fn resume(dir: &Path) -> Result<(), ReadError> {
     stage(&path, &staging).inspect_err(|_| _ = fs::remove_dir_all(&staging))?;
     files::of_log(dir)?.iter().try_for_each(|old| fs::remove_file(old).at(old))?;
     files::move_log(&staging, dir)?;
-    fs::remove_file(&path).at(&path)?;
     _ = fs::remove_dir_all(&staging);
     Ok(sync_dir(dir)?)
+}
+
+/// Makes the log count from now on.
+pub fn discard(dir: &Path) -> Result<(), Error> {
+    let path = dir.join(PORTABLE);
+    if fs::exists(&path).at(&path)? {
+        fs::remove_file(&path).at(&path)?;
+        sync_dir(dir)?;
+    }
+    Ok(())
+}
+
+/// The bank and the barrier of the state in `dir`, if it has one that begins as this release expects.
+pub fn peek(dir: &Path) -> Option<(BankId, Barrier)> {
+    read_head(dir).map(|(head, _)| (head.bank, head.barrier))
+}
+
+/// That state, without its blobs. It changes nothing.
+pub fn read_bank(dir: &Path) -> Option<Unfinished> {
+    let (head, mut source) = read_head(dir)?;
+    Unfinished::read(&mut source, head.format, |_| Ok(())).ok()
+}
+
+fn read_head(dir: &Path) -> Option<(Head, impl Read + use<>)> {
+    let mut source = first_frame(open(&dir.join(PORTABLE)).ok()?).ok()?;
+    Some((portable::read(&mut source).ok()?, source))
 }
 
 fn stage(path: &Path, staging: &Path) -> Result<(), ReadError> {

@@ -22,6 +22,7 @@ pub const FORMAT: ([u8; 7], u64) = (*b"allback", LOGIC);
 /// What one sync adds to the log.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
+    /// This and the next field come first in every release.
     pub format: ([u8; 7], u64),
     pub bank: BankId,
     /// How much of the segment before this one is log, so that a lost end shows.
@@ -106,14 +107,13 @@ pub fn read(dir: &Path, blob_bytes: u64) -> Result<Found, ReadError> {
     Ok(found)
 }
 
-/// Fails if the log begins with a sound record of other logic.
-pub fn check_version(dir: &Path) -> Result<(), Error> {
-    let Some(&number) = numbers(dir, LOG)?.first() else { return Ok(()) };
-    let (records, _) = segment::read(&file(dir, LOG, number), number).unwrap_or_default();
-    match records.first().map_or(LOGIC, |record| logic_of(record)) {
-        LOGIC => Ok(()),
-        found => Err(Error::OtherVersion { dir: dir.into(), found, wanted: LOGIC }),
-    }
+/// The bank and the logic of the log, if it begins with a sound record. It changes nothing, and reads little.
+pub fn peek(dir: &Path) -> Option<(BankId, u64)> {
+    let &number = numbers(dir, LOG).ok()?.first()?;
+    let (records, _) = segment::read(&file(dir, LOG, number), number).ok()?;
+    let record = records.first()?;
+    let start = codec::decode_first::<(([u8; 7], u64), BankId)>(record);
+    Some((start.map_or(BankId::FIRST, |((_, bank), _)| bank), logic_of(record)))
 }
 
 fn logic_of(record: &[u8]) -> u64 {

@@ -25,6 +25,7 @@ pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Erro
         ReadError::Damaged(file) => Error::DamagedBackup(file),
         ReadError::Failed(error) => error,
     })?;
+    portable::discard(dir)?;
     let Some(bank) = found.bank else { return Ok(false) };
     restore_note(dir, restoration).at(dir)?;
     fs::remove_file(dir.join(END)).at(dir)?;

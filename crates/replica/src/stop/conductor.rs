@@ -10,7 +10,7 @@ use allback_protocol::{BankId, ClusterId};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::{Order, PATIENCE, Report, Stage};
+use super::{Order, PATIENCE, Report, Space, Stage};
 use crate::{Error, turns};
 
 const ASK_EVERY: Duration = Duration::from_millis(40);
@@ -18,26 +18,24 @@ const ASK_EVERY: Duration = Duration::from_millis(40);
 /// A cluster that has been stopped.
 #[derive(Debug, Serialize)]
 pub struct Stopped {
-    /// How many banks it has.
+    /// How many banks were stopped.
     pub banks: usize,
     /// The replicas that have not saved their state. They get it from the others at the next start.
     pub missed: BTreeSet<Address>,
 }
 
-/// Stops every bank of the cluster at `join`, and returns once most replicas of each have saved and exited.
+/// Stops every bank of the cluster at `join`, or `only` one, and returns once most replicas of each have saved
+/// and exited.
 ///
-/// It gives up if that comes no nearer for `timeout`, and the banks then go on. It waits for a replica that
-/// is saving, however long that takes.
-pub fn stop(join: &[Address], security: Security, timeout: Duration) -> Result<Stopped, Error> {
-    let mut conductor = Conductor {
-        security,
-        order: Order::Report,
-        moved_at: Instant::now(),
-        cluster: None,
-        banks: BTreeSet::from([BankId::FIRST]),
-        replicas: BTreeMap::new(),
-        calls: JoinSet::new(),
-    };
+/// It gives up if that comes no nearer for `timeout`, and the banks then go on. It waits for a majority that
+/// is saving, however long that takes. The other replicas then get as long again, and `timeout`.
+pub fn stop(
+    join: &[Address],
+    only: Option<BankId>,
+    security: Security,
+    timeout: Duration,
+) -> Result<Stopped, Error> {
+    let mut conductor = Conductor::new(only, security, timeout);
     turns::runtime()?.block_on(async {
         let join = allback_net::look_up(join, &conductor.security).await;
         join.iter().for_each(|address| conductor.meet(address));
@@ -59,10 +57,16 @@ pub fn stop(join: &[Address], security: Security, timeout: Duration) -> Result<S
 struct Conductor {
     security: Security,
     order: Order,
-    /// When the order last changed, or a replica was last seen saving.
+    ordered_at: Instant,
+    /// That, or when a replica was last seen saving in its time.
     moved_at: Instant,
-    /// These two are as the first bank's leader has them.
+    /// How long it took until most replicas of every bank had saved.
+    saved_in: Option<Duration>,
+    timeout: Duration,
+    only: Option<BankId>,
+    /// That of the first leader to answer. A follower's state may be from before a restore.
     cluster: Option<ClusterId>,
+    /// Those that are to stop.
     banks: BTreeSet<BankId>,
     /// By the address that is dialed. Two of those may lead to one replica.
     replicas: BTreeMap<Address, Replica>,
@@ -74,7 +78,7 @@ struct Conductor {
 struct Replica {
     /// How its last call went.
     answer: Option<Result<Report, NetError>>,
-    /// Whether it has ever said that it is of this cluster. A stale address may lead to another by now.
+    /// Whether it has ever said that it is one of those to stop. A stale address may lead to another cluster by now.
     is_ours: bool,
     has_exited: bool,
 }
@@ -82,6 +86,22 @@ struct Replica {
 type Called = (Address, Order, Result<Report, NetError>);
 
 impl Conductor {
+    fn new(only: Option<BankId>, security: Security, timeout: Duration) -> Conductor {
+        Conductor {
+            security,
+            order: Order::Report,
+            ordered_at: Instant::now(),
+            moved_at: Instant::now(),
+            saved_in: None,
+            timeout,
+            only,
+            cluster: None,
+            banks: BTreeSet::from([only.unwrap_or(BankId::FIRST)]),
+            replicas: BTreeMap::new(),
+            calls: JoinSet::new(),
+        }
+    }
+
     fn meet(&mut self, address: &Address) {
         if !self.replicas.contains_key(address) {
             self.replicas.insert(address.clone(), Replica::default());
@@ -102,24 +122,30 @@ impl Conductor {
     fn hear(&mut self, (address, order, answer): Called) {
         let (mut is_ours, mut has_exited) = (false, false);
         if let Ok(report) = &answer {
-            if report.bank == BankId::FIRST && report.is_up_to_date() {
+            if report.is_up_to_date() {
                 self.cluster = self.cluster.or(report.cluster);
             }
             // A spare has no state, and so names no cluster.
             is_ours = self.cluster.is_some_and(|ours| report.cluster.is_none_or(|it| it == ours));
-            // Until the first bank's leader is found, any of its replicas may know the way there.
-            if self.cluster.is_none() && report.bank == BankId::FIRST {
-                let first = report.directory.iter().filter(|it| it.id == BankId::FIRST);
-                first.flat_map(|it| &it.replicas).chain(&report.seats).for_each(|it| self.meet(it));
+            // Until a leader is found, any replica may know the way to its own.
+            if self.cluster.is_none() {
+                let own = report.directory.iter().filter(|it| it.id == report.bank);
+                own.flat_map(|it| &it.replicas).chain(&report.seats).for_each(|it| self.meet(it));
             }
             if is_ours && report.is_up_to_date() {
                 report.directory.iter().flat_map(|it| &it.replicas).for_each(|it| self.meet(it));
-                if report.bank == BankId::FIRST {
+                if report.bank == BankId::FIRST && self.only.is_none() {
                     self.banks =
                         report.directory.iter().map(|it| it.id).chain([report.bank]).collect();
                 }
             }
-            if matches!(report.stage, Stage::Saving) {
+            is_ours &= self.only.is_none_or(|it| it == report.bank);
+            // A disk that hangs must not hold every bank at its barrier for ever.
+            let has_time = |took: Duration| self.ordered_at.elapsed() < 2 * took + self.timeout;
+            if is_ours
+                && matches!(report.stage, Stage::Saving)
+                && self.saved_in.is_none_or(has_time)
+            {
                 self.moved_at = Instant::now();
             }
             has_exited =
@@ -137,20 +163,31 @@ impl Conductor {
     fn advance(&mut self) -> bool {
         let is_late = self.moved_at.elapsed() > PATIENCE;
         let next = match self.order {
-            _ if self.obstacle().is_some() => return false,
+            _ if self.obstacle().is_some() => {
+                // A replica that had saved may have died, and the slow one is needed after all.
+                self.saved_in.take_if(|_| self.order == Order::Save);
+                return false;
+            }
             Order::Report => Order::Save,
             Order::Save if is_late || !self.has_laggards() => Order::ExitIfSaved,
-            Order::Save => return false,
+            Order::Save => {
+                self.saved_in.get_or_insert(self.ordered_at.elapsed());
+                return false;
+            }
             Order::ExitIfSaved => Order::Exit,
             Order::Exit => return is_late || self.reports().all(|(_, has_exited)| has_exited),
             Order::Leave | Order::Guide => unreachable!("they are no steps of a stop"),
         };
-        (self.order, self.moved_at) = (next, Instant::now());
+        (self.order, self.ordered_at, self.moved_at) = (next, Instant::now(), Instant::now());
         self.advance()
     }
 
     /// What keeps the present order from being fulfilled.
     fn obstacle(&self) -> Option<String> {
+        let mut answers = self.replicas.values().filter_map(|it| it.answer.as_ref()?.as_ref().ok());
+        if let (None, Some(Report { bank, .. })) = (self.cluster, answers.next()) {
+            return Some(format!("bank {bank} has no leader"));
+        }
         self.banks.iter().find_map(|&bank| {
             let problem = match self.order {
                 Order::Report => self.unreadiness(bank)?,
@@ -177,15 +214,23 @@ impl Conductor {
         };
         let mut listed =
             leader.directory.iter().filter(|it| it.id == bank).flat_map(|it| &it.replicas);
-        if let Some(address) = listed.find(|it| self.replicas[*it].answer.is_none()) {
+        let is_awaited =
+            |it: &&Address| self.replicas.get(*it).is_none_or(|it| it.answer.is_none());
+        if let Some(address) = listed.find(is_awaited) {
             return Some(format!("waits for an answer from {address}"));
         }
-        reports().find_map(|Report { address, stage, .. }| match stage {
-            Stage::Running { lacks_bytes: bytes @ 1.., .. } => {
-                Some(format!("needs {} MiB more on the disk of {address}", bytes.div_ceil(1 << 20)))
-            }
-            _ => None,
+        reports().find_map(|report| {
+            let Space { file_system, free_bytes, .. } = report.space()?;
+            let mib =
+                self.bytes_needed_on(file_system).saturating_sub(*free_bytes).div_ceil(1 << 20);
+            (mib > 0).then(|| format!("needs {mib} MiB more on the disk of {}", report.address))
         })
+    }
+
+    fn bytes_needed_on(&self, file_system: &(String, u64)) -> u64 {
+        let spaces = self.reports().filter_map(|(it, _)| Some((&it.address, it.space()?)));
+        let sharers = BTreeMap::from_iter(spaces.filter(|(_, it)| it.file_system == *file_system));
+        sharers.values().map(|it| it.needed_bytes).sum()
     }
 
     /// Whether every address has been tried, and nothing answers at any.
@@ -241,8 +286,36 @@ impl Report {
         if let Stage::Saved(barrier) = &self.stage { Some(barrier) } else { None }
     }
 
+    fn space(&self) -> Option<&Space> {
+        if let Stage::Running { space, .. } = &self.stage { Some(space) } else { None }
+    }
+
     /// Whether it leads, or has come to the end of the log.
     fn is_up_to_date(&self) -> bool {
         !matches!(self.stage, Stage::Running { leads: false, .. })
     }
+}
+
+#[test]
+fn replicas_that_share_a_file_system_need_room_for_all_of_them() {
+    let obstacle = |devices: [u64; 3]| {
+        let mut conductor = Conductor::new(None, Security::load(None, &[]).unwrap(), PATIENCE);
+        for (address, device) in ["a", "b", "c"].map(Address::from).into_iter().zip(devices) {
+            let file_system = (String::new(), device);
+            let space = Space { file_system, needed_bytes: 2 << 20, free_bytes: 5 << 20 };
+            let report = Report {
+                cluster: None,
+                bank: BankId::FIRST,
+                address: address.clone(),
+                directory: Vec::new(),
+                seats: Vec::new(),
+                stage: Stage::Running { leads: true, space },
+            };
+            let replica = Replica { answer: Some(Ok(report)), is_ours: true, has_exited: false };
+            conductor.replicas.insert(address, replica);
+        }
+        conductor.unreadiness(BankId::FIRST)
+    };
+    assert_eq!(obstacle([1, 1, 2]), None);
+    assert_eq!(obstacle([1, 1, 1]).unwrap(), "needs 1 MiB more on the disk of a");
 }

@@ -1,8 +1,9 @@
 //! Stops a cluster so that any later release can start it.
 //!
 //! The [`conductor`] keeps giving every replica the same [`Order`], and moves on to the next when their
-//! answers allow it. Nothing but the barriers is remembered, so no failure can leave a cluster half stopped:
-//! a [replica](at_barrier) that hears no more orders goes on from its barrier, as one does that is restarted.
+//! answers allow it. Nothing but the barriers is remembered: a [replica](at_barrier) that hears no more orders
+//! goes on from its barrier, as one does that is restarted. To the others, a stopped bank is only one that is
+//! down. So each can be stopped alone, which finishes a stop that has reached only some.
 
 pub(crate) mod at_barrier;
 pub(crate) mod conductor;
@@ -63,9 +64,18 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    Running { leads: bool, lacks_bytes: u64 },
+    Running { leads: bool, space: Space },
     Saving,
     Saved(Barrier),
+}
+
+/// What a stop would take of a replica's disk, which others may share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Space {
+    /// Its machine and its device.
+    pub file_system: (String, u64),
+    pub needed_bytes: u64,
+    pub free_bytes: u64,
 }
 
 /// An order that waits for its answer.

@@ -191,6 +191,11 @@ impl Unfinished {
         Ok(Unfinished(bank, blobs))
     }
 
+    /// The bank, of which nothing must be asked that is in a blob.
+    pub fn bank(&self) -> &Bank {
+        &self.0
+    }
+
     /// Gives a snapshot and its blobs for this release. The order of `blobs` does not matter.
     pub fn finish(self, blobs: Vec<Converted>) -> io::Result<(Bytes, Vec<Blob>)> {
         let Unfinished(mut bank, inline) = self;

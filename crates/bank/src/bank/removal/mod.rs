@@ -164,6 +164,11 @@ impl Bank {
         self.directory.removal(bank)
     }
 
+    /// How many replicas `bank` has, spares included, as far as this bank knows.
+    pub fn count_replicas(&self, bank: BankId) -> usize {
+        self.directory.infos().iter().find(|it| it.id == bank).map_or(0, |it| it.replicas.len())
+    }
+
     /// The credentials that are revoked, as far as this bank knows.
     pub fn revoked(&self) -> &BTreeSet<Credential> {
         &self.directory.membership().revoked
