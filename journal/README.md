@@ -41,6 +41,7 @@ All the decisions follow by subject.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
 - [A cut of a running job](cuts.md): copied where it stands, and begun anew if anything stirs it.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
+- [A way out of an entry that panics](salvage.md): a barrier in its place, with proofs from a majority.
 - [The pause of an upgrade](upgrade-pause.md), and of a restart with many scopes.
 - [Handing over seats](handing-over-seats.md) at a notice, and finding a cluster whose machines are all new.
 - [Containers](containers.md), and a gauge of waiting tasks by type.

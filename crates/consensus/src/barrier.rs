@@ -8,6 +8,8 @@
 //! terms than the new one has. So a log of a later [era](Position::era) counts as the better whatever its terms,
 //! and a replica that has missed the barrier is sent a snapshot like any that is far behind.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::blob::Blob;
 use allback_protocol::link::Address;
 use bytes::Bytes;
@@ -53,4 +55,33 @@ impl Saved {
         let commands = self.entries.iter().filter(|it| !it.is_configuration && !it.data.is_empty());
         commands.take_while(|it| it.data != Barrier::ENTRY)
     }
+
+    /// A barrier in the place of the entry at `position`, unless a later one gives a seat to another address.
+    pub fn barrier_at(&self, position: Position) -> Option<Barrier> {
+        let (before, after): (Vec<_>, Vec<_>) =
+            self.entries.iter().partition(|it| it.position.index < position.index);
+        let configuration = before.into_iter().rev().find_map(Entry::configuration);
+        let configuration =
+            configuration.or_else(|| Some(self.snapshot.as_ref()?.configuration.clone()))?;
+        let seats =
+            |it: &Configuration| BTreeSet::from_iter(it.all_voters().map(|it| it.address.clone()));
+        let mut later = after.into_iter().filter_map(Entry::configuration);
+        later
+            .all(|it| seats(&it) == seats(&configuration))
+            .then_some(Barrier { position, configuration })
+    }
+}
+
+#[test]
+fn no_barrier_goes_before_the_move_of_a_seat() {
+    let seats = |addresses: [&str; 3]| addresses.map(Address::from);
+    let at = |index| Position { term: 1, index };
+    let mut saved = Saved::new_bank(7, &seats(["a", "b", "c"])).unwrap();
+    let mut add = |index, addresses| {
+        let configuration = Configuration::founding(7, &seats(addresses)).unwrap();
+        saved.entries.push(Entry::of_configuration(at(index), &configuration));
+        saved.barrier_at(at(2)).is_some()
+    };
+    assert!(add(3, ["c", "b", "a"]));
+    assert!(!add(4, ["a", "b", "d"]));
 }

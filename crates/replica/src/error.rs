@@ -58,6 +58,9 @@ pub enum Error {
     /// A cluster could not be stopped.
     #[error("cannot stop the cluster: {0}")]
     NotStopped(String),
+    /// It would not be safe, or is not needed, to give up the end of a log.
+    #[error("this folder was left as it is: {0}")]
+    NotSalvaged(&'static str),
     /// It had notice, and had to end before it was released.
     #[error("this replica has not handed over its seat, so its bank may need its data folder")]
     NotHandedOver,

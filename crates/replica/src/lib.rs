@@ -30,6 +30,7 @@ mod replication;
 mod restart_token;
 mod revocations;
 mod room;
+mod salvage;
 mod server;
 mod stop;
 mod stragglers;
@@ -44,8 +45,9 @@ pub use error::Error;
 pub use folder::{Folder, check_banks, restore_folder};
 pub use gone::{Succession, declare_gone};
 pub use notice::give_notice;
-pub use options::{CreateOptions, GoneOptions, Options};
+pub use options::{CreateOptions, GoneOptions, Options, SalvageOptions};
 pub use replication::{Outputs, Replication};
+pub use salvage::salvage;
 pub use stop::conductor::{Stopped, stop};
 
 /// Names the code that writes and applies a log. A replica neither reads a log of other logic, nor talks to a

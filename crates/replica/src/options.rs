@@ -124,3 +124,18 @@ pub struct GoneOptions {
     #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
     pub credentials: Option<PathBuf>,
 }
+
+/// Whose state to save from before an entry that panics.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "salvage")]
+pub struct SalvageOptions {
+    /// The address of this replica's seat
+    #[arg(value_name = "ADDR")]
+    pub address: Address,
+    /// Its data folder
+    #[arg(long, env = "ALLBACK_DIR")]
+    pub dir: PathBuf,
+    /// What this command has printed at most of the seats. Without it, nothing is changed
+    #[arg(long, value_delimiter = ',')]
+    pub proofs: Vec<String>,
+}

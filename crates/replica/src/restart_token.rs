@@ -56,6 +56,10 @@ impl TokenFile {
         self.stored
     }
 
+    pub fn remove(self) -> io::Result<()> {
+        fs::remove_file(self.path)
+    }
+
     pub fn store(&mut self, token: RestartToken) -> Result<(), Error> {
         if self.stored.replace(token) == Some(token) {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use allback::ClientOptions;
 use allback_monitor::Monitor;
-use allback_replica::{CreateOptions, Ending, GoneOptions, Succession};
+use allback_replica::{CreateOptions, Ending, GoneOptions, SalvageOptions, Succession};
 use anyhow::Result;
 use serde_json::json;
 
@@ -13,6 +13,7 @@ use crate::output::Output;
 pub enum BankArgs {
     Create(CreateOptions),
     DiskGone(GoneOptions),
+    Salvage(SalvageOptions),
     Run(allback_replica::Options),
 }
 
@@ -24,7 +25,10 @@ impl clap::Args for BankArgs {
             .about("Create a bank, once, in the folder of one of its replicas");
         let disk_gone = GoneOptions::augment_args(clap::Command::new("disk-gone"))
             .about("Declare a replica's disk gone for good, so that the bank goes on without it");
+        let salvage = SalvageOptions::augment_args(clap::Command::new("salvage"))
+            .about("Save a bank's state from before an entry at which its replicas panic");
         allback_replica::Options::augment_args(command)
+            .subcommand(salvage)
             .subcommand(disk_gone)
             .subcommand(create)
             .args_conflicts_with_subcommands(true)
@@ -42,6 +46,7 @@ impl clap::FromArgMatches for BankArgs {
             Some(("disk-gone", gone)) => {
                 GoneOptions::from_arg_matches(gone).map(BankArgs::DiskGone)
             }
+            Some(("salvage", it)) => SalvageOptions::from_arg_matches(it).map(BankArgs::Salvage),
             Some((_, create)) => CreateOptions::from_arg_matches(create).map(BankArgs::Create),
             None => allback_replica::Options::from_arg_matches(matches).map(BankArgs::Run),
         }
@@ -77,6 +82,15 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
             };
             let text = format!("Bank {bank} goes on without {address}. {seat}.");
             out.print(json!({ "bank": bank, "gone": address, "replaced": is_taken }), text)?;
+        }
+        BankArgs::Salvage(options) => {
+            let (proof, is_saved) =
+                (allback_replica::salvage(&options)?, !options.proofs.is_empty());
+            let text = match is_saved {
+                true => "The state is saved. This release or any later one can start it.".into(),
+                false => format!("This seat's proof, for --proofs at every seat, is {proof}"),
+            };
+            out.print(json!({ "proof": proof, "saved": is_saved }), text)?;
         }
         BankArgs::Run(options) => {
             allow_many_files();

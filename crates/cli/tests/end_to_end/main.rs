@@ -54,6 +54,7 @@ mod replicas;
 mod resuming;
 mod roles;
 mod s3_server;
+mod salvage;
 mod saving;
 mod scheduling;
 mod scopes;

@@ -164,6 +164,28 @@ impl Folder {
         Ok(Folder::open(dir, bank)?.0)
     }
 
+    /// Locks a folder and reads its log, without opening it for a replica.
+    pub(crate) fn inspect(dir: &Path) -> Result<(allback_net::FolderLock, BankId, Saved), Error> {
+        if dir.join(files::PORTABLE).exists() {
+            return Err(Error::NotSalvaged("its state has been saved already"));
+        }
+        fs::read_dir(dir).at(dir)?;
+        let lock = lock(dir)?;
+        match recovery::read(dir, 0) {
+            Ok(Found { bank: Some(bank), saved, .. }) if !saved.is_blank() => {
+                Ok((lock, bank, saved))
+            }
+            Ok(_) => Err(Error::NotSalvaged("it has no log")),
+            Err(ReadError::Damaged(_)) => Err(Error::NotSalvaged("its log is damaged")),
+            Err(ReadError::Failed(error)) => Err(error),
+        }
+    }
+
+    /// Keeps the log of a locked folder from being replaced at the next start.
+    pub(crate) fn set_log_aside(dir: &Path) -> Result<(), Error> {
+        set_aside(dir).map(drop)
+    }
+
     /// Makes writes durable, as one record if they are small. After an error, drop the folder: a
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {

@@ -7,12 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use allback_bank::Bank;
-use allback_consensus::Saved;
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 
-use super::files::lock;
-use super::{portable, reading_blobs, recovery};
+use super::{Folder, portable, reading_blobs, recovery};
 use crate::replay::replay;
 use crate::{Error, LOGIC};
 
@@ -70,7 +68,7 @@ pub fn check_banks(dirs: &[(PathBuf, Option<BankId>)]) -> Result<Vec<PathBuf>, E
 fn has_majority(dirs: &[&Path]) -> bool {
     let count_seats = |dir: &&Path| match portable::peek(dir) {
         Some((_, barrier)) => Some(BTreeSet::from_iter(barrier.seats()).len()),
-        None => Some(BTreeSet::from_iter(read_log(dir)?.1.seats()).len()),
+        None => Some(BTreeSet::from_iter(Folder::inspect(dir).ok()?.2.seats()).len()),
     };
     let seats = Vec::from_iter(dirs.iter().filter_map(count_seats));
     seats.iter().any(|&it| 2 * seats.len() > it)
@@ -80,15 +78,9 @@ fn has_majority(dirs: &[&Path]) -> bool {
 fn with_state(dir: &Path, look: impl FnOnce(&Bank)) {
     if let Some(state) = portable::read_bank(dir) {
         look(state.bank());
-    } else if let Some((bank, saved)) = read_log(dir)
+    } else if let Ok((_lock, bank, saved)) = Folder::inspect(dir)
         && let Ok(server) = reading_blobs(dir, || replay(bank, &saved, saved.commands()))
     {
         look(server.bank());
     }
-}
-
-fn read_log(dir: &Path) -> Option<(BankId, Saved)> {
-    let _lock = lock(dir).ok()?;
-    let found = recovery::read(dir, 0).ok()?;
-    Some((found.bank?, found.saved)).filter(|(_, saved)| !saved.is_blank())
 }
