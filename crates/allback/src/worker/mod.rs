@@ -214,14 +214,16 @@ impl Worker {
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         let (witness, mut lookout) = (Witness::new()?, Lookout::default());
         let mut warden = Warden::new(&options, slots, cores);
-        let mut stay = Duration::ZERO;
+        let (mut stay, first_folder) = (Duration::ZERO, restart::hold_folder());
         loop {
             tokio::select! {
                 () = node.locate_inbox(&post) => {}
                 outcome = notice.runs_out() => return outcome,
             }
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
-            let pool = ThreadPool::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
+            // With notice it joins only for its tables, and must not pass for a worker that tasks can wait for.
+            let offered = if notice.is_given() { Arc::default() } else { handlers.clone() };
+            let pool = ThreadPool::new(offered, slots, max_waiting, self.keeps_threads);
             let (log, store) = (pool.kept.get(), node.store.clone());
             let (gauges, memory) = (pool.gauges.clone(), warden.profile(post.cluster));
             let identity = node.new_identity(&post, Some(Box::new(pool)), slots, cores, memory);
@@ -261,7 +263,8 @@ impl Worker {
             }
             post.replicas = identity.with(|state, _| state.worker.bank_link().replicas());
             if (is_restarting || is_out_of_memory) && !notice.is_given() {
-                return Err(restart::replace_process(warden.bequeath(restart), &post).into());
+                let command = warden.bequeath(restart);
+                return Err(restart::replace_process(command, first_folder, &post).into());
             }
             lookout.note_ended(&identity);
             let (is_moving, to) = identity.with(|state, _| {

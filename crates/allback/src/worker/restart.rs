@@ -5,6 +5,7 @@
 //! The process executes its own program anew. So it keeps its id, and needs no supervisor.
 
 use std::ffi::OsString;
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,6 +79,11 @@ pub(super) fn own_command() -> Command {
     command
 }
 
+/// Keeps a way to the working folder, which may be moved or deleted before a restart.
+pub(super) fn hold_folder() -> Option<fs::File> {
+    fs::File::open(".").ok()
+}
+
 /// A process that was executed as `/proc/self/exe` is called `exe`, unless it is told its name.
 const NAME: &str = "ALLBACK_RESTARTED_AS";
 
@@ -98,7 +104,15 @@ pub(super) fn former_post() -> Option<Post> {
 }
 
 /// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
-pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
+pub(super) fn replace_process(
+    mut command: Command,
+    first_folder: Option<fs::File>,
+    post: &Post,
+) -> io::Error {
+    if command.get_current_dir().is_some_and(|it| !it.is_dir()) {
+        let held = first_folder.as_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+        command.current_dir(held.as_deref().unwrap_or("."));
+    }
     command.env(POST, serde_json::json!([std::process::id(), post]).to_string());
     super::signals::hold_for_restart();
     // SAFETY: none of these calls touches memory.

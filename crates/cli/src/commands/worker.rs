@@ -99,7 +99,7 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
     }
     // Wrong settings show at once. Later on, one worker's trouble must not stop the others.
     let starting = processes.clone();
-    interrupts.race(move || {
+    let were_drained = interrupts.race(move || {
         thread::sleep(Duration::from_secs(3));
         starting.check(Duration::MAX)?;
         while !starting.are_all_removed() {
@@ -109,6 +109,10 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
     })?;
     let drained = interrupts.race(move || processes.drain())?;
     drained.context("the workers were killed before they had left: keep any data folders")?;
+    if let Some(code) = were_drained.and(options.drained_exit_code) {
+        drop(supervisor);
+        std::process::exit(code.into());
+    }
     Ok(Exit::Success)
 }
 
@@ -119,6 +123,8 @@ fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
     let flags = std::env::args_os().skip(1).take_while(|word| word != "--");
     command.extend(flags.chain(["--supervised".into()]));
     let mut set = |flag: &str, value: OsString| command.extend([flag.into(), value]);
+    // The user's code is for this process's own end.
+    set("--drained-exit-code", (Exit::Removed as u8).to_string().into());
     if let Some(dir) = &options.tables.dir {
         set("--dir", dir.join(&name).into());
     }

@@ -141,3 +141,42 @@ fn a_worker_that_starts_during_a_drain_is_drained_too() {
     old.into_iter().for_each(|worker| assert_eq!(worker.finish().code, Some(0)));
     assert_eq!(&*machines.client.map(&table).unwrap(), b"bytes");
 }
+
+#[test]
+fn several_workers_of_one_command_end_with_the_code_for_a_drain() {
+    let turn = Turn::take();
+    let machines = Machines::start(&turn, 1, 3);
+    let flags = "--count 2 --slots 1 --host-label m3 --drained-exit-code 42";
+    let mut workers = Process::start(&mut machines.command(&format!("worker {flags}")));
+    machines.expect_workers(2);
+    run(&mut machines.command("drain m3 --json")).json();
+    within(30, "they have ended", || !workers.is_running());
+    assert_eq!(workers.finish().code, Some(42));
+}
+
+#[test]
+fn tasks_are_said_to_wait_for_a_worker_if_all_stay_only_for_their_tables() {
+    let turn = Turn::take();
+    let machines = Machines::start(&turn, 1, 3);
+    let _workers = [3, 4, 5].map(|n| {
+        let flags = format!("--slots 1 --host-label m{n} --domain m{n} --drain-timeout 100ms");
+        let mut command = machines.command(&format!("worker {flags}"));
+        Process::start(command.arg("--dir").arg(turn.path(&format!("worker-{n}"))))
+    });
+    machines.expect_workers(3);
+    let _table = machines.client.put("bytes").unwrap();
+    let ids = || {
+        let workers = machines.client.status().unwrap().banks.into_iter().flat_map(|it| it.workers);
+        Vec::from_iter(workers.map(|it| it.id))
+    };
+    let first = ids();
+    run(&mut machines.command("drain m3 m4 m5 --json")).json();
+    eventually("they have joined again", || {
+        ids().iter().filter(|it| !first.contains(it)).count() == 3
+    });
+    let _job = machines.client.submit_json("stuck", "unknown", "0").unwrap();
+    within(30, "the status says so", || {
+        let status = run(&mut machines.command("status --json")).json();
+        status["waits"].as_array().unwrap().iter().any(|it| it["kind"] == "any_worker")
+    });
+}

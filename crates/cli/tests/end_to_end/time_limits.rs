@@ -155,6 +155,26 @@ fn a_task_that_never_returns_restarts_a_worker_that_has_no_supervisor() {
 }
 
 #[test]
+fn a_worker_restarts_though_its_working_folder_is_gone() {
+    let turn = Turn::take();
+    let (up, folder) = (Up::new(&turn, "--workers 1 --banks 1"), turn.path("release"));
+    fs::create_dir(&folder).unwrap();
+    let mut worker = Process::start(lone_worker(&up).current_dir(&folder));
+    let client = up.client();
+    assert_eq!(outcome(&client, "first", Timed::Effects), ONLY_OWN);
+    fs::remove_dir(folder).unwrap();
+    for name in ["stuck", "stuck again"] {
+        let before = rejoinings(&client, worker.pid());
+        let job = client.submit(name, &Timed::Within(50, vec![Timed::Forever])).unwrap();
+        eventually("it has restarted", || {
+            assert!(worker.is_running());
+            rejoinings(&client, worker.pid()) > before
+        });
+        done(&job);
+    }
+}
+
+#[test]
 fn a_worker_that_restarts_while_the_first_bank_is_down_goes_back_to_its_own() {
     let turn = Turn::take();
     let (up, gate) = (Up::new(&turn, "--workers 1 --banks 2"), Gate::new(&turn, "gate"));
