@@ -12,3 +12,7 @@ A hand-over that lags by a second has its table's next copy begin beside it. A f
 **Tests.** `a_repair_does_not_wait_for_the_fence_of_a_dead_source_or_target`, `a_hand_over_that_lags_gets_a_second_target` and `an_order_to_a_paused_disk_does_not_keep_its_table_from_another`.
 
 **Cost.** Some copies are made twice.
+
+**The fix made a new loss,** which a model that tested it found. With all successors behind one link of 2.5 MB/s, three copies of a table of 45 MB shared it, and none arrived in 30 s.
+A table of over 1 MiB now gets its spare only once another disk has been twice as quick (`a_large_table_gets_a_second_target_only_once_another_disk_has_been_quicker`).
+So if a single large table is all that there is to hand over, a slow successor can still use up the notice.

@@ -12,3 +12,6 @@ A worker goes only once its disk is closed, and one short round has released all
 **Tests.** `nobody_is_released_on_the_strength_of_a_disk_that_does_not_answer` and `only_fresh_releases_of_the_last_list_let_a_worker_go`.
 
 **Cost.** A worker lists its tables once or twice more. The messages have changed.
+
+**The fix had a hole,** which a model that tested it found. A disk that gave I/O errors was sound for the 15 s until it was given up. It is now silent from the first probe that fails, within a second.
+`a_disk_says_that_it_fails_long_before_it_is_given_up` tests the worker's part.

@@ -24,6 +24,8 @@ pub(crate) struct DiskList {
     unsound: BTreeMap<BankId, BTreeMap<WorkerId, Condition>>,
     /// How many disks that [stay](DiskList::stays) each failure domain has, if any.
     staying: BTreeMap<String, usize>,
+    /// The same for each machine.
+    machines: BTreeMap<String, usize>,
     turnover: Vec<Turnover>,
 }
 
@@ -138,16 +140,24 @@ impl DiskList {
         &self.staying
     }
 
+    /// The machines on which disks stay.
+    pub fn machines(&self) -> impl Iterator<Item = &str> {
+        self.machines.keys().map(String::as_str)
+    }
+
     pub fn is_leaving(&self, worker: WorkerId) -> bool {
         self.leaving.contains(&worker)
     }
 
     pub fn note_leaving(&mut self, worker: WorkerId) {
         let counted = self.by_worker(worker).filter(|_| self.worker_stays(worker));
-        if let Some(domain) = counted.map(|(_, disk)| disk.domain.clone())
-            && let Some(disks @ 2..) = self.staying.remove(&domain)
-        {
-            self.staying.insert(domain, disks - 1);
+        if let Some(disk) = counted.map(|(_, disk)| disk.clone()) {
+            let places = [(&mut self.staying, &*disk.domain), (&mut self.machines, machine(&disk))];
+            for (counts, place) in places {
+                if let Some((place, disks @ 2..)) = counts.remove_entry(place) {
+                    counts.insert(place, disks - 1);
+                }
+            }
         }
         self.leaving.insert(worker);
     }
@@ -218,16 +228,16 @@ impl DiskList {
     }
 
     fn count_staying(&mut self) {
-        let mut staying = std::mem::take(&mut self.staying);
-        staying.values_mut().for_each(|disks| *disks = 0);
+        self.staying = self.count_staying_by(|disk| &disk.domain);
+        self.machines = self.count_staying_by(machine);
+    }
+
+    fn count_staying_by(&self, place: fn(&Disk) -> &str) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::<&str, usize>::new();
         for (_, disk) in self.banks.values().flatten().filter(|it| self.worker_stays(it.0)) {
-            match staying.get_mut(&disk.domain) {
-                Some(disks) => *disks += 1,
-                None => _ = staying.insert(disk.domain.clone(), 1),
-            }
+            *counts.entry(place(disk)).or_default() += 1;
         }
-        staying.retain(|_, disks| *disks > 0);
-        self.staying = staying;
+        counts.into_iter().map(|(place, disks)| (place.into(), disks)).collect()
     }
 
     fn draw_any(
@@ -245,6 +255,11 @@ impl DiskList {
             blind.or_else(|| rng.choice(owners.iter().filter(suits).collect::<Vec<_>>()))
         })
     }
+}
+
+/// The workers of one machine differ only in their ports.
+pub(crate) fn machine(disk: &Disk) -> &str {
+    disk.address.rsplit_once(':').map_or(&disk.address, |(host, _)| host)
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The one rule for where copies go, which puts, repairs and leaving workers all follow.
 //!
-//! A table wants its copies in as many failure domains as the cluster has, and never all in one.
+//! A table wants its copies in as many failure domains as the cluster has, and never all in one. Those that share a
+//! domain want machines of their own.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +9,7 @@ use allback_protocol::BankId;
 use allback_protocol::tables::{Disk, Redundancy};
 use fastrand::Rng;
 
-use crate::disk_list::{DiskList, DiskOwner};
+use crate::disk_list::{DiskList, DiskOwner, machine};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Placement {
@@ -33,6 +34,16 @@ impl Placement {
         Redundancy { copies, domains: domains.max(2).min(copies) }
     }
 
+    /// Whether copies on these `disks` share a machine for want of domains, though there is another.
+    pub fn lacks_a_machine(self, list: &DiskList, disks: &[&Disk]) -> bool {
+        let need = self.need(list, disks);
+        need.domains < need.copies && {
+            let machines = BTreeSet::from_iter(disks.iter().map(|disk| machine(disk)));
+            machines.len() < need.count(disks.iter().copied()).min(need.copies)
+                && list.machines().any(|other| !machines.contains(other))
+        }
+    }
+
     /// Draws a disk that `suits`, and whose copy would count beside those on `disks`.
     pub fn next<'a>(
         self,
@@ -41,12 +52,14 @@ impl Placement {
         rng: &mut Rng,
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&'a DiskOwner> {
-        let need = self.need(list, disks);
+        let (need, lacks_a_machine) = (self.need(list, disks), self.lacks_a_machine(list, disks));
+        let spreads =
+            |disk: &Disk| lacks_a_machine && disks.iter().all(|it| machine(it) != machine(disk));
         let mut apart_by = |place: fn(&Disk) -> &str| {
             list.draw(self.bank, rng, |disk| {
                 disks.iter().all(|other| place(other) != place(disk))
                     && suits(disk)
-                    && need.gains(disks.iter().copied(), disk)
+                    && (need.gains(disks.iter().copied(), disk) || spreads(disk))
             })
         };
         match apart_by(|disk| &disk.domain) {
@@ -63,10 +76,6 @@ impl Placement {
         let room: usize = staying.values().take(need.copies).sum();
         let best = room.min(staying.len() + need.copies - need.domains);
         need.count(disks.iter().copied()) >= best.clamp(1, need.copies)
+            && !self.lacks_a_machine(list, disks)
     }
-}
-
-/// The workers of one machine differ only in their ports.
-fn machine(disk: &Disk) -> &str {
-    disk.address.rsplit_once(':').map_or(&disk.address, |(host, _)| host)
 }

@@ -30,6 +30,10 @@ pub(crate) struct Repairs {
     orders: BTreeMap<(TableId, DiskId), RepairOrder>,
     /// The disks from which a repair has just failed, and until when others are preferred as sources.
     doubted: BTreeMap<DiskId, Time>,
+    /// How the last repair to each disk went, if that was lately.
+    paces: BTreeMap<DiskId, Pace>,
+    /// When orders were last given.
+    now: Time,
 }
 
 /// A table in need. Those with the fewest copies that count go first, and then those with the fewest on their way.
@@ -38,6 +42,13 @@ struct Turn {
     counted: usize,
     ordered: usize,
     table: TableId,
+}
+
+/// A repair of so many bytes took so long, and ended then.
+struct Pace {
+    bytes: u64,
+    took: Time,
+    ended: Time,
 }
 
 /// A repair that is under way.
@@ -49,6 +60,8 @@ pub(crate) struct RepairOrder {
     pub urgency: Urgency,
     /// What it takes of each of the two disks' [`WINDOW`].
     weight: u64,
+    bytes: u64,
+    began: Time,
     /// The order or its answer may be lost, so it is repeated.
     repeat_at: Time,
     give_up_at: Time,
@@ -85,6 +98,10 @@ const PATIENCE: Time = Time::from_secs(5);
 /// then begins beside it, or one slow successor could use up the notice.
 const LAG: Time = Time::from_secs(1);
 const GOOD_BYTES_PER_MS: u64 = 100_000;
+/// A larger table gets such a spare only if another disk has been twice as quick. Where all successors are behind
+/// one narrow link, each spare would slow the first copy down.
+const CHEAP_BYTES: u64 = 1 << 20;
+const PACE_MEMORY: Time = Time::from_secs(30);
 const DOUBTED_FOR: Time = Time::from_secs(5);
 /// Tables of up to this size do not wait for a worker that has died. A needless copy of one costs
 /// milliseconds, and each second of waiting is one in which its other disks may go.
@@ -160,12 +177,17 @@ impl Repairs {
         now: Time,
     ) -> Vec<(TableId, RepairOrder)> {
         self.call_off(catalog, placement, disk_list, now);
-        let lagging = self.orders.iter_mut().filter_map(|(&(table, _), order)| {
-            order
-                .patience
-                .take_if(|until| *until <= now)
-                .and(catalog.get(table))
-                .map(|it| (table, it))
+        self.now = now;
+        self.paces.retain(|_, pace| now < pace.ended + PACE_MEMORY);
+        let lagging = self.orders.iter_mut().filter_map(|(&(table, to), order)| {
+            let is_quicker = |(&disk, pace): (&DiskId, &Pace)| {
+                let would_take = pace.took.as_secs_f64() * order.bytes as f64 / pace.bytes as f64;
+                disk != to && (now - order.began).as_secs_f64() > 2.0 * would_take
+            };
+            order.patience.filter(|&until| until <= now)?;
+            let wants_a_spare = order.bytes <= CHEAP_BYTES || self.paces.iter().any(is_quicker);
+            order.patience = (!wants_a_spare).then_some(now + LAG);
+            catalog.get(table).filter(|_| wants_a_spare).map(|record| (table, record))
         });
         for (table, record) in lagging.collect::<Vec<_>>() {
             self.inspect(table, record, placement, disk_list);
@@ -187,7 +209,11 @@ impl Repairs {
         let is_done = |(_, to): &(_, DiskId), order: &mut RepairOrder| {
             copies.disks.contains(to) || order.urgency == Urgency::Routine
         };
-        self.orders.extract_if(orders_of(copies.table), is_done).for_each(drop);
+        let done = self.orders.extract_if(orders_of(copies.table), is_done);
+        for ((_, to), order) in done.filter(|((_, to), _)| copies.disks.contains(to)) {
+            let (bytes, took) = (order.bytes.max(1), self.now.saturating_sub(order.began));
+            self.paces.insert(to, Pace { bytes, took, ended: self.now });
+        }
     }
 
     /// Notes that `source` is still copying `table`.
@@ -302,6 +328,8 @@ impl Repairs {
                 to: to.clone(),
                 urgency,
                 weight: record.bytes().clamp(least, WINDOW),
+                bytes: record.bytes(),
+                began: now,
                 repeat_at: now,
                 give_up_at: now + PATIENCE,
                 has_failed: false,
@@ -373,7 +401,8 @@ impl Repairs {
         // There is no grace while a worker waits to leave, or if the next loss may be the table's.
         let has_grace =
             live.leaving.is_empty() && disks.iter().any(|it| it.domain != disks[0].domain);
-        let copies = placement.need(disk_list, &disks).count(disks.iter().copied());
+        let most = placement.copies - usize::from(placement.lacks_a_machine(disk_list, &disks));
+        let copies = placement.need(disk_list, &disks).count(disks.iter().copied()).min(most);
         let has_source = !disks.is_empty() || !live.leaving.is_empty();
         let expected = if has_grace { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)

@@ -813,3 +813,51 @@ fn a_worker_stays_for_an_unsaved_table_only_while_somebody_is_saving_it() {
     bank.wait(Time::from_secs(6));
     assert_eq!(bank.leave(0, &[table]), [table]);
 }
+
+#[test]
+fn a_large_table_gets_a_second_target_only_once_another_disk_has_been_quicker() {
+    let mut bank = Bank::with_a_table_of(LARGE);
+    (0..3).for_each(|leaver| _ = bank.leave(leaver, &[table(0)]));
+    let first = bank.orders(3000);
+    assert_eq!(first.len(), 1, "all successors may be behind one link");
+    let (_, from, slow) = *first.first().unwrap();
+    bank.tell(from, ToCatalog::Repairing(table(0)));
+
+    bank.save(table(1), LARGE, [0, 1, slow]);
+    bank.leave(0, &[table(1)]);
+    let (_, _, quick) = bank.orders(1000).pop_last().unwrap();
+    bank.report_copy(table(1), quick);
+    assert!(bank.orders(2000).iter().any(|&(of, _, to)| of == table(0) && to != slow));
+}
+
+/// Three machines with four disks each. The first and the last are in one zone.
+fn zone_of(disk: u64) -> u64 {
+    disk / 4 % 2
+}
+
+#[test]
+fn readers_get_no_copy_on_the_putters_machine_while_another_has_none() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..12, zone_of);
+    bank.wait(Time::from_secs(2));
+    bank.placer.expect_readers(table(1 << 20), worker(1));
+    let machines = BTreeSet::from_iter(bank.place(0, &[], &[]).iter().map(|disk| disk.id.0 / 4));
+    assert_eq!(machines.len(), 3);
+}
+
+#[test]
+fn copies_that_share_a_machine_spread_to_one_that_comes() {
+    let (mut bank, tables) = (Bank::new(), [table(0)]);
+    bank.disk_list(0..8, zone_of);
+    bank.save(table(0), 1000, [0, 1, 4]);
+    bank.report_copy(table(0), 5);
+    assert!(bank.orders(6000).is_empty());
+    bank.disk_list(0..12, zone_of);
+    let (_, _, to) = bank.orders(4500).pop_first().unwrap();
+    assert_eq!(to / 4, 2);
+    assert_eq!(bank.leave(5, &tables), []);
+    bank.report_copy(table(0), to);
+    assert!(bank.orders(10_000).is_empty());
+    assert_eq!(bank.leave(5, &tables), tables);
+    assert_eq!(bank.crowd([to, 1]), [1]);
+}

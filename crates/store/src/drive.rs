@@ -152,6 +152,10 @@ impl Drive {
         *since = has_failed.then(|| since.unwrap_or_else(Instant::now));
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.failing_since.lock().is_some()
+    }
+
     /// Whether its copies no longer count.
     pub fn is_given_up(&self) -> bool {
         let failing_for = self.failing_since.lock().map(|since| since.elapsed());

@@ -93,7 +93,9 @@ impl Attendance {
         match self.link() {
             Some(link) if !links.is_open(link) => Condition::HungUp,
             _ if self.usage.is_disk_given_up => Condition::GivenUp,
-            Some(_) if self.silent_for <= ABSENCE => Condition::Sound,
+            Some(_) if self.silent_for <= ABSENCE && !self.usage.is_disk_failing => {
+                Condition::Sound
+            }
             _ => Condition::Silent,
         }
     }

@@ -398,7 +398,10 @@ impl Placer {
             let near = [from].into_iter().chain(readers).filter_map(|it| list.by_worker(it));
             // A disk that has a copy needs no room for another.
             let recorded = record.disks.iter().filter_map(|&disk| list.by_disk(disk));
-            let owner = (recorded.chain(near).filter(gains))
+            let is_apart = |(_, disk): &&DiskOwner| {
+                !placement.lacks_a_machine(list, &[&disks[..], &[disk]].concat())
+            };
+            let owner = (recorded.chain(near).filter(gains).filter(is_apart))
                 .find(|(_, disk)| list.stays(disk.id) && !list.is_shunned(disk.id))
                 .or_else(|| {
                     let suits = |disk: &Disk| list.stays(disk.id) && is_usable(disk);

@@ -55,8 +55,9 @@ impl Placer {
         let mut others = self.disk_list.reliable_among(&record.disks);
         others.retain(|other| other.id != disk);
         let need = self.placement.need(&self.disk_list, &others);
-        let is_enough =
-            self.placement.is_informed && need.count(others.iter().copied()) >= need.copies;
+        let is_enough = self.placement.is_informed
+            && need.count(others.iter().copied()) >= need.copies
+            && !self.placement.lacks_a_machine(&self.disk_list, &others);
         is_enough.then(|| others.iter().map(|other| other.id).collect())
     }
 }

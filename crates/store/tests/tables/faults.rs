@@ -265,3 +265,12 @@ async fn an_order_to_a_paused_disk_does_not_keep_its_table_from_another() {
     };
     within(30, "the copies", || tables.iter().all(is_copied)).await;
 }
+
+#[tokio::test]
+async fn a_disk_says_that_it_fails_long_before_it_is_given_up() {
+    let cluster = Cluster::new();
+    let node = cluster.start(cluster.options(0)).await;
+    assert!(!node.store.usage().is_disk_failing);
+    fs::rename(node.options.dir.as_ref().unwrap(), cluster.dir.path().join("gone")).unwrap();
+    within(10, "a probe", || node.store.usage().is_disk_failing).await;
+}
