@@ -9,6 +9,8 @@
 **Fix.** Each page of results has a CRC, which is checked when it is read, saved in a snapshot or moved to a file. A replica that finds it wrong ends, and starts again from its folder.
 The replicas' checksum covers each result as it comes, and each task's payload as it is delivered.
 
+The first try added a job's sum each time its size was noted. An upgrade notes every job, so the simulator saw the portable form change the state. Now only new results add to it.
+
 **Not covered:** a bit that flips in a lemma, or in a scope's results while they wait for the continuation, unless that is delivered afterwards.
 
 **Cost.** A CRC of each result and each logged task. See [the cost of the fixes](../cost-of-fixes.md).

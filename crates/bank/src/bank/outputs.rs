@@ -38,7 +38,7 @@ pub(crate) struct Outputs {
     /// What [`OutputFiles::in_memory`] has for this job.
     #[serde(default)]
     noted_bytes: usize,
-    /// A checksum of them all, as they came.
+    /// A checksum of those that have come since [`OutputFiles::note`], or zero.
     #[serde(default)]
     trail: u32,
 }
@@ -128,7 +128,9 @@ impl OutputFiles {
 
     /// Notes how much a job has in memory now.
     pub(super) fn note(&mut self, job: JobId, latest: &mut Outputs, rules: &Rules) {
-        self.trail = super::checksum::extend(self.trail, &latest.trail.to_le_bytes());
+        if let new @ 1.. = std::mem::take(&mut latest.trail) {
+            self.trail = super::checksum::extend(self.trail, &new.to_le_bytes());
+        }
         let bytes = latest.pages.iter().map(|(_, page)| page.len()).sum();
         if bytes >= file_bytes(rules) / LEAST_PART_OF_A_FILE {
             self.in_memory.change(job, std::mem::replace(&mut latest.noted_bytes, bytes), bytes);
