@@ -27,8 +27,10 @@ The sums of [marks](marks.md) are taken as recorded, and never added up anew. So
 
 ## Repeats
 
-Pages have numbers, and every reply says how many the home has. Any client with the same copy goes on from there, and two at once do no harm. It puts the tables anew, so the job may have some twice until their tasks end.
-To begin afresh would be simpler, but two `resume`s that a batch system starts together would then cancel each other.
+Pages have numbers, and every reply says how many the home has. A load belongs to the one call that began it.
+
+**A wrong guess: that any client with the same copy could go on with it.** Each puts the tables anew, so [one table became two](bugs/one-table-became-two.md). The load could have remembered each table's new id, but would then have to hold them all, and reconcile those inside others.
+Now another call waits until the owner has been silent for 10 s, cancels its job, and begins afresh. Without that wait, two `resume`s that a batch system starts together would cancel each other for ever.
 
 ## Nothing in a page is trusted
 

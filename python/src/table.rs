@@ -17,6 +17,7 @@ use crate::link::Held;
 #[derive(Clone)]
 pub(crate) struct TableRef {
     id: TableId,
+    pub account: TableId,
     len: u64,
     holder: Holder,
 }
@@ -31,7 +32,7 @@ enum Holder {
 
 #[pymethods]
 impl TableRef {
-    /// The table's id, as events give it. An id keeps nothing alive.
+    /// The table's id. It is no other table's in any cluster, and a resume keeps it. An id keeps nothing alive.
     #[getter]
     fn id(&self) -> String {
         self.id.to_string()
@@ -65,7 +66,7 @@ impl TableRef {
 
 impl PartialEq for TableRef {
     fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
+        self.account == other.account || self.id == other.id && self.id.is_unique()
     }
 }
 
@@ -77,21 +78,18 @@ impl std::hash::Hash for TableRef {
 
 impl From<allback::TableRef> for TableRef {
     fn from(table: allback::TableRef) -> TableRef {
-        TableRef { id: table.id(), len: table.len(), holder: Holder::Client(table) }
+        let (id, account, len) = (table.id(), table.account(), table.len());
+        TableRef { id, account, len, holder: Holder::Client(table) }
     }
 }
 
 impl From<Table> for TableRef {
-    fn from(Table { number, id, len }: Table) -> TableRef {
-        TableRef { id, len, holder: Holder::Worker(Arc::new(Held(number))) }
+    fn from(Table { number, id, account, len }: Table) -> TableRef {
+        TableRef { id, account, len, holder: Holder::Worker(Arc::new(Held(number))) }
     }
 }
 
 impl TableRef {
-    pub fn table_id(&self) -> TableId {
-        self.id
-    }
-
     /// For a client's call.
     pub fn own(&self) -> Result<&allback::TableRef, Error> {
         match &self.holder {

@@ -56,7 +56,7 @@ pub(crate) fn of_workers<'py>(
     cx: &Context,
     table: &TableRef,
 ) -> PyResult<Bound<'py, PyMemoryView>> {
-    let id = table.table_id();
+    let id = table.account;
     let known = RECENT.lock().extract_if(.., |it| it.0 == id).next().map(|it| it.1);
     forget_unused(Instant::now());
     let has_copy = matches!(known.as_deref(), Some(Content::Copy(_)));

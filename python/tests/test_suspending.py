@@ -13,16 +13,18 @@ import allback
 def fan_out(cx, gate):
     with cx.scope(add_up):
         for n in range(20):
-            cx.spawn(measure, cx.put(bytes(n)), gate)
+            table = cx.put(bytes(n))
+            cx.spawn(measure, table, table.id, gate)
 
 
 @allback.task
-def measure(cx, table, gate):
+def measure(cx, table, first_id, gate):
+    assert table.id == first_id
     if os.path.exists(gate):
         cx.emit(len(cx.map(table)))
     else:
         time.sleep(0.02)
-        cx.spawn(measure, table, gate)
+        cx.spawn(measure, table, first_id, gate)
 
 
 @allback.task

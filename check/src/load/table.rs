@@ -44,8 +44,9 @@ impl Table {
         Ok(())
     }
 
+    /// What events and files call it, which changes when its job is resumed.
     pub fn id(&self) -> String {
-        self.reference.id().to_string()
+        self.reference.account().to_string()
     }
 }
 

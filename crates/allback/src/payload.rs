@@ -13,9 +13,9 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
-use allback_protocol::codec;
 use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
-use allback_worker::{Emitted, Handles};
+use allback_protocol::{TableId, codec, origins};
+use allback_worker::{Emitted, Handle, Handles};
 use ciborium::Value;
 use serde::Serialize;
 use serde::de::{self, DeserializeOwned};
@@ -60,14 +60,40 @@ pub(crate) fn append_task<T: Task>(
     .map_err(encoding)?;
     drop(passage);
     check_size(&payload[start..], tables)?;
-    if fits.get() { Ok(()) } else { read_back(task, &payload[start..], tables) }
+    if !fits.get() {
+        read_back(task, &payload[start..], tables)?;
+    }
+    append_origins(payload, tables);
+    Ok(())
+}
+
+#[inline(always)]
+fn append_origins(payload: &mut Vec<u8>, tables: &[Handle]) {
+    if !tables.is_empty() {
+        origins::append(payload, tables.iter().map(|it| (it.table(), it.origin())));
+    }
+}
+
+/// Gives the user's value in a payload, and tells its `tables` their origins.
+#[inline(always)]
+pub(crate) fn take_origins<'a>(payload: &'a [u8], tables: &[Handle]) -> &'a [u8] {
+    if tables.is_empty() {
+        return payload;
+    }
+    let (value, origins) = origins::split(payload, tables.iter().map(Handle::table));
+    origins.zip(tables).for_each(|(origin, table)| table.set_origin(origin));
+    value
 }
 
 /// Encodes a job's first task. An equal task has the same bytes in another process, so that its bank knows a repeat.
 pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     encode_task(task, &mut payload, &mut tables)?;
-    Ok(sorted(task, &payload, &mut tables).unwrap_or((payload, tables)))
+    if let Some(sorted) = sorted(task, take_origins(&payload, &tables), &mut tables) {
+        (payload, tables) = sorted;
+        append_origins(&mut payload, &tables);
+    }
+    Ok((payload, tables))
 }
 
 /// Refuses a task if its run would get another value from `payload`. The encoding never reorders a list or a text,
@@ -114,6 +140,7 @@ pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     check_size(&payload, &tables)?;
+    append_origins(&mut payload, &tables);
     match Survey::of(result).ok_or_else(|| encoding("it can be serialized only once"))? {
         it if it.is_cut || it.levels as usize > MAX_RESULT_LEVELS => {
             Err(Error::OverLimit(Limit::ResultLevels))
@@ -132,6 +159,7 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
+    let payload = take_origins(payload, &tables);
     let (result, doubts) = noting_doubts(|| decode_cbor(payload, &mut tables));
     let result = result?;
     Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
@@ -210,7 +238,11 @@ fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Res
 }
 
 /// A result, for a reader that does not know its type.
-pub(crate) fn result_to_json(payload: &[u8]) -> Result<serde_json::Value, Error> {
+pub(crate) fn result_to_json(
+    payload: &[u8],
+    tables: &[TableId],
+) -> Result<serde_json::Value, Error> {
+    let (payload, _) = origins::split(payload, tables.iter().copied());
     let mut value = decode_result(payload, Handles::new())?;
     spell_out(&mut value);
     serde_json::to_value(value).map_err(encoding)
@@ -251,7 +283,8 @@ fn spell_out_keys(entries: &mut [(Value, Value)]) {
 
 #[inline]
 pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
-    let bytes = payload.len() + REFERENCE_BYTES * tables.len();
+    // A payload must still fit once a resume has added its tables' origins.
+    let bytes = payload.len() + (REFERENCE_BYTES * tables.len()).max(origins::bytes(tables.len()));
     if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
 }
 

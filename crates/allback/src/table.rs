@@ -29,12 +29,14 @@ pub struct TableRef {
 }
 
 impl TableRef {
-    pub(crate) fn new(handle: Handle, Extent { len, nesting }: Extent) -> TableRef {
+    pub(crate) fn new(handle: Handle, Extent { len, nesting, origin }: Extent) -> TableRef {
+        origin.into_iter().for_each(|origin| handle.set_origin(origin));
         TableRef { handle, len, nesting }
     }
 
     pub(crate) fn extent(&self) -> Extent {
-        Extent { len: self.len, nesting: self.nesting }
+        let origin = Some(self.id()).filter(|&id| id != self.account());
+        Extent { len: self.len, nesting: self.nesting, origin }
     }
 
     /// Refuses references that are too many for one table, before its bytes are given away.
@@ -43,10 +45,14 @@ impl TableRef {
         crate::payload::check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
     }
 
-    /// The table's id, as events and file names give it. An id keeps nothing alive.
-    ///
-    /// Never make a tag or a statement of it: once a job is [resumed](crate::Client::resume), it may be another table's.
+    /// The table's id. It is no other table's in any cluster, and a [resume](crate::Client::resume) keeps it, so it can
+    /// be a tag, a statement or the key of a cache. An id keeps nothing alive.
     pub fn id(&self) -> TableId {
+        self.handle.origin()
+    }
+
+    /// What this cluster's events, errors and file names call the table. That is its id, unless a resume has brought it here.
+    pub fn account(&self) -> TableId {
         self.handle.table()
     }
 

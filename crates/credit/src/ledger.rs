@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, AccountMap, BankId, Credit, Issuer, Recount, Share};
+
+/// Above these is room for as many unique serials as there can be others.
+const UNIQUE_OFFSETS: Range<u64> = AccountId::FIRST_UNIQUE..(1 << 48) - AccountId::FIRST_UNIQUE;
 
 /// One bank's books: the credit that is out in its name, and the credit that it owes to others.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,6 +21,9 @@ pub struct Ledger {
     note_units: u32,
     /// How many accounts have been opened here.
     opened: u64,
+    /// What [`Ledger::open_unique`] adds to that.
+    #[serde(default)]
+    unique_offset: u64,
     books: AccountMap<BookId, Book>,
     /// Credit given back here since the last [`Ledger::take_returns`], added up.
     returns: FxHashMap<BookId, u128>,
@@ -91,7 +98,7 @@ impl Ledger {
     pub fn new(bank: BankId, note_units: u32) -> Self {
         assert!(note_units > 0, "a note must carry credit");
         let (inherited, books, returns, emptied) = Default::default();
-        Ledger { bank, inherited, note_units, opened: 0, books, returns, emptied }
+        Ledger { bank, inherited, note_units, opened: 0, unique_offset: 0, books, returns, emptied }
     }
 
     /// The account that would be opened next. Their serial numbers rise.
@@ -101,7 +108,27 @@ impl Ledger {
 
     /// Opens an account at this bank, and hands out its credit but for home's reserve.
     pub fn open(&mut self) -> Share {
-        let account = self.next_account();
+        self.open_as(self.next_account())
+    }
+
+    /// The same for an account whose id must be no other's in any cluster. The serials of these rise too.
+    pub fn open_unique(&mut self) -> Share {
+        self.open_as(AccountId::new(self.bank, self.unique_offset + self.opened))
+    }
+
+    /// Has the serials of unique accounts leap ahead at random, away from those of any other ledger of this bank's id.
+    pub fn leap(&mut self, random: u64) {
+        let from = self.unique_offset.max(UNIQUE_OFFSETS.start);
+        // Half of the room is left for later leaps.
+        self.unique_offset = from + random % ((UNIQUE_OFFSETS.end - from) / 2 + 1);
+    }
+
+    /// Whether it has ever done that.
+    pub fn has_leapt(&self) -> bool {
+        self.unique_offset > 0
+    }
+
+    fn open_as(&mut self, account: AccountId) -> Share {
         self.opened += 1;
         let book = Book { units_out: self.note_units.into(), pledge: None };
         self.books.insert((account, Issuer::Account), book);

@@ -20,7 +20,10 @@ impl BankId {
 pub struct AccountId(NonZeroU64);
 
 impl AccountId {
-    /// The `serial`th account opened at `home`.
+    /// The lowest serial of a unique account.
+    pub(crate) const FIRST_UNIQUE: u64 = 1 << 45;
+
+    /// The account of this `serial` at `home`.
     pub const fn new(home: BankId, serial: u64) -> Self {
         // Counted from one, so that an optional id takes no more room.
         AccountId(NonZeroU64::MIN.saturating_add(serial << 16 | home.0 as u64))
@@ -38,7 +41,12 @@ impl AccountId {
         BankId((self.0.get() - 1) as u16)
     }
 
-    /// How many accounts its home had opened before it.
+    /// Whether it was [opened](crate::Ledger::open_unique) so that no other cluster has it. Tables of earlier releases were not.
+    pub const fn is_unique(self) -> bool {
+        self.serial() >= Self::FIRST_UNIQUE
+    }
+
+    /// Tells it from the other accounts of its home.
     pub const fn serial(self) -> u64 {
         (self.0.get() - 1) >> 16
     }

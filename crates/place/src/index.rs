@@ -23,6 +23,9 @@ pub struct Index {
 pub struct Table {
     /// The home and serial by which the copy's records name it.
     pub id: (u16, u64),
+    /// Those by which users know it, if they differ and it is inside another table. Records have their own tables'.
+    #[serde(default)]
+    pub origin: Option<(u16, u64)>,
     /// The position of its bytes in [`Index::contents`].
     pub content: usize,
     /// The positions of the tables that it contains, in order.
@@ -73,6 +76,8 @@ impl Index {
 #[test]
 fn a_table_comes_after_all_that_it_contains() {
     let references = [vec![1, 3, 3], vec![2], vec![], vec![]];
-    let tables = references.map(|references| Table { id: (0, 0), content: 0, references }).into();
+    let tables = references
+        .map(|references| Table { id: (0, 0), origin: None, content: 0, references })
+        .into();
     assert_eq!(Index { tables, ..Index::default() }.levels(), [vec![2, 3], vec![1], vec![0]]);
 }

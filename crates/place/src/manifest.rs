@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Edition, Object, PlaceError, Storage};
 
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 /// The hash in hex, with a line break on each side.
 const TRAILER_BYTES: usize = 66;
 

@@ -21,7 +21,7 @@ async fn draft(storage: &Storage, text: &'static str) -> (Draft, Index) {
     let object = storage.write(draft.edition(), vec![text.into()]).await.unwrap();
     let pieces = vec![Piece { object: 0, range: 0..text.len() }];
     let contents = vec![Content { likeness: [0; 16], len: object.len, pieces }];
-    let tables = vec![Table { id: (0, 7), content: 0, references: Vec::new() }];
+    let tables = vec![Table { id: (0, 7), origin: None, content: 0, references: Vec::new() }];
     (draft, Index { tables, contents, objects: vec![object] })
 }
 

@@ -12,7 +12,7 @@ pub type JobId = AccountId;
 /// A scope is named by its account.
 pub type ScopeId = AccountId;
 
-/// A table is named by its account.
+/// A table is named by its account, and for its users by the [first](crate::origins) that it had.
 pub type TableId = AccountId;
 
 /// Tells one cluster from another. Drawn at random when the first bank is created.

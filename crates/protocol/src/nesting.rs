@@ -18,6 +18,9 @@ pub struct Extent {
     pub len: u64,
     /// How many levels of tables it contains.
     pub nesting: u32,
+    /// Its [origin](crate::origins), if a resume has given it another account.
+    #[serde(default)]
+    pub origin: Option<TableId>,
 }
 
 /// The references in a table, in order.
@@ -27,7 +30,7 @@ impl Extent {
     /// Of a table with `len` bytes that contains `references`.
     pub fn of(len: u64, references: &[(TableId, Extent)]) -> Extent {
         let nesting = references.iter().map(|(_, inner)| inner.nesting.saturating_add(1)).max();
-        Extent { len, nesting: nesting.unwrap_or(0) }
+        Extent { len, nesting: nesting.unwrap_or(0), origin: None }
     }
 }
 

@@ -123,7 +123,7 @@ impl Host {
             if common.python.is_some() {
                 common.copy.folder.discard();
             }
-            self.programs.lock().remove(&(cx.worker(), table.id()));
+            self.programs.lock().remove(&(cx.worker(), table.account()));
         }
         result
     }
@@ -206,7 +206,8 @@ impl Host {
     }
 
     fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
-        let in_use = self.programs.lock().entry((cx.worker(), table.id())).or_default().clone();
+        let in_use =
+            self.programs.lock().entry((cx.worker(), table.account())).or_default().clone();
         if let Some(damaged) = in_use.lock().take_if(|it| it.copy.placeholders.has_loss()) {
             damaged.copy.folder.discard();
         }

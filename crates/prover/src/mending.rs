@@ -42,7 +42,7 @@ impl Mended {
         let Some(number) = NewProgram(cx).number() else { return run(task, None, cx) };
         let (key, own) =
             ((cx.worker(), cx.job(), number), task.tables.last().ok_or(Error::NoProgram)?);
-        let Some(new) = self.table(key, cx)?.filter(|new| new.id() != own.id()) else {
+        let Some(new) = self.table(key, cx)?.filter(|new| new.account() != own.account()) else {
             return run(task, None, cx);
         };
         let mut moved = DynamicTask { shape: demand(&task), ..task.clone() };

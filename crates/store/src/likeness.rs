@@ -16,7 +16,9 @@ impl Store {
         let (mut shape, described) = (Shape::default(), self.describe(tables.to_vec()).await?);
         let mut outermost = Vec::new();
         for (&table, &(_, is_container)) in tables.iter().zip(&described) {
-            outermost.push(shape.position(table, Extent { len: 0, nesting: is_container.into() }));
+            outermost.push(
+                shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() }),
+            );
         }
         let mut of_bytes = vec![Likeness::default(); shape.tables.len()];
         outermost.iter().zip(described).for_each(|(&at, (likeness, _))| of_bytes[at] = likeness);

@@ -75,11 +75,15 @@ impl Store {
 
 impl Shape {
     pub fn position(&mut self, table: TableId, extent: Extent) -> usize {
-        *self.positions.entry(table).or_insert_with(|| {
+        let at = *self.positions.entry(table).or_insert_with(|| {
             self.unlisted.extend((extent.nesting > 0).then_some(self.tables.len()));
             self.tables.push((table, extent, Vec::new()));
             self.tables.len() - 1
-        })
+        });
+        // An outermost table comes without its origin, and may then turn out to be inside another too.
+        let origin = &mut self.tables[at].1.origin;
+        *origin = origin.or(extent.origin);
+        at
     }
 
     /// Home lists a table only after one that contains it.

@@ -14,8 +14,17 @@ use allback_protocol::{BankId, JobId};
 #[derive(Default)]
 pub(crate) struct Bounds {
     by_job: Mutex<ByJob>,
+    heard: Mutex<Heard>,
     /// Rises after each change.
     version: AtomicU64,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// All banks of the cluster, once the worker has been told.
+    banks: Option<BTreeSet<BankId>>,
+    /// Those whose feeds it has had to the end.
+    feeds: BTreeSet<BankId>,
 }
 
 /// Each with the banks that tell of them. A home that retires may still do so after its heir has begun to.
@@ -52,6 +61,16 @@ impl Bounds {
         }
         by_job.retain(|_, (homes, _)| !homes.is_empty());
         self.version.fetch_add(1, Relaxed);
+
+        let mut heard = self.heard();
+        heard.feeds.extend(news.changes.iter().filter(|it| it.1.is_last).map(|it| it.0));
+        if let Some(banks) = &news.banks {
+            heard.banks = Some(banks.iter().map(|it| it.0).collect());
+        }
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Heard> {
+        self.heard.lock().expect("nothing panics while it has the lock")
     }
 
     pub fn view(self: &Arc<Self>) -> BoundsView {
@@ -68,9 +87,12 @@ impl Bounds {
 }
 
 impl BoundsView {
-    /// Whether this worker's bank has told it of the bounds yet, which may be after its first tasks have come.
-    pub fn has_heard(&self) -> bool {
-        self.all.version.load(Relaxed) > 0
+    /// Whether this worker has heard the bounds of the job's home yet, which may be after the job's tasks have come.
+    pub fn has_heard(&self, job: JobId) -> bool {
+        let Heard { banks, feeds } = &*self.all.heard();
+        // The first bank inherits the jobs of one that is removed.
+        let home = |banks: &BTreeSet<_>| *banks.get(&job.home()).unwrap_or(&BankId::FIRST);
+        banks.as_ref().is_some_and(|banks| feeds.contains(&home(banks)))
     }
 
     /// The best that this worker has heard of under `name`.
@@ -104,4 +126,19 @@ fn a_bound_stays_when_its_old_home_goes_though_that_was_the_last_to_tell_of_it()
     assert!(bounds.view().get(job, "least").is_some());
     tell(None, vec![(BankId::FIRST, Changes { listing: Some(Vec::new()), ..Changes::default() })]);
     assert_eq!(bounds.remembered(), 0);
+}
+
+#[test]
+fn news_of_its_own_bank_does_not_tell_a_worker_that_a_job_of_another_has_no_bounds() {
+    let (bounds, banks) = (Arc::new(Bounds::default()), [BankId(0), BankId(1)]);
+    let hear = |bank, is_last| {
+        let changes =
+            vec![(bank, allback_protocol::feed::Changes { is_last, ..Default::default() })];
+        let banks = Some(banks.map(|it| (it, false)).into());
+        bounds.handle_news(&News { banks, changes, ..News::default() });
+        [0, 1, 2].map(|home| bounds.view().has_heard(JobId::new(BankId(home), 0)))
+    };
+    assert_eq!(hear(banks[0], true), [true, false, true]);
+    assert_eq!(hear(banks[1], false), [true, false, true]);
+    assert_eq!(hear(banks[1], true), [true; 3]);
 }

@@ -15,9 +15,9 @@
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
@@ -47,10 +47,12 @@ pub type References = Vec<(Handle, Extent)>;
 #[derive(Clone, Debug)]
 pub struct Handle(Arc<Reach>);
 
-/// Only [`Tables`] changes any of this. It is here to save a lookup.
+/// But for the origin, only [`Tables`] changes any of this. It is here to save a lookup.
 #[derive(Debug)]
 struct Reach {
     table: TableId,
+    /// Each payload or extent that refers to a resumed table has its origin, so this is set before a user gets the handle.
+    origin: OnceLock<TableId>,
     nonce: u64,
     /// How many logged tasks carry the table.
     carriers: AtomicU32,
@@ -86,6 +88,7 @@ impl Handle {
         let standing = AtomicU64::new(UNKNOWN);
         let reach = Reach {
             table,
+            origin: OnceLock::new(),
             nonce,
             carriers,
             borrowers,
@@ -100,6 +103,16 @@ impl Handle {
     /// The table that it refers to.
     pub fn table(&self) -> TableId {
         self.0.table
+    }
+
+    /// The table's [origin](allback_protocol::origins).
+    pub fn origin(&self) -> TableId {
+        self.0.origin.get().copied().unwrap_or(self.0.table)
+    }
+
+    /// Notes that, which never changes.
+    pub fn set_origin(&self, origin: TableId) {
+        self.0.origin.get_or_init(|| origin);
     }
 
     /// How many logged tasks on this worker carry the table.

@@ -161,7 +161,8 @@ impl Identity {
         tables: &BTreeMap<TableId, Table>,
     ) -> Option<JobId> {
         let Some(Page::Job(record)) = copy.pages.first() else { return None };
-        let mut loader = Loader::new(Head { copy: copy.id, job: (**record).clone() });
+        let mut loader =
+            Loader::new(Head { copy: copy.id, job: (**record).clone(), call: copy.id });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         self.shared.checker().deleting(copy.cut.job);
         let mut catch_up = async |loader: &mut Loader| {
@@ -182,7 +183,7 @@ impl Identity {
         };
         catch_up(&mut loader).await?;
         for mut page in copy.pages.iter().cloned() {
-            page.visit_tables(|table| *table = id_of(&tables[table]));
+            page.renumber_tables(|(table, origin)| (id_of(&tables[&table]), origin));
             loader.add(page);
             catch_up(&mut loader).await?;
         }
@@ -209,6 +210,6 @@ fn id_of(table: &Table) -> TableId {
 
 fn tables_of(pages: &[Page]) -> BTreeSet<TableId> {
     let mut tables = BTreeSet::new();
-    pages.iter().for_each(|page| page.clone().visit_tables(|table| _ = tables.insert(*table)));
+    pages.iter().for_each(|page| page.clone().visit_tables(|table| _ = tables.insert(table)));
     tables
 }

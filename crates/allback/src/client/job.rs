@@ -159,7 +159,7 @@ impl Job {
     /// `allback_prover::Program` has put. Each task that starts from then on runs in that, if it has the task's
     /// type in the same shape and version.
     pub fn retry_with(&self, program: &TableRef) -> Result<(), Error> {
-        let (job, table, extent) = (self.id, program.id(), program.extent());
+        let (job, table, extent) = (self.id, program.account(), program.extent());
         let tables = [program.handle.clone()].into_iter().collect();
         let set = || self.client.request(Request::SetProgram { job, table, extent }, tables);
         self.client.0.turns.take(super::Subject::Program(job), set)?;
@@ -206,7 +206,7 @@ impl Job {
     /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
     /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.whole_outputs().map(|output| payload::result_to_json(&output?.payload))
+        self.whole_outputs().map(|output| to_json(&output?))
     }
 
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
@@ -254,7 +254,7 @@ impl Job {
     /// Like [`Job::best`], for a program that does not know the result's type.
     pub fn best_json(&self, name: &str) -> Result<Option<Best<serde_json::Value>>, Error> {
         let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
-        Ok(Some(Best { value, result: payload::result_to_json(&result.payload)? }))
+        Ok(Some(Best { value, result: to_json(&result)? }))
     }
 
     fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
@@ -357,4 +357,8 @@ fn read_pages<T>(
         }
     });
     pages.flatten()
+}
+
+fn to_json(result: &Output) -> Result<serde_json::Value, Error> {
+    payload::result_to_json(&result.payload, &result.tables)
 }

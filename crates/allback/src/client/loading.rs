@@ -9,14 +9,14 @@ use allback_protocol::resumption::{Head, Loader, Order, Progress};
 use allback_protocol::suspension::records::{self, Page};
 use allback_worker::{Handle, Handles, Outcome};
 
-use super::{Client, Job};
+use super::{Client, Job, new_call};
 use crate::Error;
 use crate::error::check_name;
 
 /// How long to wait for a home that is busy, at first and at most.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
 
-/// A job that is being resumed. If this is dropped, the job stays open, and another load of its copy goes on with it.
+/// A job that is being resumed. If this is dropped, the job stays open until another load replaces it.
 pub(crate) struct Load<'a> {
     client: &'a Client,
     name: String,
@@ -27,7 +27,7 @@ impl<'a> Load<'a> {
     /// Finds out what has come of a copy under `job.name`. It changes nothing before the first page is added.
     pub fn new(client: &'a Client, copy: u64, job: records::Job) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
-        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job }));
+        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job, call: new_call()? }));
         let mut load = Load { client, name, loader };
         load.catch_up(&Handles::new())?;
         Ok(load)
@@ -48,16 +48,19 @@ impl<'a> Load<'a> {
         }
     }
 
-    /// Sends the [next page](Loader::add). `table` gives the table that has taken the place of an old one.
+    /// Sends the [next page](Loader::add). `table` gives the table that has taken the place of an old one, and
+    /// `keeps` whether that goes on under the old one's id.
     pub fn add(
         &mut self,
         mut page: Page,
         table: impl Fn(TableId) -> Option<Handle>,
+        keeps: impl Fn(TableId) -> bool,
     ) -> Result<(), Error> {
         let mut named = HashMap::new();
-        page.visit_tables(|id| {
-            let new = named.entry(*id).or_insert_with(|| table(*id));
-            *id = new.as_ref().map_or(*id, Handle::table);
+        page.renumber_tables(|(old, origin)| {
+            let new = named.entry(old).or_insert_with(|| table(old));
+            let new = new.as_ref().map_or(old, Handle::table);
+            (new, if keeps(origin) { origin } else { new })
         });
         let Some(tables) = named.into_values().collect() else {
             return self.abandon().and(Err(unsound("a table is missing")));

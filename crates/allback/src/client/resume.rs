@@ -65,7 +65,8 @@ fn resume(
     let Some(Page::Job(mut record)) = next_page(client, saved)? else {
         return Err(Error::NotResumed("its copy does not begin with a job".into()));
     };
-    if program.is_some() && record.first_task.kind != Kind::of(SHIPPED) {
+    let is_shipped = record.first_task.kind == Kind::of(SHIPPED);
+    if program.is_some() && !is_shipped {
         return Err(Refusal::NotShipped.into());
     }
     record.name = name.clone().unwrap_or(record.name);
@@ -75,12 +76,15 @@ fn resume(
     }
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
+    // Another job here may have a table of the same short id, and a worker's own program may keep things under that. A
+    // shipped one has processes of its own.
+    let keeps = |id: TableId| id.is_unique() || is_shipped;
     let old_ids = index.tables.iter().map(|it| TableId::new(BankId(it.id.0), it.id.1));
     let tables: HashMap<_, _> =
-        old_ids.zip(import_tables(identity, saved.storage(), &index)?).collect();
+        old_ids.zip(import_tables(identity, saved.storage(), &index, keeps)?).collect();
     let handle = |old| tables.get(&old).map(|it| it.handle.clone());
 
-    load.add(Page::Job(record), handle)?;
+    load.add(Page::Job(record), handle, keeps)?;
     let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
     while let Some(page) = next_page(client, saved).or_else(|it| load.abandon().and(Err(it)))? {
         // A program that the job was given earlier is among its results, and would replace this one if it came
@@ -88,7 +92,7 @@ fn resume(
         if let Some(program) = unsent.take_if(|_| !matches!(page, Page::Results(_))) {
             job.retry_with(program)?;
         }
-        load.add(page, handle)?;
+        load.add(page, handle, keeps)?;
     }
     let job = load.finish()?;
     program.iter().try_for_each(|_| job.retry()).map(|()| job)

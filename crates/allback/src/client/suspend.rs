@@ -198,7 +198,7 @@ impl Attempt<'_> {
         while let Some(answer) = answers.next().await {
             let Answer::Page(mut page) = answer? else { return Err(Error::Protocol) };
             audit.add(&page);
-            page.visit_tables(|table| _ = tables.insert(*table));
+            page.visit_tables(|table| _ = tables.insert(table));
             // CBOR has the names of fields, so that a later release can read it.
             let mut bytes = Vec::new();
             ciborium::into_writer(&page, &mut bytes).map_err(payload::encoding)?;

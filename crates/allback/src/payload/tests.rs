@@ -551,7 +551,7 @@ fn a_map_of_texts_is_known_for_a_map() {
 fn a_result_is_accepted_only_as_deep_as_it_can_be_read() {
     let deepest = term(MAX_RESULT_LEVELS);
     assert_eq!(read::<Term>(&deepest).unwrap(), deepest);
-    result_to_json(&encode_result(&deepest).unwrap().payload).unwrap();
+    result_to_json(&encode_result(&deepest).unwrap().payload, &[]).unwrap();
     for depth in [MAX_RESULT_LEVELS + 1, 3000] {
         assert!(matches!(encode_result(&term(depth)), Err(Error::OverLimit(Limit::ResultLevels))));
     }
@@ -600,7 +600,7 @@ fn json_spells_out_the_numbers_that_it_cannot_hold() {
     let result = (f64::INFINITY, [f32::NEG_INFINITY], f64::NAN, u128::MAX, i128::MIN, 0.1, 7_u128);
     let (most, least) = (u128::MAX.to_string(), i128::MIN.to_string());
     assert_eq!(
-        result_to_json(&encode_result(&result).unwrap().payload).unwrap(),
+        result_to_json(&encode_result(&result).unwrap().payload, &[]).unwrap(),
         json!(["inf", ["-inf"], "NaN", most, least, 0.1, 7])
     );
     assert!(read::<serde_json::Value>(&[f64::INFINITY]).is_err());
@@ -693,7 +693,7 @@ fn a_result_with_keys_of_any_type_can_be_shown() {
     let payload = encode_result(&result).unwrap().payload;
     type Read = (Map<(i32, i32), i32>, Map<i32, i32>, Map<Option<String>, i32>);
     assert_eq!(decode_result::<Read>(&payload, Handles::new()).unwrap().0, result.0);
-    let shown = result_to_json(&payload).unwrap();
+    let shown = result_to_json(&payload, &[]).unwrap();
     assert_eq!(shown, json!([{"[1,2]": 3}, {"7": 8}, {"null": 1, "\"null\"": 2}]));
 }
 

@@ -241,6 +241,7 @@ fn decode_and<T: Task>(
     tables: &mut Handles,
     run: impl FnOnce(T) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
+    let payload = payload::take_origins(payload, tables);
     let (passage, mut decoder) =
         (OpenPassage::new(tables), postcard::Deserializer::from_bytes(payload));
     match (T::deserialize(&mut decoder), decoder.finalize()) {

@@ -76,6 +76,9 @@ pub(crate) struct Job {
     began_ms: Option<u64>,
     #[serde(default)]
     resumed: Option<Resumed>,
+    /// How long it had run elsewhere before `began_ms`. That may be longer than this bank has existed.
+    #[serde(default)]
+    earlier_ms: u64,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -167,6 +170,7 @@ impl Job {
             phase: _,
             began_ms: _,
             resumed: _,
+            earlier_ms: _,
         } = self;
         let &FirstTask {
             ref type_name,
@@ -195,7 +199,8 @@ impl Job {
 
     /// How long it has been running. One from before the bank had a clock counts as old.
     pub(super) fn age_ms(&self, now_ms: u64) -> u64 {
-        self.began_ms.map_or(u64::MAX, |began_ms| now_ms - began_ms)
+        self.began_ms
+            .map_or(u64::MAX, |began_ms| (now_ms - began_ms).saturating_add(self.earlier_ms))
     }
 
     /// The call that submitted it, in this cluster or in the one where it was first suspended.
@@ -431,6 +436,7 @@ impl Jobs {
             tables,
             began_ms: None,
             resumed: None,
+            earlier_ms: 0,
         };
         self.bytes += job.bytes();
         self.running += 1;
@@ -453,7 +459,10 @@ impl Jobs {
 
     /// Undoes that, at the successor.
     pub(super) fn adopt(&mut self, id: JobId, job: Job) {
-        self.by_name.insert(job.name.clone(), id);
+        let replaced = self.named(&job.name).and_then(|it| self.get(it)?.resumed?.replaces);
+        if replaced != Some(id) {
+            self.by_name.insert(job.name.clone(), id);
+        }
         self.bytes += job.bytes();
         self.running += usize::from(job.verdict().is_none());
         self.by_id.insert(id, job);
@@ -475,9 +484,11 @@ impl Jobs {
         (self.running > 0).then(|| now_ms - self.last_began_ms)
     }
 
-    pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64) {
-        self.by_id.entry(id).and_modify(|job| job.began_ms = Some(now_ms));
-        self.last_began_ms = self.last_began_ms.max(now_ms);
+    pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64, age_ms: u64) {
+        self.by_id
+            .entry(id)
+            .and_modify(|job| (job.began_ms, job.earlier_ms) = (Some(now_ms), age_ms));
+        self.last_began_ms = self.last_began_ms.max(now_ms.saturating_sub(age_ms));
     }
 
     /// Takes what it keeps out of a report, and leaves the shares that are to go back. If the job must
@@ -545,7 +556,12 @@ impl Jobs {
             return Err(Refusal::StillRunning);
         }
         let job = self.by_id.remove(&id).inspect(|job| {
-            self.by_name.remove(&job.name);
+            if self.named(&job.name) == Some(id) {
+                match job.resumed.and_then(|it| it.replaces).filter(|&it| self.contains(it)) {
+                    Some(suspended) => self.by_name.insert(job.name.clone(), suspended),
+                    None => self.by_name.remove(&job.name),
+                };
+            }
             self.bytes -= job.bytes();
             self.files.forget(id, &job.outputs);
             self.deleted.extend(job.first_task.call.map(|call| (call, id)));

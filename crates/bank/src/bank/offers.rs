@@ -95,7 +95,9 @@ impl Offers {
         let before = self.0.get(PROGRAM).and_then(|it| it.bound.score.as_i64()).unwrap_or(0);
         let score = Score::Int(before.saturating_add(1));
         let bound = Bound { name: PROGRAM.into(), sense: Sense::Max, score };
-        let (tables, payload) = ([table.account()][..].into(), codec::encode(&extent).into());
+        // These bytes are stored, so they must not change with the fields of an extent.
+        let (tables, payload) =
+            ([table.account()][..].into(), codec::encode(&(extent.len, extent.nesting)).into());
         let (old, result) = (self.take_program(), Output { tables, payload, bound: None });
         self.0.insert(PROGRAM.into(), BestOffer { bound, result, tables: vec![table] });
         old
@@ -103,7 +105,8 @@ impl Offers {
 
     pub(super) fn program(&mut self) -> Option<(&mut Share, Extent)> {
         let BestOffer { result, tables, .. } = self.0.get_mut(PROGRAM)?;
-        tables.first_mut().zip(codec::decode(&result.payload).ok())
+        let (len, nesting) = codec::decode(&result.payload).ok()?;
+        Some((tables.first_mut()?, Extent { len, nesting, origin: None }))
     }
 
     pub(super) fn take_program(&mut self) -> Vec<Share> {

@@ -218,7 +218,8 @@ fn issue(table: TableId, catalog: &mut Catalog, ledger: &mut Ledger) -> Referenc
 }
 
 fn reserve_ids(count: u32, catalog: &mut Catalog, ledger: &mut Ledger) -> References {
-    let reserved_ids: Vec<_> = (0..count.min(MAX_RESERVED_IDS)).map(|_| ledger.open()).collect();
+    let reserved_ids: Vec<_> =
+        (0..count.min(MAX_RESERVED_IDS)).map(|_| ledger.open_unique()).collect();
     reserved_ids.iter().for_each(|share| catalog.reserve_id(share.account()));
     reserved_ids.into_iter().map(|share| (share, Extent::default())).collect()
 }

@@ -232,16 +232,17 @@ impl Bank {
         let id = task.job();
         self.names.add(self.id, Name::Job(name.clone()));
         self.jobs.open(id, name, first_task, self.events.unix_ms);
-        self.jobs.start_clock(id, self.clock.now_ms());
+        self.jobs.start_clock(id, self.clock.now_ms(), 0);
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);
         Ok(Reply::Job(id))
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
-        let name = self.jobs.get(job).map(|it| Name::Job(it.name().into()));
+        let name = self.jobs.get(job).map(|it| it.name().to_owned());
         self.deferred.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
-        name.into_iter().for_each(|name| self.names.remove(self.id, name));
+        let unused = name.filter(|name| self.jobs.named(name).is_none());
+        unused.into_iter().for_each(|name| self.names.remove(self.id, Name::Job(name)));
         Ok(Reply::Ok)
     }
 

@@ -27,7 +27,7 @@ pub(super) type CleanupJobs = BTreeMap<Kind, Share>;
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
     pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
-        let share = self.ledger.open();
+        let share = self.ledger.open_unique();
         self.catalog.open(share.account());
         contents
             .into_iter()

@@ -562,7 +562,7 @@ impl Server {
 impl ServerState {
     /// Whether the bank may deal with others: it is listed and, if it was restored, knows that.
     fn is_open(&self) -> bool {
-        self.bank.directory.get(self.bank.id).is_some() && self.bank.lineage == Some(self.lineage)
+        self.bank.directory.get(self.bank.id).is_some() && self.bank.has_noted(self.lineage)
     }
 
     fn unix_ms(&self, now: Time) -> u64 {

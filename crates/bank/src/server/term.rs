@@ -59,7 +59,7 @@ impl Leader {
                 .proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
-        if bank.lineage != Some(*lineage) {
+        if !bank.has_noted(*lineage) {
             leader.proposals.push(&Command::Lineage(*lineage));
         }
         if leader.doubts() {

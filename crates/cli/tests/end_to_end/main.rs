@@ -70,6 +70,7 @@ mod stalls;
 mod starts;
 mod stops;
 mod suspending;
+mod table_ids;
 mod tasks;
 mod time_limits;
 mod unsaved_tables;

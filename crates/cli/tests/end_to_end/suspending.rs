@@ -344,6 +344,25 @@ fn workers_move_the_tables_if_they_share_the_folder_and_else_the_client_does() {
 }
 
 #[test]
+fn workers_with_a_replica_of_the_place_do_not_vouch_for_its_objects() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, SMALL);
+    let gate = begin(&turn, &up.client()).1;
+    // The workers have this test's working folder, and the command has another.
+    let (replica, real) = (tempfile::tempdir_in(".").unwrap(), turn.path("real"));
+    let name = replica.path().file_name().unwrap().to_str().unwrap();
+    let ask = |args: &str| run(command(&up, args).current_dir(&real)).json();
+    fs::create_dir(&real).unwrap();
+    ask(&format!("suspend quest --to {name} --keep-running"));
+    run(Command::new("cp").arg("-r").arg(real.join(name)).arg("."));
+    flip_a_bit(&large_files(&real)[0]);
+    ask(&format!("suspend quest --to /proc/self/cwd/{name}"));
+    ask(&format!("resume {name}"));
+    gate.open();
+    expect_the_answer(&up);
+}
+
+#[test]
 fn a_job_goes_on_if_its_place_is_unusable_or_it_has_an_object_with_a_clean_up() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, SMALL);

@@ -37,6 +37,7 @@ fn worker_program() {
             .task::<crate::estate::Estate>()
             .task::<crate::annex::Annex>()
             .task::<crate::wing::Wing>()
+            .task::<crate::table_ids::Census>()
             .task::<crate::containers::Litter>()
             .task::<crate::containers::Runt>()
             .task::<crate::seats::Orchard>()

@@ -32,8 +32,7 @@ impl Loader {
 
     /// Takes the next page, whose tables have been renumbered. The job's own is the first.
     ///
-    /// Pages come by [section](Page::section), and in the same order whenever the copy is read. One that the
-    /// home has from an earlier try is known only by its number, and is not sent again.
+    /// Pages come by [section](Page::section).
     pub fn add(&mut self, page: Page) {
         debug_assert!(self.request().is_none(), "the last page has not been taken");
         self.audit.add(&page);

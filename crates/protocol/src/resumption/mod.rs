@@ -1,7 +1,8 @@
 //! How a client builds a job from the [pages](Page) of a suspended one.
 //!
 //! The job's home takes them in order, and each once. It keeps the job open until it is told that there are no more.
-//! Every order is answered with how far the job has come, so any client that has the same copy can go on with it.
+//! Every order is answered with how far the job has come. Pages name the tables of one import, so only the
+//! [call](Head::call) that began a job is told its id before it is whole.
 //! A [`Loader`] says which order is next.
 
 mod loader;
@@ -16,6 +17,9 @@ use crate::{JobId, TableId, VERSION, codec};
 
 /// The largest encoded page. Only a single record comes near it: a continuation with all of its results.
 pub const MAX_PAGE_BYTES: usize = 8 << 20;
+
+/// Another call may replace a job that is not whole once its own call has been silent for so long.
+pub const SILENCE_MS: u64 = 10_000;
 
 /// What a client asks of the home of a job that it resumes. Each is harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +45,9 @@ pub struct Head {
     pub copy: u64,
     /// The job, with the name that it is to have.
     pub job: Job,
+    /// Drawn at random for each import of the copy's tables.
+    #[serde(default)]
+    pub call: u64,
 }
 
 /// A page on its way to its job's home.
@@ -61,7 +68,7 @@ pub struct Parcel {
 pub enum Progress {
     /// No job has been made of it, and none is in its way.
     Absent,
-    /// A job that it is to replace has no verdict yet: one that is suspended, or was resumed only in part.
+    /// A job that it is to replace has no verdict yet: one that is suspended, or that another call has resumed in part.
     Waiting,
     /// The job lacks pages, or the word that it has them all.
     Loading {
@@ -101,7 +108,7 @@ impl Parcel {
     /// Packs a page whose tables have been renumbered.
     pub fn new(number: u64, mut page: Page) -> Parcel {
         let mut tables = Vec::new();
-        page.visit_tables(|table| tables.push(*table));
+        page.visit_tables(|table| tables.push(table));
         tables.sort_unstable();
         tables.dedup();
         Parcel { number, tables, version: VERSION, page: codec::encode(&page) }

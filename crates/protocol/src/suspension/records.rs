@@ -9,14 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::bound::PROGRAM;
 use crate::goal::GoalKey;
 use crate::mark::Mark;
-use crate::scope::{Closing, Role};
+use crate::origins::Names;
+use crate::scope::{Closing, Continuation, Piece, Role};
 use crate::size::Needs;
 use crate::status::SharedTally;
 use crate::tables::Likeness;
 use crate::task::{Counter, Family, Kind, Output, TableIds, Tally};
-use crate::{ScopeId, TableId};
+use crate::{ScopeId, TableId, codec, origins};
 
 /// Some records of one sort: about a megabyte of them, or a single one that is larger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -271,16 +273,35 @@ impl Page {
         }
     }
 
-    /// Shows `visit` every reference to a table, so that it can be renumbered. Payloads have none.
-    pub fn visit_tables(&mut self, visit: impl FnMut(&mut TableId)) {
-        fn of(outputs: &mut [Output]) -> impl Iterator<Item = &mut TableId> {
-            outputs.iter_mut().flat_map(|output| &mut output.tables)
+    /// Shows `visit` every reference to a table.
+    pub fn visit_tables(&mut self, mut visit: impl FnMut(TableId)) {
+        self.visit_values(|value| match value {
+            Value::Task(Task { tables, .. }) => tables.iter().copied().for_each(&mut visit),
+            Value::Output(Output { tables, .. }) => tables.iter().copied().for_each(&mut visit),
+        });
+    }
+
+    /// Gives every reference its table's `new` account and [origin](origins).
+    pub fn renumber_tables(&mut self, mut new: impl FnMut(Names) -> Names) {
+        self.visit_values(|value| match value {
+            Value::Task(task) => task.renumber_tables(&mut new),
+            // Its payload is the bank's own, and no user is shown its id.
+            Value::Output(it) if it.bound.as_ref().is_some_and(|it| it.name == PROGRAM) => {
+                it.tables.iter_mut().for_each(|table| *table = new((*table, *table)).0)
+            }
+            Value::Output(it) => origins::renumber(&mut it.payload, &mut it.tables, &mut new),
+        });
+    }
+
+    fn visit_values(&mut self, visit: impl FnMut(Value)) {
+        fn of(outputs: &mut [Output]) -> impl Iterator<Item = Value<'_>> {
+            outputs.iter_mut().map(Value::Output)
         }
-        fn of_scope(scope: &mut Scope) -> impl Iterator<Item = &mut TableId> {
-            of(&mut scope.results).chain(&mut scope.continuation.tables)
+        fn of_scope(scope: &mut Scope) -> impl Iterator<Item = Value<'_>> {
+            of(&mut scope.results).chain([Value::Task(&mut scope.continuation)])
         }
-        fn of_node(node: &mut Node) -> impl Iterator<Item = &mut TableId> {
-            of(&mut node.results.own).chain(node.task.iter_mut().flat_map(|it| &mut it.tables))
+        fn of_node(node: &mut Node) -> impl Iterator<Item = Value<'_>> {
+            of(&mut node.results.own).chain(node.task.as_mut().map(Value::Task))
         }
         match self {
             Page::Job(_) | Page::SeenKeys(_) | Page::Edges(_) | Page::Parts(_) => {}
@@ -290,7 +311,56 @@ impl Page {
             }
             Page::Scopes(all) => all.iter_mut().flat_map(of_scope).for_each(visit),
             Page::Nodes(all) => all.iter_mut().flat_map(of_node).for_each(visit),
-            Page::Tasks(all) => all.iter_mut().flat_map(|it| &mut it.tables).for_each(visit),
+            Page::Tasks(all) => all.iter_mut().map(Value::Task).for_each(visit),
         }
+    }
+}
+
+/// Whatever may refer to tables.
+enum Value<'a> {
+    Task(&'a mut Task),
+    Output(&'a mut Output),
+}
+
+impl Task {
+    fn renumber_tables(&mut self, mut new: impl FnMut(Names) -> Names) {
+        let has_pieces = self.kind.has_results() && !self.tables.is_empty();
+        let decoded = has_pieces.then(|| codec::decode(&self.payload).ok());
+        let Some(Continuation { task, results, closing }) = decoded.flatten() else {
+            return origins::renumber(&mut self.payload, &mut self.tables, new);
+        };
+        // Each piece of a continuation is read by itself, so each needs the origins of its own tables.
+        let mut rest = &mut self.tables[..];
+        let mut renumber = |Piece { tables, payload }: Piece| {
+            let (mut payload, own) = (payload.to_vec(), rest.split_off_mut(..tables));
+            origins::renumber(&mut payload, own.unwrap_or_default(), &mut new);
+            (tables, payload)
+        };
+        let (task, results) = (renumber(task), Vec::from_iter(results.into_iter().map(renumber)));
+        fn piece((tables, payload): &(usize, Vec<u8>)) -> Piece<'_> {
+            Piece { tables: *tables, payload }
+        }
+        let (task, results) = (piece(&task), results.iter().map(piece).collect());
+        self.payload = codec::encode(&Continuation { task, results, closing }).into();
+    }
+}
+
+#[test]
+fn each_piece_of_a_continuation_keeps_the_origins_of_its_own_tables() {
+    let table = |serial| TableId::new(crate::BankId::FIRST, serial);
+    let piece = |tables| Piece { tables, payload: b"value" };
+    let (task, results, closing) = (piece(1), vec![piece(0), piece(2)], Closing::default());
+    let (scope, depth, priority, family, mark, history) = Default::default();
+    let payload = codec::encode(&Continuation { task, results, closing }).into();
+    let (kind, tables) = (Kind(0).with_results(), (0..3).map(table).collect());
+    let mut it = Task { kind, payload, tables, scope, depth, priority, family, mark, history };
+    (0..2).for_each(|_| it.renumber_tables(|(old, origin)| (table(old.serial() + 10), origin)));
+
+    assert!(it.tables.iter().copied().eq((20..23).map(table)));
+    let Continuation { task, results, .. } = codec::decode(&it.payload).unwrap();
+    for (piece, serials) in [(&task, 0..1), (&results[0], 1..1), (&results[1], 1..3)] {
+        let accounts = Vec::from_iter(serials.clone().map(|it| table(it + 20)));
+        let (value, origins) = origins::split(piece.payload, accounts.into_iter());
+        assert!(value == b"value" && origins.eq(serials.map(table)));
     }
 }

@@ -188,8 +188,8 @@ impl Link {
 
 impl Held {
     fn lend(&mut self, table: TableRef) -> Table {
-        let (id, len) = (table.id(), table.len());
-        Table { number: add(&mut self.next, &mut self.tables, table), id, len }
+        let (id, account, len) = (table.id(), table.account(), table.len());
+        Table { number: add(&mut self.next, &mut self.tables, table), id, account, len }
     }
 
     fn lend_all(&mut self, tables: impl IntoIterator<Item = TableRef>) -> Vec<Table> {

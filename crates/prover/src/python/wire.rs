@@ -111,6 +111,7 @@ pub struct Task {
 pub struct Table {
     pub number: Number,
     pub id: TableId,
+    pub account: TableId,
     pub len: u64,
 }
 

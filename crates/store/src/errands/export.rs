@@ -51,7 +51,7 @@ impl Store {
     async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
         let mut shape = Shape::default();
         for (&table, is_container) in outermost.iter().zip(self.vet(outermost.to_vec()).await?) {
-            shape.position(table, Extent { len: 0, nesting: is_container.into() });
+            shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
         }
         let vetted = shape.tables.len();
         self.explore(&mut shape).await?;
@@ -66,14 +66,16 @@ impl Store {
             (Index::default(), Vec::new(), FxHashMap::default());
         let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
-        for (original, (table, _, references)) in found.into_iter().zip(shape.tables) {
+        for (original, (table, extent, references)) in found.into_iter().zip(shape.tables) {
             let (likeness, len) = (original.digest.likeness.0, original.digest.len);
             let content = *positions.entry(likeness).or_insert_with(|| {
                 index.contents.push(Content { likeness, len, pieces: Vec::new() });
                 originals.push(original);
                 originals.len() - 1
             });
-            index.tables.push(Table { id: (table.home().0, table.serial()), content, references });
+            let numbers = |table: TableId| (table.home().0, table.serial());
+            let (id, origin) = (numbers(table), extent.origin.map(numbers));
+            index.tables.push(Table { id, origin, content, references });
         }
         Ok((index, originals))
     }
@@ -112,7 +114,7 @@ async fn write(
     earlier: Index,
 ) -> Result<Index, MoveError> {
     let crew = &Crew::new(node, storage);
-    reuse(crew, &mut index, &originals, earlier).await?;
+    reuse(crew, edition, &mut index, &originals, earlier).await?;
     let write = |Parcel { spans, disks, .. }| async move {
         let pick = |done| if let Done::Written(object) = done { Some(object) } else { None };
         crew.run(Errand::Write(edition, spans), &disks, pick).await
@@ -125,6 +127,7 @@ async fn write(
 /// Gives contents the pieces that they have in the `earlier` copy, as far as its objects are worth keeping.
 async fn reuse(
     crew: &Crew,
+    edition: Edition,
     index: &mut Index,
     originals: &[Original],
     earlier: Index,
@@ -145,7 +148,7 @@ async fn reuse(
         let pick = |done| if let Done::Checked { is_sound } = done { Some(is_sound) } else { None };
         // One small table must not keep a large object, or the place would grow with every backup.
         let is_in_use = 2 * live_bytes >= object.len;
-        let check = Errand::Check(object.clone());
+        let check = Errand::Check(edition, object.clone());
         checks.push(async move { Ok(is_in_use && crew.run(check, &disks, pick).await?) });
     }
     let (is_kept, mut positions) = (all_in_order(checks).await?, FxHashMap::default());

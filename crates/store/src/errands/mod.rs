@@ -64,8 +64,8 @@ pub(crate) struct Order {
 enum Errand {
     /// Writes these bytes as one object, in order.
     Write(Edition, Vec<Span>),
-    /// Looks whether an object is sound.
-    Check(Object),
+    /// Looks whether an object is sound, in the place where this edition is claimed.
+    Check(Edition, Object),
     /// Saves these tables in the cluster, from pieces of those objects.
     Load(Vec<(TableId, Content)>, Vec<Object>),
 }

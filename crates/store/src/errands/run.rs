@@ -52,11 +52,15 @@ pub(super) async fn run(
             let chunks = stream::iter(reads).buffered(TABLES_AT_ONCE).try_concat().await?;
             Ok(Done::Written(storage.write(*edition, chunks).await?))
         }
-        Errand::Check(object) => match storage.read(object).await {
-            Ok(_) => Ok(Done::Checked { is_sound: true }),
-            Err(PlaceError::Damaged { .. }) => Ok(Done::Checked { is_sound: false }),
-            Err(error) => Err(error.into()),
-        },
+        Errand::Check(edition, object) => {
+            // This machine may have only a replica of the place under its path.
+            storage.find_claim(*edition).await?;
+            match storage.read(object).await {
+                Ok(_) => Ok(Done::Checked { is_sound: true }),
+                Err(PlaceError::Damaged { .. }) => Ok(Done::Checked { is_sound: false }),
+                Err(error) => Err(error.into()),
+            }
+        }
         Errand::Load(tables, objects) => {
             let reader = PieceReader { storage, objects, last: Mutex::new(None) };
             let loads = Vec::from_iter(tables.iter().map(|(id, it)| load(node, &reader, *id, it)));
@@ -79,7 +83,7 @@ impl Errand {
                 let len = spans.iter().map(|it| it.bytes.len()).fold(0, usize::saturating_add);
                 spans.len() <= MAX_TABLES && len <= OBJECT_BYTES && spans.iter().all(is_chunks)
             }
-            Errand::Check(object) => is_small(object),
+            Errand::Check(_, object) => is_small(object),
             Errand::Load(tables, objects) => {
                 tables.len() <= MAX_TABLES && objects.iter().all(is_small)
             }

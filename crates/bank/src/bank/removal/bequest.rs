@@ -193,11 +193,14 @@ pub(super) fn accept(bank: &mut Bank, piece: Piece) {
 }
 
 pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: Record) {
-    bank.names.add(bank.id, Name::Job(job.name().into()));
+    // A suspended job shares its name with one that has failed to replace it.
+    if bank.jobs.named(job.name()).is_none() {
+        bank.names.add(bank.id, Name::Job(job.name().into()));
+    }
     bank.jobs.adopt(id, *job);
     bank.jobs.swap_bulk(id, &mut bank.removals.bequests.arriving.remove(&id).unwrap_or_default());
     bank.jobs.make_room(id, &bank.rules);
-    bank.jobs.start_clock(id, bank.clock.now_ms().saturating_sub(age_ms));
+    bank.jobs.start_clock(id, bank.clock.now_ms(), age_ms);
 }
 
 /// At the first bank, which answers for the names and jobs of `from` after this.

@@ -27,12 +27,18 @@ pub(super) struct Load {
     pub keys_under_way: u32,
     scopes: ScopeLoad,
     graph: GraphLoad,
+    /// Whose it is. Another call's pages would name twins of the tables that these do.
+    #[serde(default)]
+    pub call: u64,
+    /// When that was last heard of, by the bank's own clock.
+    #[serde(default)]
+    pub heard_ms: u64,
 }
 
 impl Load {
-    pub fn new(job: Share) -> Load {
+    pub fn new(job: Share, call: u64, heard_ms: u64) -> Load {
         let (section, keys_under_way, scopes, graph) = Default::default();
-        Load { job, pages: 1, section, keys_under_way, scopes, graph }
+        Load { job, pages: 1, section, keys_under_way, scopes, graph, call, heard_ms }
     }
 
     pub fn progress(&self) -> Progress {

@@ -24,7 +24,7 @@ use allback_protocol::JobId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
 use allback_protocol::names::Name;
-use allback_protocol::resumption::{Head, Order, Progress};
+use allback_protocol::resumption::{Head, Order, Progress, SILENCE_MS};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub(crate) struct Loads {
 pub(super) struct Resumed {
     copy: u64,
     is_whole: bool,
+    /// The suspended job whose name it has taken. That is deleted once this is whole, or else gets its name back.
+    #[serde(default)]
+    pub replaces: Option<JobId>,
 }
 
 /// Why a load fails its job.
@@ -106,12 +109,16 @@ pub(super) fn serve(
             Progress::Absent => begin(bank, *head),
             Progress::Waiting => {
                 let replaced = bank.jobs.named(&head.job.name).expect("it is waited for");
-                bank.end_early(replaced, Verdict::Cancelled);
+                // Two calls that did not wait would cancel each other's jobs for ever.
+                let load = bank.loads.by_job.get(&replaced);
+                if load.is_none_or(|it| bank.clock.now_ms() >= it.heard_ms + SILENCE_MS) {
+                    bank.end_early(replaced, Verdict::Cancelled);
+                }
                 Ok(Progress::Waiting)
             }
             progress => Ok(progress),
         },
-        Order::Ask(job) => progress_of(bank, job),
+        Order::Ask(job) => advance(bank, job, |_, _| Ok(())),
         Order::Abandon(job) => {
             if let Progress::Loading { .. } = progress_of(bank, job)? {
                 bank.end_early(job, Verdict::Cancelled);
@@ -121,7 +128,12 @@ pub(super) fn serve(
         Order::Add(job, parcel) => advance(bank, job, |load, bank| load.add(bank, &parcel, shares)),
         Order::Finish(job, pages) => advance(bank, job, |load, bank| {
             load.finish(bank, pages)?;
-            bank.jobs.resumed_mut(job).into_iter().flatten().for_each(|it| it.is_whole = true);
+            let resumed =
+                bank.jobs.resumed_mut(job).and_then(Option::as_mut).expect("it has a load");
+            resumed.is_whole = true;
+            if let Some(replaced) = resumed.replaces.take() {
+                bank.delete(replaced).expect("it had its verdict when the load began");
+            }
             Ok(())
         }),
     }
@@ -133,6 +145,7 @@ fn advance(
     job: JobId,
     step: impl FnOnce(&mut Load, &mut Bank) -> Result<(), Fault>,
 ) -> Result<Progress, Refusal> {
+    bank.loads.by_job.entry(job).and_modify(|load| load.heard_ms = bank.clock.now_ms());
     if let Progress::Loading { is_busy: false, .. } = progress_of(bank, job)? {
         let mut load = bank.loads.by_job.remove(&job).expect("it is loading");
         if let Err(fault) = step(&mut load, bank) {
@@ -162,7 +175,7 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
     }
 }
 
-fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refusal> {
+fn look(bank: &Bank, Head { copy, job: record, call }: &Head) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
     let is_same_search = job.origin() == record.first_task.call;
@@ -171,14 +184,17 @@ fn look(bank: &Bank, Head { copy, job: record }: &Head) -> Result<Progress, Refu
     match progress_of(bank, id) {
         _ if is_same_search && job.is_suspended() => replace,
         Ok(Progress::Ended(_)) => replace,
-        Ok(progress) if is_same_copy => Ok(progress),
-        // Its own copy may have been overwritten by this one, and then nobody could finish it.
+        Ok(progress @ Progress::Whole(_)) if is_same_copy => Ok(progress),
+        Ok(progress) if is_same_copy && bank.loads.by_job[&id].call == *call => Ok(progress),
         Ok(Progress::Loading { .. }) if is_same_search => replace,
         _ => Err(Refusal::NameTaken),
     }
 }
 
-fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, Refusal> {
+fn begin(
+    bank: &mut Bank,
+    Head { copy, job: record, call: owner }: Head,
+) -> Result<Progress, Refusal> {
     let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
     let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
     if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
@@ -190,8 +206,17 @@ fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, 
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
         return Err(Refusal::OverLimit(Limit::Lemmas));
     }
-    if let Some(replaced) = bank.jobs.named(&name) {
-        bank.delete(replaced)?;
+    if let Some(Ok(Progress::Ended(failed))) =
+        bank.jobs.named(&name).map(|it| progress_of(bank, it))
+    {
+        bank.delete(failed)?;
+    }
+    let replaces = bank.jobs.named(&name);
+    match replaces.and_then(|it| bank.jobs.get(it)) {
+        // It has only now got its name back.
+        Some(suspended) if suspended.origin() != call => return Err(Refusal::NameTaken),
+        Some(_) => {}
+        None => bank.names.add(bank.id, Name::Job(name.clone())),
     }
 
     let mut share = bank.ledger.open();
@@ -200,12 +225,12 @@ fn begin(bank: &mut Bank, Head { copy, job: record }: Head) -> Result<Progress, 
     let mut report = marks::report(bank.ledger.split(&mut share), record.marks + -first.mark());
     report.tally = record.tally;
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
-    bank.names.add(bank.id, Name::Job(name.clone()));
     bank.jobs.open(job, name, first, record.submitted_unix_ms);
-    *bank.jobs.resumed_mut(job).expect("it is open") = Some(Resumed { copy, is_whole: false });
-    bank.jobs.start_clock(job, bank.clock.now_ms().saturating_sub(record.age_ms));
+    *bank.jobs.resumed_mut(job).expect("it is open") =
+        Some(Resumed { copy, is_whole: false, replaces });
+    bank.jobs.start_clock(job, bank.clock.now_ms(), record.age_ms);
     bank.jobs.count_shared(job, record.shared);
-    bank.loads.by_job.insert(job, Load::new(share).into());
+    bank.loads.by_job.insert(job, Load::new(share, owner, bank.clock.now_ms()).into());
     bank.send_home(report);
     progress_of(bank, job)
 }

@@ -113,6 +113,10 @@ impl Cluster {
             self.ask(request.clone());
             let Reply::Resumption(progress) = self.ask(request) else { return };
             loader.handle(progress);
+            if progress == Progress::Waiting {
+                let unix_ms = self.banks[0].events.unix_ms + 1000;
+                apply(&mut self.banks[0], Command::Clock { unix_ms });
+            }
             self.settle();
         }
     }
@@ -234,7 +238,7 @@ fn output(text: &str) -> Output {
 
 fn head(pages: &[Page]) -> Head {
     let Page::Job(job) = &pages[0] else { panic!("the job comes first") };
-    Head { copy: 1, job: (**job).clone() }
+    Head { copy: 1, job: (**job).clone(), call: 1 }
 }
 
 /// Every task has the mark 1, and refers to `table`.
@@ -380,13 +384,14 @@ fn a_copy_gives_the_same_answer_on_any_number_of_banks_and_a_repeat_finds_the_sa
 #[test]
 fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_anew() {
     let pages = copy(TableId::new(BankId::FIRST, 0)).len();
-    for (sent, sequel) in
-        (1..=pages).flat_map(|sent| ["repeat", "abandon", "new copy"].map(|it| (sent, it)))
+    for (sent, sequel) in (1..=pages)
+        .flat_map(|sent| ["repeat", "abandon", "new copy", "new call"].map(|it| (sent, it)))
     {
         let mut cluster = Cluster::new(3);
         let table = cluster.table();
         let pages = copy(table);
-        let head = Head { copy: 1 + u64::from(sequel == "new copy"), ..head(&pages) };
+        let [copy, call] = ["new copy", "new call"].map(|it| 1 + u64::from(sequel == it));
+        let head = Head { copy, call, ..head(&pages) };
         let progress = cluster.load(head, &pages[..sent]).progress();
         let Some(Progress::Loading { job: first, .. }) = progress else { panic!("{progress:?}") };
         assert_eq!((cluster.verdict(first), cluster.ran.len()), (None, 0));
@@ -399,6 +404,52 @@ fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_a
         cluster.expect_the_answer(job);
         cluster.expect_nothing_left(table);
     }
+}
+
+#[test]
+fn a_second_call_neither_adds_to_a_load_nor_cancels_it_while_its_owner_is_heard() {
+    let mut cluster = Cluster::new(1);
+    let pages = copy(cluster.table());
+    let progress = cluster.load(head(&pages), &pages[..2]).progress();
+    let second = Order::Begin(Head { call: 2, ..head(&pages) }.into());
+    assert_eq!(cluster.order(second.clone()), Reply::Resumption(Progress::Waiting));
+    let whole = cluster.resume(&pages);
+    assert!(matches!(progress, Some(Progress::Loading { job, .. }) if job == whole));
+    assert_eq!(cluster.order(second), Reply::Resumption(Progress::Whole(whole)));
+}
+
+#[test]
+fn a_suspended_job_stays_until_the_one_that_replaces_it_is_whole() {
+    let mut cluster = Cluster::new(1);
+    let table = cluster.table();
+    let pages = copy(table);
+    let old = cluster.resume(&pages);
+    cluster.banks[0].end_early(old, Verdict::Suspended { place: "there".into() });
+    cluster.settle();
+    let results = cluster.results(old);
+    let progress = cluster.load(head(&pages), &pages[..2]).progress();
+    let Some(Progress::Loading { job, .. }) = progress else { panic!("{progress:?}") };
+    cluster.order(Order::Abandon(job));
+    cluster.settle();
+    assert_eq!(cluster.ask(Request::Delete(job)), Reply::Ok);
+    assert_eq!(cluster.banks[0].jobs.named(&head(&pages).job.name), Some(old));
+    assert!(!results.is_empty() && cluster.results(old) == results);
+
+    let new = cluster.resume(&pages);
+    assert!(!cluster.banks[0].jobs.contains(old));
+    cluster.expect_the_answer(new);
+    cluster.expect_nothing_left(table);
+}
+
+#[test]
+fn a_resumed_job_may_be_older_than_its_bank() {
+    let mut cluster = Cluster::new(1);
+    let mut pages = copy(cluster.table());
+    let Page::Job(record) = &mut pages[0] else { panic!("the job comes first") };
+    record.age_ms = 60_000;
+    let job = cluster.resume(&pages);
+    let bank = &cluster.banks[0];
+    assert_eq!(bank.jobs.get(job).unwrap().age_ms(bank.clock.now_ms() + 5), 60_005);
 }
 
 #[test]

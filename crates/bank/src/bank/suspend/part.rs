@@ -185,7 +185,7 @@ impl Part {
     fn keep_page(&mut self, bank: &mut Bank, mut page: Page) {
         let mut named = BTreeMap::<BankId, (BTreeSet<_>, BTreeSet<_>)>::new();
         let home = |account: AccountId| bank.directory.successor(account.home());
-        page.visit_tables(|&mut table| _ = named.entry(home(table)).or_default().0.insert(table));
+        page.visit_tables(|table| _ = named.entry(home(table)).or_default().0.insert(table));
         page.visit_scopes(|scope| _ = named.entry(home(scope)).or_default().1.insert(scope));
         for (to, (tables, scopes)) in named {
             let (tables, scopes) = (Vec::from_iter(tables), Vec::from_iter(scopes));
