@@ -25,7 +25,24 @@ Workers get the client's keys, and never use their own. Otherwise any client cou
 - **A reused object is read and checked.** To trust its size is quicker, but then one damaged file would spoil every later backup, and the last suspend too.
 - **A job is known by its name and the millisecond of its submission.** The random number of its first task would do, but is known only after the pause, and two resumes under other names would share it.
 
-The library is `object_store`, with `ring`, so that there is no second library for cryptography. Its smaller feature `aws-core` does not compile alone in 0.14.3. The tests run MinIO.
+For S3 the library is `object_store`, with `ring`, so that there is no second library for cryptography. Its smaller feature `aws-core` does not compile alone in 0.14.3. The tests run MinIO.
+
+## Folders
+
+At first that library wrote to folders too. But it follows links, sets no modes, and blocks on the runtime's threads. [Our own code](../crates/place/src/folder.rs) opens the place once, and goes on from that descriptor.
+To check each path first would leave a moment in which a client could swap in a link.
+
+| who can read a copy | |
+|---|---|
+| Whoever the umask lets | Usually every user of the machine. |
+| Files of mode 0600 | The client could not read what a worker of another user has written. |
+| Only the owner, always | Workers of their own user could never help, and no colleague could resume. |
+| **Closed folders with open files, and a group only if the folder around favours it** | Chosen. Workers that are shut out leave the tables to the client, which is slower but right. |
+
+## What dead tries leave
+
+A try that was killed and one that is slow look alike. To reuse its objects would need the same packing, which depends on the workers. To remove them at each start would fail a writer that is only slow.
+So they are removed only once a try has failed at the place, and [a seal](../crates/place/src/draft.rs) keeps that from damaging a copy that is about to be whole.
 
 ## Figures
 
@@ -49,7 +66,7 @@ With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many mach
 - Any text without `://` was taken for a folder. So Python's `Path("s3://bucket/x")`, which drops a slash, ended a job with its only copy in a local folder `s3:`. Such names, `HOST:/x` and `~/x` now need a leading `./`.
 - The library fails a folder's whole list over one name that it cannot spell, such as the `Icon\r` of macOS, and so a sound copy could not be resumed. Folders are now listed directly, and only our own names are looked at.
 - `Job::results` just ended for a suspended job, which a reader could take for "no proof". It now ends with an error, at the cost of one more question if the verdict is not yet known.
-- Tables are renumbered at a resume, and each cluster counts from zero. A prover that tagged unique tasks by their tables' ids was `done` with 26 of 40, which is a [known issue](../docs/known-issues.md). Serials that start at random would end the skipped tasks, but not the doubled ones. That takes a name that travels with each table.
+- A resume changed the ids of tables, which is [a story of its own](table-ids.md).
 - A draining worker stays for a table that a run holds, even if that run's job has been suspended or cancelled. A Rust task that never looks at `is_cancelled` so keeps its worker until the drain's time is up. The copy is whole by then.
 - A job that refers to an object with a clean-up is refused. To carry the clean-up along, the old cluster would have to drop it, though another job or a pin may refer to the same object. With a backup, both clusters would own it.
 - A resumed job's tables all have their home at the client's bank, and the client holds all at once. That is where the limits of a million tables and 16 million references come from. `suspend` checks them, so that it ends no job that could not come back.

@@ -169,11 +169,11 @@ impl Client {
         grace: Option<Duration>,
     ) -> PyResult<u64> {
         let grace = grace.unwrap_or(allback::Client::SUSPEND_GRACE);
-        self.call(py, move |client| Ok(client.suspend_with_grace(&name, to, grace)?.bytes))
+        self.copy_job(py, name, to, Some(grace))
     }
 
     fn back_up(&self, py: Python, name: String, to: OsString) -> PyResult<u64> {
-        self.call(py, move |client| Ok(client.back_up(&name, to)?.bytes))
+        self.copy_job(py, name, to, None)
     }
 
     fn resume(
@@ -414,6 +414,21 @@ impl Client {
     ) -> PyResult<T> {
         let client = self.open()?;
         interruptibly(py, || self.open().map(drop), move || work(&client))
+    }
+
+    /// Unlike other calls, this one must not carry on once it is interrupted: it keeps the job paused, and would end it.
+    fn copy_job(
+        &self,
+        py: Python,
+        name: String,
+        to: OsString,
+        grace: Option<Duration>,
+    ) -> PyResult<u64> {
+        let caller = std::sync::Arc::new(());
+        let waits = std::sync::Arc::downgrade(&caller);
+        self.call(py, move |client| {
+            Ok(client.copy_job_while(&name, to.into(), grace, &|| waits.strong_count() > 0)?.bytes)
+        })
     }
 
     /// Bytes that are cached need none of the client's threads, so a forked child may try for them.

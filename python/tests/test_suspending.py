@@ -1,6 +1,8 @@
 """A job moves to another cluster, with its code."""
 
 import os
+import signal
+import threading
 import time
 
 import pytest
@@ -55,3 +57,31 @@ def test_a_suspended_job_is_not_taken_for_done_and_goes_on_in_another_cluster(tm
         assert (job.name, list(job.results())) == ("job", [190])
         assert list(cluster.resume(str(place), name="again", program=fan_out).results()) == [190]
         expect_no_tables(cluster)
+
+
+@allback.task
+def wait_for(cx, begun, gate):
+    open(begun, "w").close()
+    while not os.path.exists(gate):
+        time.sleep(0.02)
+    cx.spawn(add_one)
+
+
+@allback.task
+def add_one(cx):
+    return 1
+
+
+def test_a_suspend_that_is_interrupted_lets_its_job_go_on(tmp_path_factory):
+    begun, gate, place = (tmp_path_factory.mktemp("away") / it for it in ("begun", "gate", "copy"))
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with allback.LocalCluster(2) as cluster:
+        job = cluster.submit("job", wait_for, str(begun), str(gate))
+        within(60, begun.exists)
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(1, os.kill, [os.getpid(), signal.SIGUSR1]).start()
+            cluster.suspend("job", place, grace=60)
+        signal.signal(signal.SIGUSR1, before)
+        time.sleep(1)
+        gate.touch()
+        assert list(job.results()) == [1]

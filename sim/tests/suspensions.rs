@@ -57,11 +57,20 @@ fn a_large_frontier_on_disk_is_cut_while_runs_keep_ending() {
 /// Unless their ends are kept back, no copy is whole until few runs are left.
 #[test]
 fn a_cut_does_not_wait_for_runs_to_stop_ending() {
+    cut_while_runs_end(&[]);
+}
+
+#[test]
+fn nor_for_them_to_stop_erring() {
+    cut_while_runs_end(&[Step::Err(1)]);
+}
+
+fn cut_while_runs_end(last: &[Step]) {
     for seed in 0..3 {
         let shape = two_banks(seed, ms(6000), Mode::KeepRunning);
         let shape = Shape { slots: 64, work_per_entry: 2, note_units: u32::MAX, ..shape };
         let mut world = world(Shape { snapshot_after_bytes: 1 << 20, ..shape });
-        fan_out(&mut world, 1000, |n| vec![Step::Work(ms(4000 + n * 7919 % 12_000))]);
+        fan_out(&mut world, 1000, |n| [&[Step::Work(ms(4000 + n * 7919 % 12_000))], last].concat());
         world.run(ms(6000));
         let began = world.now();
         world.run_until(|world| world.report().whole_cuts == 1);

@@ -3,13 +3,17 @@
 //! Two writers may overlap, as a regular backup and a last suspend do, and there is no lock. Each claims its
 //! edition before it looks for objects to reuse, and writes its manifest before it looks for later claims.
 //! So either the earlier sees the later and removes nothing, or the later reuses only what the earlier keeps.
+//!
+//! Nobody can tell a dead writer from a slow one. So whoever clears up takes its claim away before it looks for seals, and a writer
+//! makes its seal before it looks for its claim. Either the writer gives up, or its objects stay.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use crate::manifest::{FORMAT, Manifest};
+use crate::names::{CLAIMS, MANIFESTS, Name, SEALS};
 use crate::{Edition, Index, OBJECT_BYTES, Object, PlaceError, Saved, Storage};
 
 const REMOVALS_AT_ONCE: usize = 16;
@@ -44,7 +48,7 @@ impl Draft {
         let last = latest_number(storage, job).await?;
         let nonce = getrandom::u64().map_err(|it| PlaceError::failed(storage, it))?;
         let edition = Edition { number: last.saturating_add(1), nonce, job };
-        storage.put(&edition.claim(), name.to_owned().into()).await?;
+        storage.put(edition.claim(), vec![name.to_owned().into()]).await?;
         // Another job may have found the place empty at the same moment.
         if let Err(error) = latest_number(storage, job).await {
             _ = storage.remove(edition.claim()).await;
@@ -98,6 +102,8 @@ impl Draft {
         self.manifest.tables.clone_from(&index.objects);
         // Others have written most of them, and this is where a reader will look.
         self.manifest.find_objects(&self.storage).await?;
+        self.storage.put(self.edition().seal(), Vec::new()).await?;
+        self.storage.find_claim(self.edition()).await?;
         self.stage = Stage::Sealing;
         self.manifest.write(&self.storage).await?;
         self.stage = Stage::Sealed;
@@ -114,27 +120,42 @@ impl Draft {
         }
     }
 
-    async fn remove_stale(self) -> Result<(), PlaceError> {
-        let (own, editions) = (self.edition(), self.storage.editions().await?);
-        if editions.iter().any(|&it| it > own) {
-            return self.storage.remove(own.claim()).await;
+    /// Removes all that other tries for this job have left without a manifest, and says whether that was anything. One that
+    /// is still under way then fails, so this is only for a place that may be full.
+    pub async fn clear_unfinished(storage: &Storage, origin: &[u8]) -> Result<bool, PlaceError> {
+        let job = Edition::job_of(origin);
+        latest_number(storage, job).await?;
+        let mut files = bulk(storage).await?;
+        let claims = storage.editions_in(CLAIMS).await?;
+        remove(storage, claims.iter().filter(|it| it.job == job).map(|it| it.claim())).await?;
+        let (sealed, mut kept) = (storage.editions_in(SEALS).await?, HashSet::new());
+        for edition in storage.editions_in(MANIFESTS).await? {
+            kept.extend(Manifest::read(storage, edition).await?.objects().map(Object::path));
         }
-        let earlier = editions.iter().filter(|&&it| it < own);
-        self.remove(earlier.map(|it| it.manifest()).collect()).await?;
-        let (kept, all) =
-            (HashSet::<_>::from_iter(self.manifest.objects()), self.storage.objects().await?);
-        let stale = all
-            .iter()
-            .filter(|it| it.edition.job == own.job && it.edition <= own && !kept.contains(it));
-        self.remove(stale.map(Object::path).collect()).await?;
-        self.storage.remove_half_written(own).await;
-        self.remove(editions.iter().map(|it| it.claim()).collect()).await
+        files.retain(|(it, name)| it.job == job && !sealed.contains(it) && !kept.contains(name));
+        let is_any = !files.is_empty();
+        remove(storage, files.into_iter().map(|(_, name)| name)).await.map(|()| is_any)
+    }
+
+    async fn remove_stale(self) -> Result<(), PlaceError> {
+        let (own, storage) = (self.edition(), &self.storage);
+        let editions = storage.editions().await?;
+        if editions.iter().any(|&it| it > own) {
+            return remove(storage, [own.claim(), own.seal()]).await;
+        }
+        let editions = BTreeSet::from_iter(editions);
+        remove(storage, editions.range(..own).map(|it| it.manifest())).await?;
+        let kept = HashSet::<_>::from_iter(self.manifest.objects().map(Object::path));
+        let mut files = bulk(storage).await?;
+        files.retain(|(it, name)| it.job == own.job && *it <= own && !kept.contains(name));
+        remove(storage, files.into_iter().map(|(_, name)| name)).await?;
+        remove(storage, editions.iter().flat_map(|it| [it.claim(), it.seal()])).await
     }
 
     async fn discard(self) -> Result<(), PlaceError> {
         let (own, all) = (self.edition(), self.storage.objects().await?);
-        self.remove(all.iter().filter(|it| it.edition == own).map(Object::path).collect()).await?;
-        self.storage.remove(own.claim()).await
+        remove(&self.storage, all.iter().filter(|it| it.edition == own).map(Object::path)).await?;
+        remove(&self.storage, [own.claim(), own.seal()]).await
     }
 
     async fn write(&self, mut bytes: Bytes) -> Result<Vec<Object>, PlaceError> {
@@ -145,11 +166,20 @@ impl Draft {
         }
         Ok(objects)
     }
+}
 
-    async fn remove(&self, paths: Vec<String>) -> Result<(), PlaceError> {
-        let removals = stream::iter(paths).map(|path| self.storage.remove(path));
-        removals.buffer_unordered(REMOVALS_AT_ONCE).try_collect().await
-    }
+/// All objects, and the files that are half written, each with its edition.
+async fn bulk(storage: &Storage) -> Result<Vec<(Edition, Name)>, PlaceError> {
+    let objects = storage.objects().await?.into_iter().map(|it| (it.edition, it.path()));
+    Ok(objects.chain(storage.half_written().await?).collect())
+}
+
+async fn remove(
+    storage: &Storage,
+    names: impl IntoIterator<Item = Name>,
+) -> Result<(), PlaceError> {
+    let removals = stream::iter(Vec::from_iter(names)).map(|name| storage.remove(name));
+    removals.buffer_unordered(REMOVALS_AT_ONCE).try_collect().await
 }
 
 /// The highest number of any edition in a place, unless one is not of `job`.

@@ -1,6 +1,8 @@
 //! What can go wrong at a place.
 
 use std::fmt::Display;
+use std::io;
+use std::time::Duration;
 
 /// Why a job's copy cannot be written or read. Only after [`PlaceError::Failed`] can it help to try again.
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +52,10 @@ impl PlaceError {
         }
         PlaceError::Failed { path: path.to_string(), cause }
     }
+}
+
+pub(crate) fn silence(patience: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {} s", patience.as_secs()))
 }
 
 #[test]

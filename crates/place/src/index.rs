@@ -53,6 +53,23 @@ pub struct Piece {
 }
 
 impl Index {
+    /// Whether all that it points to is there. Anyone can make a copy whose checksums fit.
+    pub(crate) fn is_sound(&self) -> bool {
+        let is_there = |Piece { object, range }: &Piece| {
+            self.objects
+                .get(*object)
+                .is_some_and(|it| range.start <= range.end && range.end as u64 <= it.len)
+        };
+        let is_whole = |Content { pieces, len, .. }: &Content| {
+            let lens = pieces.iter().map(|it| it.range.len() as u64);
+            pieces.iter().all(is_there) && lens.fold(0, u64::saturating_add) == *len
+        };
+        let is_listed = |Table { content, references, .. }: &Table| {
+            *content < self.contents.len() && references.iter().all(|&it| it < self.tables.len())
+        };
+        self.contents.iter().all(is_whole) && self.tables.iter().all(is_listed)
+    }
+
     /// The positions of the tables, in levels. A table contains only those of earlier levels.
     pub fn levels(&self) -> Vec<Vec<usize>> {
         let mut lacking = Vec::from_iter(self.tables.iter().map(|it| it.references.len()));

@@ -5,14 +5,17 @@
 //! ```text
 //!  claims/EDITION          written first, and removed last
 //!  objects/EDITION-HASH    records, the index of tables, or table bytes, named by their BLAKE3 hash
+//!  seals/EDITION           there from just before the manifest is written
 //!  manifests/EDITION       written once every object that it lists is durable
 //! ```
 //!
 //! The latest manifest is the copy. It may list objects of earlier editions. A [`Draft`] writes one, and a
 //! [`Saved`] reads one. This crate knows nothing of banks or workers: records are only pages of bytes to it.
 
+mod bucket;
 mod draft;
 mod error;
+mod folder;
 mod index;
 mod location;
 mod manifest;

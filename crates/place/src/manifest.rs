@@ -34,7 +34,7 @@ struct Versioned {
 impl Manifest {
     pub async fn read(storage: &Storage, edition: Edition) -> Result<Manifest, PlaceError> {
         let path = edition.manifest();
-        let bytes = storage.get(&path, u64::MAX).await?;
+        let bytes = storage.get(path.clone(), u64::MAX).await?;
         let (json, end) = bytes.split_at(bytes.len().saturating_sub(TRAILER_BYTES));
         if end != trailer(json) {
             return Err(storage.damaged(&path, "does not match its checksum"));
@@ -54,7 +54,7 @@ impl Manifest {
     pub async fn write(&self, storage: &Storage) -> Result<(), PlaceError> {
         let mut bytes = serde_json::to_vec_pretty(self).expect("it has only lists and structs");
         bytes.extend(trailer(&bytes));
-        storage.put(&self.edition.manifest(), bytes.into()).await
+        storage.put(self.edition.manifest(), vec![bytes.into()]).await
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {

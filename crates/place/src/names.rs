@@ -7,6 +7,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CLAIMS: &str = "claims";
 pub(crate) const MANIFESTS: &str = "manifests";
 pub(crate) const OBJECTS: &str = "objects";
+pub(crate) const SEALS: &str = "seals";
+pub(crate) const SUBFOLDERS: [&str; 4] = [CLAIMS, MANIFESTS, OBJECTS, SEALS];
+
+/// Where a file is in its place.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Name {
+    pub folder: &'static str,
+    pub file: String,
+}
 
 /// One try at writing a copy. Later ones are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,12 +50,16 @@ impl Edition {
         (edition.to_string() == name).then_some(edition)
     }
 
-    pub(crate) fn claim(self) -> String {
-        format!("{CLAIMS}/{self}")
+    pub(crate) fn claim(self) -> Name {
+        Name { folder: CLAIMS, file: self.into() }
     }
 
-    pub(crate) fn manifest(self) -> String {
-        format!("{MANIFESTS}/{self}")
+    pub(crate) fn seal(self) -> Name {
+        Name { folder: SEALS, file: self.into() }
+    }
+
+    pub(crate) fn manifest(self) -> Name {
+        Name { folder: MANIFESTS, file: self.into() }
     }
 }
 
@@ -56,8 +69,14 @@ impl Object {
         Some(Object { edition: Edition::parse(edition)?, blake3: hash.parse().ok()?, len })
     }
 
-    pub(crate) fn path(&self) -> String {
-        format!("{OBJECTS}/{}-{}", self.edition, self.blake3)
+    pub(crate) fn path(&self) -> Name {
+        Name { folder: OBJECTS, file: format!("{}-{}", self.edition, self.blake3) }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.folder, self.file)
     }
 }
 

@@ -23,8 +23,19 @@ impl Saved {
     ///
     /// It never settles for an earlier copy, which would silently undo work.
     pub async fn open(storage: &Storage) -> Result<Saved, PlaceError> {
-        let saved = Saved::latest(storage).await?;
-        saved.manifest.find_objects(storage).await.map(|()| saved)
+        loop {
+            let before = storage.editions_in(MANIFESTS).await?.into_iter().max();
+            let open = async {
+                let saved = Saved::latest(storage).await?;
+                saved.manifest.find_objects(storage).await.map(|()| saved)
+            };
+            match open.await {
+                // The writer of a later copy has removed this one meanwhile.
+                Err(PlaceError::Damaged { .. })
+                    if storage.editions_in(MANIFESTS).await?.into_iter().max() > before => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     pub(crate) async fn latest(storage: &Storage) -> Result<Saved, PlaceError> {
@@ -74,10 +85,10 @@ impl Saved {
         for object in &self.manifest.index {
             json.extend_from_slice(&self.storage.read(object).await?);
         }
-        let unreadable =
-            |_| self.storage.damaged(&self.manifest.edition.manifest(), "lists no index");
-        let index = serde_json::from_slice(&json).map_err(unreadable)?;
-        Ok(Index { objects: self.manifest.tables.clone(), ..index })
+        let damaged = |fault| self.storage.damaged(&self.manifest.edition.manifest(), fault);
+        let index = serde_json::from_slice(&json).map_err(|_| damaged("lists no index"))?;
+        let index = Index { objects: self.manifest.tables.clone(), ..index };
+        if index.is_sound() { Ok(index) } else { Err(damaged("lists an index that is not sound")) }
     }
 
     /// Reads the next page of records, unless all have been read.

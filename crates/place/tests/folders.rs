@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use allback_place::{
@@ -239,5 +239,99 @@ async fn a_folder_is_known_by_any_of_its_paths() {
     symlink("real", folder.path().join("link")).unwrap();
     for (path, is_same) in [("link", true), ("real/../real", true), ("other", false)] {
         assert_eq!(place(&folder.path().join(path)).await.is_at(&shown).await, is_same, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn nobody_writes_or_removes_through_a_link_and_only_a_client_reads_through_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (objects, closed) = (folder.path().join("copy/objects"), folder.path().join("closed"));
+    let storage = place(&folder.path().join("copy")).await;
+    let (draft, index) = draft(&storage, "first").await;
+    let guest = Storage::enter(storage.pass().await.unwrap()).await.unwrap();
+    let (file, object) = (files(&objects).remove(0), &index.objects[0]);
+    guest.read(object).await.unwrap();
+
+    let aside = folder.path().join("aside");
+    fs::rename(&file, &aside).and_then(|()| symlink(&aside, &file)).unwrap();
+    assert!(guest.read(object).await.is_err() && storage.read(object).await.is_ok());
+    fs::rename(&aside, &file).unwrap();
+
+    fs::rename(&objects, &closed).and_then(|()| symlink(&closed, &objects)).unwrap();
+    assert!(guest.read(object).await.is_err() && storage.read(object).await.is_ok());
+    for it in [&guest, &storage] {
+        let error = it.write(draft.edition(), vec!["more".into()]).await.unwrap_err().to_string();
+        assert!(error.contains("is a link"), "{error}");
+    }
+    assert!(draft.tidy().await.is_err());
+    assert_eq!(files(&closed).len(), 1);
+}
+
+#[tokio::test]
+async fn a_copy_is_closed_to_all_but_a_group_that_its_folder_was_opened_to() {
+    let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    let cases = [(0o755, 0o700), (0o777, 0o700), (0o1775, 0o700), (0o775, 0o770), (0o750, 0o750)];
+    for (around, inside) in cases {
+        let folder = tempfile::tempdir().unwrap();
+        fs::set_permissions(&folder, fs::Permissions::from_mode(around)).unwrap();
+        // As an earlier release has left it.
+        fs::create_dir(folder.path().join("objects")).unwrap();
+        fs::set_permissions(folder.path().join("objects"), fs::Permissions::from_mode(0o755))
+            .unwrap();
+        for root in [folder.path().join("new"), folder.path().into()] {
+            let storage = place(&root).await;
+            // They are there before any worker could make them.
+            assert_eq!(
+                ["claims", "manifests", "objects"].map(|it| mode(&root.join(it))),
+                [inside; 3]
+            );
+            complete(draft(&storage, "first").await).await;
+        }
+        assert_eq!(mode(&folder.path().join("new")), inside);
+    }
+}
+
+#[tokio::test]
+async fn clearing_up_keeps_the_copy_and_no_try_that_it_has_met_can_become_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    // Its table is an object of an edition that has no manifest any more.
+    let (reuser, _) = draft(&storage, "second").await;
+    let earlier = reuser.earlier_tables().await.unwrap();
+    complete((reuser, earlier)).await;
+    let whole = files(folder.path()).len();
+
+    let (mut slow, _) = draft(&storage, "slow").await;
+    assert!(Draft::clear_unfinished(&storage, b"another").await.is_err());
+    assert!(Draft::clear_unfinished(&storage, b"origin").await.unwrap());
+    assert_eq!(files(folder.path()).len(), whole);
+    assert!(slow.seal(&Index::default()).await.is_err());
+    slow.tidy().await.unwrap();
+
+    // This one has found its claim, and is about to write its manifest.
+    let (sealing, index) = draft(&storage, "sealing").await;
+    fs::write(folder.path().join(format!("seals/{}", sealing.edition())), "").unwrap();
+    assert!(!Draft::clear_unfinished(&storage, b"origin").await.unwrap());
+    storage.read(&index.objects[0]).await.unwrap();
+    assert_eq!(read(&storage).await.unwrap(), ["second", "first"]);
+}
+
+#[tokio::test]
+async fn an_index_that_points_nowhere_is_damage() {
+    let edits: [fn(&mut Index); 5] = [
+        |it| it.tables[0].content = 1,
+        |it| it.tables[0].references.push(1),
+        |it| it.contents[0].len += 1,
+        |it| it.contents[0].pieces[0].object = 1,
+        |it| it.contents[0].pieces[0].range = 1..6,
+    ];
+    for edit in edits {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = place(folder.path()).await;
+        let (draft, mut index) = draft(&storage, "first").await;
+        edit(&mut index);
+        complete((draft, index)).await;
+        assert!(matches!(read(&storage).await, Err(PlaceError::Damaged { .. })));
     }
 }

@@ -447,6 +447,9 @@ pub enum Refusal {
         "nothing has that name, but a job or pin may have been lost with bank {0}, which was written off"
     )]
     PerhapsLost(BankId),
+    /// The job goes on from its copy, which would lack the change.
+    #[error("the job has been suspended: resume it, which can also give it a new program")]
+    Suspended,
 }
 
 #[test]

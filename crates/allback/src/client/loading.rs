@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use allback_protocol::TableId;
 use allback_protocol::commit::Request;
-use allback_protocol::resumption::{Head, Loader, Order, Progress};
+use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::suspension::records::{self, Page};
+use allback_protocol::{TableId, codec};
 use allback_worker::{Handle, Handles, Outcome};
 
 use super::{Client, Job, new_call};
@@ -93,6 +93,10 @@ impl<'a> Load<'a> {
             if self.loader.must_pause() {
                 std::thread::sleep(pause);
                 pause = (pause + pause / 2).min(PAUSES.1);
+            }
+            // No link would carry it, and it would be sent for ever. A page also comes with a list of its tables.
+            if codec::encode(&request).len() > MAX_PAGE_BYTES + MAX_PAGE_BYTES / 2 {
+                return self.abandon().and(Err(unsound("a record is too large")));
             }
             let progress = self.ask(request, tables)?;
             self.loader.handle(progress);

@@ -1,7 +1,6 @@
 //! Copies a job out of its cluster, to a place.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use allback_place::{Draft, Location, PlaceError, Saved, Storage};
@@ -11,7 +10,7 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::{Audit, Cut, LEASE, Mode, Order, Progress};
 use allback_store::{Store, StoreError};
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::homes::WARN_EVERY;
@@ -20,7 +19,13 @@ use crate::{Error, payload};
 
 const POLL: Duration = Duration::from_millis(20);
 const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// Renewals may be answered long after they have been heard, since their answers wait behind pages.
+const RENEWALS_AHEAD: usize = 600;
 const PAGES_AHEAD: usize = 8;
+/// After a page that has taken so long, they are asked for one by one. Whatever else the client needs waits behind them.
+const SLOW_PAGE: Duration = Duration::from_secs(2);
+/// Each cut pauses the job, so a call fails once it has lost so many.
+const MOST_CUTS: u32 = 8;
 
 /// A whole copy of a job, which [`Client::resume`] can go on with.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,39 +56,53 @@ impl Client {
         to: impl Into<Location>,
         grace: Duration,
     ) -> Result<JobCopy, Error> {
-        let grace_ms = grace.as_millis().try_into().unwrap_or(u32::MAX);
-        copy_job(self, name, to.into(), Mode::Stop { grace_ms })
+        self.copy_job_while(name, to.into(), Some(grace), &|| true)
     }
 
     /// Makes the same copy as [`Client::suspend`], but the job keeps running.
     pub fn back_up(&self, name: &str, to: impl Into<Location>) -> Result<JobCopy, Error> {
-        copy_job(self, name, to.into(), Mode::KeepRunning)
+        self.copy_job_while(name, to.into(), None, &|| true)
+    }
+
+    /// Suspends a job with that `grace`, or else backs it up. It lets the job go on once the copy is no longer wanted.
+    #[doc(hidden)]
+    pub fn copy_job_while(
+        &self,
+        name: &str,
+        to: Location,
+        grace: Option<Duration>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<JobCopy, Error> {
+        let stop =
+            |it: Duration| Mode::Stop { grace_ms: it.as_millis().try_into().unwrap_or(u32::MAX) };
+        let mode = grace.map_or(Mode::KeepRunning, stop);
+        let (status, store) = (self.job(name)?.status()?, &self.identity()?.store.clone());
+        self.0.background.wait(async {
+            if let Some(verdict) = &status.verdict {
+                return find_copy(Storage::open(to).await, &status, verdict).await;
+            }
+            let storage = &Storage::create(to).await?;
+            let attempt =
+                Attempt { client: self, job: status.id, call: 0, mode, store, storage, is_wanted };
+            match attempt.repeat(&status).await {
+                Err(Error::Place(PlaceError::Failed { .. }))
+                    if make_room(storage, &status).await =>
+                {
+                    attempt.repeat(&status).await
+                }
+                outcome => outcome,
+            }
+        })
     }
 }
 
-fn copy_job(client: &Client, name: &str, to: Location, mode: Mode) -> Result<JobCopy, Error> {
-    let (status, store) = (client.job(name)?.status()?, client.identity()?.store.clone());
-    client.0.background.wait(async {
-        if let Some(verdict) = &status.verdict {
-            return find_copy(Storage::open(to).await, &status, verdict).await;
-        }
-        let storage = Storage::create(to).await?;
-        // A trial, so that a place which cannot be used disturbs no task.
-        Draft::begin(&storage, name, &origin(&status)).await?.tidy().await?;
-        loop {
-            let (call, store, storage) = (new_call()?, &store, &storage);
-            match (Attempt { client, job: status.id, call, mode, store, storage })
-                .run(&status)
-                .await
-            {
-                // Only the cut keeps the tables of a job that runs, so one that is freed tells of the same loss.
-                Err(Error::Refused(Refusal::CutGone) | Error::Table(StoreError::Freed(_))) => {
-                    tracing::warn!("the banks have let go of the job meanwhile; starting over")
-                }
-                outcome => return outcome,
-            }
-        }
-    })
+/// Says whether tries that were cut short had left anything in a place that has failed, and may be full.
+async fn make_room(storage: &Storage, job: &JobStatus) -> bool {
+    let has_cleared = Draft::clear_unfinished(storage, &origin(job)).await.unwrap_or(false);
+    if has_cleared {
+        tracing::warn!("removed what earlier tries had left in {storage}; starting over");
+    }
+    has_cleared
 }
 
 /// What tells a job from any other in the world. It stays the same when the job is resumed.
@@ -110,6 +129,7 @@ async fn find_copy(
 }
 
 /// One cut of a job, on its way to a place.
+#[derive(Clone, Copy)]
 struct Attempt<'a> {
     client: &'a Client,
     job: JobId,
@@ -117,12 +137,43 @@ struct Attempt<'a> {
     mode: Mode,
     store: &'a Store,
     storage: &'a Storage,
+    is_wanted: &'a dyn Fn() -> bool,
 }
 
 impl Attempt<'_> {
+    /// Runs with a new call, for as long as only the cut is lost.
+    async fn repeat(self, job: &JobStatus) -> Result<JobCopy, Error> {
+        // A trial, so that a place which cannot be used disturbs no task.
+        Draft::begin(self.storage, &job.name, &origin(job)).await?.tidy().await?;
+        for _ in 0..MOST_CUTS {
+            match (Attempt { call: new_call()?, ..self }).run(job).await {
+                // Only the cut keeps the tables of a job that runs, so one that is freed tells of the same loss.
+                Err(Error::Refused(Refusal::CutGone) | Error::Table(StoreError::Freed(_))) => {
+                    tracing::warn!(
+                        "the job has changed meanwhile, or its banks have let go of it; starting over"
+                    )
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(Error::NotSuspended(format!(
+            "its banks have let go of it {MOST_CUTS} times, as when they do not hear from this machine for {} s",
+            LEASE.as_secs()
+        )))
+    }
+
     async fn run(self, job: &JobStatus) -> Result<JobCopy, Error> {
+        let unwanted = async {
+            while (self.is_wanted)() {
+                sleep(POLL).await;
+            }
+        };
         let mut draft = None;
-        let outcome = self.copy(job, &mut draft).await;
+        let outcome = tokio::select! {
+            biased;
+            () = unwanted => Err(Error::Cancelled),
+            outcome = self.copy(job, &mut draft) => outcome,
+        };
         // A home that does not hear this lets go by itself in that time.
         _ = timeout(LEASE, self.order(Order::LetGo { call: self.call })).await;
         if let Some(draft) = draft
@@ -142,7 +193,8 @@ impl Attempt<'_> {
         // A job has one cut at a time. If the edition were claimed sooner, an earlier cut could get a later one.
         let write = async {
             let draft = draft.insert(Draft::begin(self.storage, &job.name, &origin(job)).await?);
-            self.write(&cut, draft).await
+            let bytes = self.write(&cut, draft).await?;
+            self.check_scopes(&cut).await.map(|()| bytes)
         };
         let bytes = tokio::select! {
             bytes = write => bytes?,
@@ -189,13 +241,16 @@ impl Attempt<'_> {
 
     /// Writes all of a cut, and says how large the copy is.
     async fn write(&self, cut: &Cut, draft: &mut Draft) -> Result<u64, Error> {
-        let queries = cut.parts.iter().flat_map(|part| {
+        let mut queries = cut.parts.iter().flat_map(|part| {
             (0..part.pages).map(|page| Query::CutPage { cut: cut.id, bank: part.bank, page })
         });
-        let answers = stream::iter(queries).map(|query| self.client.0.homes.ask(query));
-        let mut answers = answers.buffered(PAGES_AHEAD);
+        let ask = |query| async { (Instant::now(), self.client.0.homes.ask(query).await) };
+        let (mut answers, mut ahead) = (FuturesOrdered::new(), 1_usize);
         let (mut audit, mut tables) = (Audit::default(), BTreeSet::new());
-        while let Some(answer) = answers.next().await {
+        loop {
+            answers.extend(queries.by_ref().take(ahead.saturating_sub(answers.len())).map(ask));
+            let Some((asked_at, answer)) = answers.next().await else { break };
+            ahead = if asked_at.elapsed() < SLOW_PAGE { PAGES_AHEAD.min(ahead + 1) } else { 1 };
             let Answer::Page(mut page) = answer? else { return Err(Error::Protocol) };
             audit.add(&page);
             page.visit_tables(|table| _ = tables.insert(table));
@@ -210,11 +265,40 @@ impl Attempt<'_> {
         Ok(draft.seal(&self.store.export(&tables, place, earlier).await?).await?)
     }
 
-    async fn renew(&self, cut: &Cut) -> Result<Infallible, Error> {
-        loop {
-            sleep(RENEW_EVERY).await;
-            self.order(Order::Renew(cut.id)).await?;
+    /// A job does not end for a copy that its own cluster could not resume.
+    async fn check_scopes(&self, cut: &Cut) -> Result<(), Error> {
+        let bytes: u64 = cut.parts.iter().map(|it| it.scope_bytes).sum();
+        // What is at one bank has fitted there.
+        if cut.parts.iter().any(|it| it.scope_bytes == bytes) {
+            return Ok(());
         }
+        let home = match self.client.0.homes.ask_at(cut.id.home, Query::Status).await {
+            Ok(Answer::Status(home, _)) => home,
+            Err(Error::Refused(Refusal::Elsewhere(_))) => return Err(Refusal::CutGone.into()),
+            other => return other.and(Err(Error::Protocol)),
+        };
+        if bytes <= home.frontier_limit_bytes {
+            return Ok(());
+        }
+        let need = format!(
+            "its copy is whole, but its open scopes take {} MiB, so only banks with a larger `--frontier-mb` than that \
+             can resume it",
+            bytes.div_ceil(1 << 20)
+        );
+        if self.mode != Mode::KeepRunning {
+            return Err(Error::NotSuspended(format!(
+                "{need}. It goes on here until you cancel it"
+            )));
+        }
+        tracing::warn!("{need}");
+        Ok(())
+    }
+
+    /// Ends only with an error.
+    async fn renew(&self, cut: &Cut) -> Result<(), Error> {
+        let ticks = stream::repeat(RENEW_EVERY).then(sleep).map(Ok);
+        let renew = |()| async { self.order(Order::Renew(cut.id)).await.map(drop) };
+        ticks.try_for_each_concurrent(RENEWALS_AHEAD, renew).await
     }
 
     async fn order(&self, order: Order) -> Result<Reply, Error> {

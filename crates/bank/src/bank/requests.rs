@@ -146,7 +146,15 @@ impl Bank {
                 self.end_early(job, Verdict::Cancelled);
                 Reply::Ok
             }
-            Request::Retry(job) => self.retry_parked(job)?,
+            Request::Retry(job) | Request::SetProgram { job, .. }
+                if self.jobs.get(job).is_some_and(|it| it.is_suspended()) =>
+            {
+                return Err(Refusal::Suspended);
+            }
+            Request::Retry(job) => {
+                super::suspend::outdate(self, job);
+                self.retry_parked(job)?
+            }
             Request::SetProgram { job, .. }
                 if self.changes.may_be_after(Subject::Program(job), made_by) =>
             {
@@ -156,6 +164,7 @@ impl Bank {
                 self.changes.note(Subject::Program(job), self.position);
                 self.jobs.programs().set(job, extent, shares)?;
                 self.parts.stir(job);
+                super::suspend::outdate(self, job);
                 Reply::Ok
             }
             Request::KeepProgram(job) => {

@@ -8,9 +8,13 @@ use crate::command::{Command, Shortage};
 const LARGE_BYTES: usize = 64 << 20;
 /// The size of the tasks in memory wavers with each that comes or goes. Up to so much is no growth.
 const WAVER_BYTES: u64 = 16 << 20;
+/// The most that a job may grow into the room of a cut that was dropped, until the replica says that it has that back.
+const REGAINED_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct FrontierWatch {
+    /// The most that cuts have taken, since some replica was found short of room.
+    of_cuts: u64,
     /// Of what the state has on disk, since some replica was found short of room.
     on_disk: Growth,
     /// Of the tasks in memory, which are in the log and the snapshots, since one was found out of room.
@@ -35,6 +39,7 @@ impl FrontierWatch {
         }
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);
         let of_cuts = bank.suspensions.blobs().bytes();
+        self.of_cuts = short.map_or(0, |_| self.of_cuts.max(of_cuts));
         if short.is_some() && of_cuts > LARGE_BYTES as u64 {
             return proposals.push(&Command::DropCuts);
         }
@@ -48,10 +53,10 @@ impl FrontierWatch {
 
         // Tasks that move to another queue leave the disk and come back, which is no growth.
         let is_steady = !bank.queues.has_displaced();
-        if self
-            .on_disk
-            .has_grown(short.filter(|_| is_steady).map(|_| bank.blob_bytes() - of_cuts), 0)
-            && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
+        if self.on_disk.has_grown(
+            short.filter(|_| is_steady).map(|_| bank.blob_bytes() - of_cuts),
+            self.of_cuts.min(REGAINED_BYTES),
+        ) && let Some((replica, job)) = short.zip(bank.job_that_fills_the_disk())
         {
             fail(job, Shortage::Room { replica: &replica.address });
         }

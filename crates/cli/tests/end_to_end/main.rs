@@ -28,6 +28,7 @@ mod full_log;
 mod goals;
 mod golden;
 mod goodbyes;
+mod hard_suspends;
 mod harness;
 mod heirloom;
 mod homes;

@@ -41,7 +41,7 @@ fn relay(proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
     relay_at(SLOW_BYTES, proxy, real, is_shut);
 }
 
-fn relay_at(bytes_per_s: u32, proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
+pub fn relay_at(bytes_per_s: u32, proxy: TcpListener, real: String, is_shut: Arc<AtomicBool>) {
     thread::spawn(move || {
         for near in proxy.incoming().flatten().filter(|_| !is_shut.load(Relaxed)) {
             let Ok(far) = TcpStream::connect(&real) else { continue };

@@ -269,7 +269,9 @@ fn workers_leaders_and_the_client_may_die_while_tables_are_on_their_way() {
     let client = up.client();
     let gate = begin(&turn, &client).1;
     let mut suspend = Process::capture(&mut command(&up, "suspend quest --to copy"));
-    eventually("it writes", || turn.path("copy/objects").exists() || !suspend.is_running());
+    eventually("it writes", || {
+        !files(&turn.path("copy/objects")).is_empty() || !suspend.is_running()
+    });
     signal(up.pids("worker")[1], libc::SIGKILL);
     up.kill_worker_and_leader(&client, 0, 0);
     suspend.finish().json();

@@ -105,4 +105,7 @@ pub struct CutPart {
     pub pages: u64,
     /// How many tables it keeps alive. Each table that any page names is kept by exactly one bank.
     pub tables: u64,
+    /// What its open scopes count toward the bank's limit on memory. A resume puts those of all parts at one bank.
+    #[serde(default)]
+    pub scope_bytes: u64,
 }

@@ -62,6 +62,12 @@ pub fn save(dir: &Path, blobs: &[Blob], saved: &BTreeSet<BlobId>) -> Result<(), 
     if blobs.is_empty() { Ok(()) } else { sync_dir(&dir.join(BLOBS)) }
 }
 
+/// The size of all the blobs that have files. Those add a checksum of 4 bytes to each 508.
+pub(crate) fn files_bytes(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir.join(BLOBS)).into_iter().flatten().flatten();
+    files.filter_map(|it| it.metadata().ok()).map(|it| it.len() - it.len() / 128).sum()
+}
+
 /// Reads a blob once, to check it, and leaves it on the disk.
 pub fn load(dir: &Path, id: BlobId) -> Result<Blob, ReadError> {
     let path = file(dir, id);

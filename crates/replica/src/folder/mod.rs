@@ -26,6 +26,7 @@ use allback_consensus::{Append, Saved, Snapshot, Write};
 use allback_protocol::BankId;
 use allback_protocol::blob::DamagedBlob;
 
+pub(crate) use self::blobs::files_bytes as blob_files_bytes;
 pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};

@@ -24,7 +24,7 @@ use crate::wire::{Failure, Reply, Request, Wish, recv_reply};
 pub(super) const UNDER_WAY: usize = 256;
 /// A worker that has failed gets no errand for this long, so that they do not all wait for it in turn.
 const REST: Duration = Duration::from_secs(20);
-/// A worker whose mount hangs still answers. It has this long for each object.
+/// A worker gives up by itself on a place that is silent. This much for each object bounds all else that it does.
 const OBJECT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The workers that help with one move.

@@ -298,7 +298,8 @@ impl Holding<'_> {
             && match step {
                 Step::Offer(_) => self.tasks.has_room_at(*at),
                 Step::Stage(_) => self.tasks.held[*at].speculation.is_none(),
-                Step::Fail(..) | Step::PassTo(_) => true,
+                Step::Fail(..) => !self.tasks.is_frozen(*at),
+                Step::PassTo(_) => true,
             }
     }
 

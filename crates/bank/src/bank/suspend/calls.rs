@@ -103,6 +103,15 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
     Ok(Reply::Suspension(progress))
 }
 
+/// A user has changed the job. It must not end with a cut that lacks the change, and a part that is copied sees no stir.
+pub(in crate::bank) fn outdate(bank: &mut Bank, job: JobId) {
+    if let Some(call) = bank.suspensions.calls.get(&job)
+        && call.terms.mode != Mode::KeepRunning
+    {
+        handle(bank, bank.id, call.cut, Message::Spoiled(Spoiled::Stirred));
+    }
+}
+
 /// Takes what a bank says of its part.
 pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
     let Some(mut call) = bank.suspensions.calls.remove(&cut.job) else { return };

@@ -32,7 +32,7 @@ use allback_protocol::{BankId, JobId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::calls::Call;
-pub(super) use self::calls::obey;
+pub(super) use self::calls::{obey, outdate};
 use self::part::Part;
 use super::Bank;
 use super::blobs::Blobs;
@@ -212,6 +212,8 @@ pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message
 
 /// Copies as much of the parts as one entry may.
 pub(super) fn copy(bank: &mut Bank, budget: &mut Budget) {
+    // A marker for a bank that this entry has removed would never leave.
+    part::drop_overtaken(bank);
     for_each_part(bank, |part, bank| part.copy(bank, budget));
 }
 

@@ -227,11 +227,13 @@ impl Part {
         match std::mem::take(&mut self.witness).conclude(bank, self.cut.job) {
             Ok(credit) => {
                 let (pages, tables) = (self.pages.len() as u64, self.tables.len() as u64);
+                let scope_bytes =
+                    bank.parts.get(self.cut.job).map_or(0, |it| it.scopes.bytes() as u64);
                 self.stage = Stage::Copied;
                 bank.parts.stir(self.cut.job);
                 self.tell_home(
                     bank,
-                    Message::Copied(CutPart { bank: bank.id, pages, tables }, credit),
+                    Message::Copied(CutPart { bank: bank.id, pages, tables, scope_bytes }, credit),
                 );
             }
             Err(why) => self.spoil(why),

@@ -42,9 +42,13 @@ impl Home {
     }
 
     fn submit(&mut self, name: impl ToString) -> JobId {
+        self.submit_as(name, Kind(8))
+    }
+
+    fn submit_as(&mut self, name: impl ToString, kind: Kind) -> JobId {
         let (type_name, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots) =
             Default::default();
-        let (name, kind) = (name.to_string(), Kind(8));
+        let name = name.to_string();
         #[rustfmt::skip]
         let request = Request::Submit {
             name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots,
@@ -107,6 +111,32 @@ fn only_the_cut_that_a_job_still_stands_at_can_end_it() {
         assert_eq!(home.end(last), Reply::Suspension(Progress::Ended(verdict.clone())));
         assert_eq!((home.0.jobs.verdict(job), home.0.blob_bytes()), (Some(&verdict), 0));
     }
+}
+
+#[test]
+fn a_retry_or_a_new_program_is_either_in_the_cut_that_ends_a_job_or_refused() {
+    let mut home = Home::new();
+    let job = home.submit_as("job", Kind::of(allback_protocol::kind::SHIPPED));
+    let change = |home: &mut Home, is_program| {
+        let mut shares = vec![home.0.open_table(None)];
+        let (table, extent) = (shares[0].account(), Default::default());
+        let request = if is_program {
+            Request::SetProgram { job, table, extent }
+        } else {
+            Request::Retry(job)
+        };
+        let served = home.0.serve_at_home(WorkerId::reader(BankId::FIRST), request, 0, &mut shares);
+        home.0.deferred.give_back(shares.into_iter());
+        served.map(drop)
+    };
+    for is_program in [false, true] {
+        let cut = home.whole_cut(job, 1, STOP);
+        assert_eq!(change(&mut home, is_program), Ok(()));
+        assert_eq!(home.end(cut), Reply::Refused(Refusal::CutGone));
+    }
+    let cut = home.whole_cut(job, 1, STOP);
+    home.end(cut);
+    assert_eq!([false, true].map(|it| change(&mut home, it)), [Err(Refusal::Suspended); 2]);
 }
 
 #[test]

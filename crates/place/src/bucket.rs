@@ -1,0 +1,160 @@
+//! A place at an S3 address.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::path::Path;
+use object_store::{
+    ClientConfigKey, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutPayload,
+    StaticCredentialProvider,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::location::{Address, key};
+use crate::names::Name;
+use crate::{OBJECT_BYTES, PlaceError};
+
+/// The library's 30 s are too few for several whole objects at once on a slow line.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long the first try of a request has: this, and a second for so many bytes. Each further try has three times more.
+const PATIENCE: (Duration, u64) = (Duration::from_secs(10), 512 << 10);
+const TRIES: u32 = 3;
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub(crate) struct Bucket {
+    s3: AmazonS3,
+    prefix: Path,
+    /// The longest that a request has taken, so that a slow line loses only its first tries.
+    slowest_ms: Arc<AtomicU64>,
+}
+
+impl Bucket {
+    /// It may block, to read certificates.
+    pub fn open(address: &Address, keys: Option<AwsCredential>) -> Result<Bucket, PlaceError> {
+        let Address::S3 { bucket, prefix, settings } = address else { panic!("it is a folder") };
+        let mut builder = builder(settings)?.with_bucket_name(bucket);
+        if let Some(keys) = keys {
+            builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(keys)));
+        }
+        let s3 = builder.build().map_err(|it| PlaceError::failed(address, it))?;
+        let prefix = Path::parse(prefix).map_err(|it| PlaceError::failed(address, it))?;
+        Ok(Bucket { s3, prefix, slowest_ms: Arc::default() })
+    }
+
+    pub async fn keys(&self) -> io::Result<Arc<AwsCredential>> {
+        self.s3.credentials().get_credential().await.map_err(io::Error::other)
+    }
+
+    /// Returns once the server has given any answer.
+    pub async fn knock(&self) -> io::Result<()> {
+        _ = self.s3.head(&self.prefix.clone().join("knock")).await;
+        Ok(())
+    }
+
+    pub async fn find(&self, name: Name) -> io::Result<()> {
+        let path = self.path(name);
+        self.request(0, || self.s3.head(&path)).await.map(drop)
+    }
+
+    pub async fn put(&self, name: Name, parts: Vec<Bytes>) -> io::Result<()> {
+        let (path, bytes) = (self.path(name), PutPayload::from_iter(parts));
+        let len = bytes.content_length() as u64;
+        self.request(len, || self.s3.put(&path, bytes.clone())).await.map(drop)
+    }
+
+    /// Gives nothing for a file that is over `max_len`.
+    pub async fn get(&self, name: Name, max_len: u64) -> io::Result<Option<Bytes>> {
+        let path = self.path(name);
+        let get = || async {
+            let file = self.s3.get(&path).await?;
+            if file.meta.size > max_len { Ok(None) } else { file.bytes().await.map(Some) }
+        };
+        self.request(max_len.min(OBJECT_BYTES as u64), get).await
+    }
+
+    pub async fn remove(&self, name: Name) -> io::Result<()> {
+        let path = self.path(name);
+        self.request(0, || self.s3.delete(&path)).await
+    }
+
+    pub async fn list<T>(
+        &self,
+        folder: &str,
+        parse: fn(&str, u64) -> Option<T>,
+    ) -> io::Result<Vec<T>> {
+        let path = self.prefix.clone().join(folder);
+        // A long list takes many requests.
+        let list =
+            self.request(OBJECT_BYTES as u64 / 2, || self.s3.list_with_delimiter(Some(&path)));
+        let files = list.await?.objects;
+        Ok(files.iter().filter_map(|it| parse(it.location.filename()?, it.size)).collect())
+    }
+
+    fn path(&self, name: Name) -> Path {
+        self.prefix.clone().join(name.folder).join(name.file)
+    }
+
+    /// Each request is harmless to repeat. The library repeats none that has met silence, or status 400.
+    async fn request<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        bytes: u64,
+        request: impl Fn() -> F,
+    ) -> io::Result<T> {
+        let slowest = Duration::from_millis(self.slowest_ms.load(Relaxed));
+        let mut patience = (PATIENCE.0 + Duration::from_secs(bytes / PATIENCE.1)).max(2 * slowest);
+        let mut tries = 0;
+        loop {
+            let began = Instant::now();
+            let error = match timeout(patience, request()).await {
+                Ok(Ok(outcome)) => {
+                    self.slowest_ms.fetch_max(began.elapsed().as_millis() as u64, Relaxed);
+                    return Ok(outcome);
+                }
+                Ok(Err(error @ Error::NotFound { .. })) => {
+                    return Err(io::Error::new(ErrorKind::NotFound, error));
+                }
+                Ok(Err(error @ Error::Generic { .. })) => io::Error::other(error),
+                Ok(Err(refusal)) => return Err(io::Error::other(refusal)),
+                Err(_) => crate::error::silence(patience),
+            };
+            tries += 1;
+            if tries == TRIES {
+                return Err(error);
+            }
+            patience *= 3;
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+fn builder(settings: &BTreeMap<String, String>) -> Result<AmazonS3Builder, PlaceError> {
+    use AmazonS3ConfigKey::{Client, DisableBulkDelete, Endpoint, S3Endpoint};
+    // The library's HTTP client panics if the process has none. One that the program has chosen stays.
+    #[allow(deprecated, reason = "it lacks only post-quantum algorithms")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT);
+    // Not every server that speaks S3 has the request for removing many objects.
+    let mut builder =
+        AmazonS3Builder::new().with_client_options(options).with_config(DisableBulkDelete, "true");
+    for (key, value) in settings.iter().filter_map(|(name, value)| Some((key(name)?, value))) {
+        builder = builder.with_config(key, value);
+    }
+    let endpoint = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint));
+    let Some(endpoint) = endpoint else { return Ok(builder) };
+    match reqwest::Url::parse(&endpoint) {
+        Ok(url) if url.scheme() == "https" => Ok(builder.with_config(S3Endpoint, url)),
+        // Such an address needs no certificates, and a small container has none.
+        Ok(url) if url.scheme() == "http" => Ok(builder
+            .with_config(S3Endpoint, url)
+            .with_config(Client(ClientConfigKey::AllowHttp), "true")
+            .with_config(Client(ClientConfigKey::NoSystemCertificates), "true")),
+        _ => Err(PlaceError::BadAddress("AWS_ENDPOINT_URL must be like https://HOST:PORT".into())),
+    }
+}
