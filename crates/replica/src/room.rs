@@ -11,8 +11,8 @@ use allback_bank::Server;
 use allback_protocol::link::Time;
 
 use crate::error::At;
-use crate::stop::Space;
 use crate::folder::blob_files_bytes;
+use crate::stop::Space;
 use crate::{Error, Request};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);

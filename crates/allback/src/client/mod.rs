@@ -260,7 +260,8 @@ impl Client {
     /// Keeps a table under a name until it is unpinned, in place of any other of that name.
     pub fn pin(&self, name: &str, table: &TableRef) -> Result<(), Error> {
         check_name(name)?;
-        let request = Request::Pin { name: name.into(), table: table.account(), extent: table.extent() };
+        let request =
+            Request::Pin { name: name.into(), table: table.account(), extent: table.extent() };
         let tables = [table.handle.clone()].into_iter().collect();
         self.0.turns.take(Subject::Pin(name.into()), || self.request(request, tables)).map(drop)
     }
