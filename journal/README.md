@@ -36,6 +36,7 @@ All the decisions follow by subject.
 
 - [Which Raft library](raft-library.md), and what we do about its faults.
 - [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
+- [An empty folder answers for no seat](empty-folders.md), once seats can move.
 - [A replica that only lost its process](keeping-the-vote.md): a mark in shared memory, and a disk that is declared gone.
 - [Data that always opens](portable-state.md): a barrier in each log, and a state with field names.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.

@@ -4,6 +4,7 @@
 
 pub mod credit;
 pub mod loans;
+pub mod moved_seats;
 pub mod needs;
 pub mod once;
 pub mod restart;

@@ -10,8 +10,8 @@
 //! And an operator may declare a disk *gone*, after which a roll call may leave its seat out.
 //!
 //! A request and its answer are one step, but the steps of one election interleave with all else.
-//! An old disk is any prefix of the log, with the lowest term that fits it. Spares, snapshots and
-//! lost unsynced writes are left to the randomised tests of the real code.
+//! An old disk is any prefix of the log, with the lowest term that fits it. Seats that move to
+//! spares are in `moved_seats.rs`. Lost unsynced writes are left to the randomised tests of the real code.
 
 use stateright::{Model, Property};
 

@@ -108,6 +108,21 @@ impl World {
                 self.start(machine);
             }
         }
+        self.operator_at = self.now();
+    }
+
+    /// Declares the disks of empty folders gone. Like the command, it repeats that while there are any.
+    pub(crate) fn give_up_empty_folders(&mut self) {
+        self.operator_at = Duration::MAX;
+        for machine in 0..self.machines.len() {
+            if let Role::Replica { folder, .. } = &self.machines[machine].role
+                && folder.is_bad
+                && folder.disk.saved.is_blank()
+            {
+                self.apply(Fault::DeclareGone(machine));
+                self.operator_at = self.now() + Duration::from_millis(200);
+            }
+        }
     }
 
     fn apply(&mut self, fault: Fault) {

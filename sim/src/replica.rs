@@ -108,7 +108,7 @@ impl Replica {
             folder.disk.write(write);
         }
         if folder.disk.unsynced() == 0 {
-            folder.is_bad &= !self.consensus.is_voter();
+            folder.is_bad &= !self.consensus.is_voter() || folder.disk.saved.is_blank();
         } else if self.syncing.is_none() {
             let takes = folder.sync_time.mul_f64(0.2 + 0.8 * shared.rng().f64());
             self.syncing = Some((outside + takes, folder.disk.unsynced()));

@@ -33,6 +33,8 @@ pub struct World {
     /// The banks whose machines are not brought back, and the workers' disks that were replaced.
     pub(crate) destroyed: Vec<BankId>,
     pub(crate) wiped: Vec<Disk>,
+    /// When an operator next sees to replicas with empty folders.
+    pub(crate) operator_at: Time,
     is_healed: bool,
     missions: usize,
 }
@@ -99,6 +101,7 @@ impl World {
             shape,
             destroyed: Vec::new(),
             wiped: Vec::new(),
+            operator_at: Time::MAX,
             is_healed: false,
             missions: 0,
         };
@@ -288,6 +291,9 @@ impl World {
 
     /// Takes the next step, unless none is due before `end`.
     pub(crate) fn step(&mut self, end: Time) -> bool {
+        if self.now() >= self.operator_at {
+            self.give_up_empty_folders();
+        }
         let first = self.due_at.iter().enumerate().min_by_key(|(_, at)| *at);
         let (mut machine, due_at) =
             first.map(|(machine, at)| (machine, *at)).expect("it has machines");

@@ -85,6 +85,13 @@ impl Disk {
         self.sync()
     }
 
+    /// Whether any file of a replica's log is left, however damaged.
+    pub fn has_log(&self) -> bool {
+        let files = files_below(&self.dir());
+        let mut names = files.iter().filter(|it| it.parent() == Some(self.dir().as_ref()));
+        names.any(|it| it.file_name().is_some_and(|name| name.to_string_lossy().contains("log")))
+    }
+
     pub fn empty(&self) -> Result<()> {
         fs::remove_dir_all(self.dir())?;
         self.sync()

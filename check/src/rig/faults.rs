@@ -126,9 +126,11 @@ pub enum Fault {
     HungDisk(Who, Ms),
     /// A rolled-back follower and one that lags are left alone together, as a majority.
     StaleMajority,
-    /// A power loss everywhere, after which their disks have come to harm as well.
+    /// A power loss everywhere, after which their disks have come to harm as well. A replica's that
+    /// is empty then is declared gone.
     Blackout(Who, Harm),
-    /// A power loss of a bank. Its leader's seat stays empty for so long, and then gets an empty disk.
+    /// A power loss of a bank. Its leader's seat stays empty for so long, and then gets an empty disk, which
+    /// is not enough until the old one is declared gone.
     LateSeat(Ms),
     /// A power loss of a bank, which cannot hear one of the other banks for so long.
     RestartApart(Ms),
@@ -611,10 +613,7 @@ impl Strike<'_> {
             switch_off(c, &seats)?;
             c.restart(others)?;
             demand(c, bank, Conduct::Waits, 3_000)?;
-            let peers = Vec::from_iter(others.iter().copied().map(address)).join(",");
-            let gone = address(gone[0]);
-            let order = c.order(&format!("bank disk-gone {gone} --bank {bank} --peers {peers}"))?;
-            c.await_order(order)
+            declare_gone(c, bank, gone, others)
         })?;
         expect(self.cluster.await_verdicts()?, "a bank did not go on without a disk that is gone");
         expect(self.cluster.await_whole()?, "no spare took the seat of a disk that is gone");
@@ -657,6 +656,8 @@ impl Strike<'_> {
         }
         let blackout = matches!(self.fault, Fault::Blackout(..));
         let down = &if blackout { self.find(Who::Everything)? } else { them.to_vec() };
+        let (bank, seats) =
+            (self.bank, if blackout { self.cluster.seats(self.bank)? } else { vec![] });
         self.record(down, |c| {
             if blackout {
                 switch_off(c, down)?
@@ -668,7 +669,10 @@ impl Strike<'_> {
                 Harm::Empty => disks(c, them, Disk::empty)?,
                 Harm::Damaged => damage(c, them)?,
             }
-            c.restart(down)
+            let (others, emptied): (Vec<_>, Vec<_>) =
+                seats.iter().partition(|&&i| c.nodes[i].disk.as_ref().is_none_or(Disk::has_log));
+            c.restart(down)?;
+            declare_gone(c, bank, &emptied, &others)
         })
     }
 
@@ -993,7 +997,17 @@ fn late_seat(cluster: &mut Cluster, bank: u16, seats: &[usize], ms: Ms) -> Resul
     power_loss(cluster, others)?;
     demand(cluster, bank, Conduct::Waits, ms)?;
     disks(cluster, late, Disk::empty)?;
-    cluster.restart(late)
+    cluster.restart(late)?;
+    demand(cluster, bank, Conduct::Waits, 1_000)?;
+    declare_gone(cluster, bank, late, others)
+}
+
+/// Tells `others` that these disks are gone. The commands run at once, since none ends without a leader.
+fn declare_gone(cluster: &mut Cluster, bank: u16, gone: &[usize], others: &[usize]) -> Result<()> {
+    let peers = Vec::from_iter(others.iter().copied().map(address)).join(",");
+    let line = |&i| format!("bank disk-gone {} --bank {bank} --peers {peers}", address(i));
+    let orders = gone.iter().map(|i| cluster.order(&line(i))).collect::<Result<Vec<_>>>()?;
+    orders.into_iter().try_for_each(|order| cluster.await_order(order))
 }
 
 /// Lets time pass in which a bank must conduct itself so.

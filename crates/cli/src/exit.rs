@@ -16,6 +16,8 @@ pub enum Exit {
     /// A replica's cluster was stopped. To start it again would start the cluster.
     Stopped = 8,
     Suspended = 9,
+    /// A replica has ended at a signal, and may still have its seat.
+    FolderNeeded = 10,
     Interrupted = 130,
 }
 
@@ -24,7 +26,7 @@ Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
   1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
   7 a replica was drained, or its bank removed           8 its cluster was stopped
-  9 the job was suspended";
+  9 the job was suspended         10 a replica has ended, and its folder is still needed";
 
 impl From<Option<&Verdict>> for Exit {
     fn from(verdict: Option<&Verdict>) -> Exit {

@@ -33,7 +33,7 @@ pub struct Replica {
 pub struct Configuration {
     /// Drawn when the bank was created, so that the logs of two creations are never mixed.
     pub lineage: u64,
-    /// The term of the last roll call that was won.
+    /// The term of the last roll call that was won, or 0 if none was since it was created or restored.
     pub roll_call: Term,
     pub voters: Vec<Replica>,
     /// During joint consensus, the voters from before the change. Otherwise empty.
@@ -69,6 +69,11 @@ impl Configuration {
     /// The seats that are not vacant.
     pub fn held(&self) -> impl Iterator<Item = &Replica> {
         self.all_voters().filter(|replica| replica.id >= FIRST_REAL_ID)
+    }
+
+    /// Whether the seats are where they are in `other`, whoever holds them.
+    pub fn has_same_addresses(&self, other: &Configuration) -> bool {
+        self.voters.iter().map(|it| &it.address).eq(other.voters.iter().map(|it| &it.address))
     }
 
     pub fn is_voter(&self, id: Id) -> bool {

@@ -134,7 +134,8 @@ impl Saved {
     /// The same log under another lineage, so that it never mixes with one that was not restored.
     pub fn restored(mut self, restoration: Restoration) -> Saved {
         let restore = |configuration: &mut Configuration| {
-            configuration.lineage = restoration.lineage(configuration.lineage)
+            configuration.lineage = restoration.lineage(configuration.lineage);
+            configuration.roll_call = 0;
         };
         self.snapshot.iter_mut().for_each(|snapshot| restore(&mut snapshot.configuration));
         for entry in &mut self.entries {

@@ -27,6 +27,8 @@ const NEW_LEADER: Duration = MAX_LAG;
 const SILENCE_PER_BYTE: Duration = Duration::from_nanos(500);
 /// The dialer is the one to give up. This only clears away links that it left behind.
 const CALLER_SILENCE: Duration = Duration::from_secs(60);
+/// A link that has led to somebody else is dialed anew after this long, since its name may have been out of date.
+const ASTRAY: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// A bulk link reports what has arrived at least this often.
@@ -65,6 +67,7 @@ struct Dialing {
     /// Its latest answer on the present links.
     presence: Option<Presence>,
     seen_at: Time,
+    dialed_at: Time,
     redial_at: Time,
     backoff: Duration,
 }
@@ -107,8 +110,7 @@ impl Peers {
             return Some(&self.me);
         }
         let presence = self.peers.get(address)?.presence.as_ref()?;
-        (presence.name.address == address && presence.name.is_kin(&self.me.name))
-            .then_some(presence)
+        presence.is_at(address, &self.me).then_some(presence)
     }
 
     /// The other replicas of our bank that answer.
@@ -237,12 +239,18 @@ impl Peers {
         if hello_is_due {
             self.hello_at = now + HELLO_EVERY * 3 / 4;
         }
-        for peer in self.peers.values_mut() {
+        for (address, peer) in &mut self.peers {
+            let is_astray = peer.presence.as_ref().is_some_and(|it| !it.is_at(address, &self.me));
             let Some(links) = &mut peer.links else { continue };
             let is_unsettled = self.me.leader.is_none() || now < self.settles_at;
             if links.iter().any(|link| link.is_silent(now) || is_unsettled && link.lags(now)) {
                 self.commands.extend(peer.hang_up(now));
                 peer.redial_at = now;
+            } else if is_astray && now >= peer.dialed_at + ASTRAY {
+                // Its answer stands until the next, so that an operator is told the same meanwhile.
+                let answer = peer.presence.take();
+                self.commands.extend(peer.hang_up(now));
+                (peer.presence, peer.redial_at) = (answer, now);
             } else if hello_is_due {
                 self.commands.extend(say_hello(links, &self.me.name, now));
             }
@@ -277,7 +285,8 @@ impl Peers {
             Dialed { id, sent: 0, received: 0, heard_at: now, hellos: VecDeque::new() }
         });
         self.commands.extend(say_hello(&mut links, &self.me.name, now));
-        self.peers.entry(address.clone()).or_default().links = Some(links);
+        let peer = self.peers.entry(address.clone()).or_default();
+        (peer.links, peer.dialed_at) = (Some(links), now);
     }
 
     fn handle_frame(&mut self, link: LinkId, bytes: &[u8], now: Time) -> Option<News> {
@@ -350,7 +359,7 @@ impl Peers {
                 peer.presence = None;
             }
             Some(PeerAnswer::Presence(presence)) if presence.is_well_formed() => {
-                if presence.name.is_kin(&self.me.name) {
+                if presence.is_at(address, &self.me) {
                     peer.seen_at = now;
                 }
                 peer.presence = Some(*presence);
@@ -363,6 +372,13 @@ impl Peers {
 
     pub fn answer(&mut self, link: LinkId, answer: &PeerAnswer) {
         self.commands.push_back(LinkCommand::Send(link, codec::encode(answer)));
+    }
+}
+
+impl Presence {
+    /// Whether this is the replica of our bank that goes by `address`.
+    fn is_at(&self, address: &str, me: &Presence) -> bool {
+        self.name.address == address && self.name.is_kin(&me.name)
     }
 }
 
@@ -420,6 +436,7 @@ mod tests {
             leader,
             seats: Vec::new(),
             blank: false,
+            found_damage: false,
             last: Default::default(),
             committed: Default::default(),
             seats_saved_at: 0,
@@ -481,6 +498,29 @@ mod tests {
                 }
                 assert!(now < answered_at + SILENCE);
             }
+        }
+    }
+
+    #[test]
+    fn a_name_that_has_led_to_another_replica_is_dialed_anew() {
+        for (answers_as, dials) in [("other", 2), ("third", 6)] {
+            let (mut peers, mut dialed) = (following(None), 0);
+            let mut answer = peers.me.clone();
+            (answer.name.id, answer.name.address) = (2, answers_as.into());
+            let answer = codec::encode(&PeerAnswer::Presence(answer.into()));
+            for now in (0..50).map(|tick| Duration::from_millis(100 * tick)) {
+                peers.tick(now);
+                peers.keep(["other".into()].into(), now);
+                while let Some(command) = peers.poll_link() {
+                    dialed += usize::from(matches!(command, LinkCommand::Dial(..)));
+                    if let LinkCommand::Send(link, _) = command {
+                        peers.handle_link(LinkEvent::Frame(link, answer.clone()), now);
+                        let sent = PeerAnswer::Received(1 << 40);
+                        peers.handle_link(LinkEvent::Frame(link, codec::encode(&sent)), now);
+                    }
+                }
+            }
+            assert_eq!(dialed, dials);
         }
     }
 

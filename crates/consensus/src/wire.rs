@@ -49,7 +49,7 @@ pub struct Declaration {
 /// What a replica knows of the seat that a [`Declaration`] names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Seat {
-    /// A replica answers there, so the declaration is refused.
+    /// The bank has no leader, and a replica answers for that seat, so the declaration is refused.
     Answers,
     /// The bank has no leader yet, for want of this if it is more than an election.
     NoLeader(Option<Need>),
@@ -57,6 +57,8 @@ pub enum Seat {
     Vacant,
     /// The bank has a leader, and no seat at that address.
     NoneThere,
+    /// The bank has a leader, and a replica answers there.
+    Filled,
 }
 
 /// Each replica dials each other one twice, so that nothing urgent waits behind anything large.
@@ -88,6 +90,8 @@ pub struct Presence {
     pub seats: Vec<Address>,
     /// Whether its disk holds nothing of the log.
     pub blank: bool,
+    /// Whether it has found its log damaged or outdated at this start, and has not been a spare since.
+    pub found_damage: bool,
     pub last: Position,
     pub committed: Position,
     /// Even after a power loss, it would count by the seats as of this entry.

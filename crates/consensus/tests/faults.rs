@@ -229,6 +229,7 @@ fn storm_with(seed: u64, mut operator: Option<fastrand::Rng>) -> Vec<u64> {
         (machine.paused, machine.sync_time) = (false, ms(1));
     }
     cluster.start_all();
+    cluster.give_up_empty_folders();
     cluster.expect_progress(ms(3000));
     cluster.expect_health(seats, ms(3000));
     cluster.history

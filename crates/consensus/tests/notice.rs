@@ -44,6 +44,63 @@ fn a_power_loss_the_moment_after_a_release_does_not_wait_for_those_that_left() {
 }
 
 #[test]
+fn nobody_is_told_that_there_is_no_spare_while_spares_are_only_late() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, 3);
+        for n in 0..6 {
+            cluster.power_off(n);
+            cluster.machines[n].peers = Some((0..3).map(address).collect());
+        }
+        cluster.run(ms(2000));
+        cluster.start_all();
+        cluster.expect_health(3, ms(1000));
+        cluster.run(ms(500));
+        (4..6).for_each(|n| cluster.machines[n].paused = true);
+        (0..3).for_each(|n| cluster.consensus(n).give_notice());
+        let gives_up = |c: &Cluster| (0..3).any(|n| c.process(n).leaving == Some(Leaving::NoSpare));
+        assert_eq!(cluster.run_until(ms(1500), gives_up), None, "seed {seed}");
+        calm(&mut cluster);
+        dismiss(&mut cluster, &[0, 1, 2], ms(3000));
+    }
+}
+
+#[test]
+fn a_spare_that_is_slow_to_catch_up_gets_a_rival() {
+    let mut cluster = healthy(1, 3, 2);
+    cluster.machines[4].sync_time = ms(60_000);
+    dismiss(&mut cluster, &[0], ms(5000));
+    assert_eq!(holders(&cluster), [1, 2, 3]);
+}
+
+#[test]
+fn a_spare_with_room_comes_before_one_without() {
+    for short in [3, 4] {
+        let mut cluster = healthy(1, 3, 2);
+        cluster.consensus(short).set_room(true, false);
+        cluster.run(ms(500));
+        dismiss(&mut cluster, &[0], ms(2000));
+        assert_eq!(holders(&cluster), [1, 2, 7 - short]);
+    }
+}
+
+#[test]
+fn a_replica_that_fails_at_every_start_keeps_no_spare_out() {
+    for keeps_tokens in [false, true] {
+        let mut cluster = healthy(1, 3, 1);
+        cluster.keeps_tokens = keeps_tokens;
+        let sick = (cluster.leader().unwrap() + 1) % 3;
+        for _ in 0..8 {
+            cluster.kill(sick);
+            cluster.run(ms(700));
+            cluster.start(sick);
+            cluster.consensus(sick).set_congested(true);
+            cluster.run(ms(50));
+        }
+        assert!(cluster.process(3).consensus.is_voter());
+    }
+}
+
+#[test]
 fn the_only_seat_is_handed_over_too() {
     for seed in 0..50 {
         let mut cluster = healthy(seed, 1, 1);
@@ -57,6 +114,8 @@ fn without_a_spare_a_leader_hands_over_its_lead_and_keeps_its_vote_until_one_com
     for seed in 0..30 {
         let mut cluster = healthy(seed, 3, 1);
         cluster.kill(3);
+        // Until its links have closed, it would be taken for a spare that is late.
+        cluster.run(ms(10));
         let leader = cluster.leader().unwrap();
         cluster.consensus(leader).give_notice();
         cluster.run(ms(200));
@@ -91,7 +150,8 @@ fn the_only_spare_goes_to_a_dead_seat_before_one_with_notice() {
         cluster.declare_gone(dead, &[]);
         cluster.start(3);
         cluster.expect_health(3, ms(1000));
-        cluster.run(ms(200));
+        // Other spares get 3 s to find the one that has just been seated.
+        cluster.run(ms(3200));
         assert_eq!(cluster.process(leaver).leaving, Some(Leaving::NoSpare));
     }
 }

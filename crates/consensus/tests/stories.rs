@@ -4,6 +4,7 @@ mod cluster;
 
 use allback_consensus::{MemoryDisk, Saved};
 use allback_protocol::blob::Blob;
+use allback_protocol::status::Leaving;
 use allback_protocol::wait::Need;
 use cluster::{Cluster, address, ms};
 
@@ -167,11 +168,7 @@ fn no_declaration_makes_a_minority_of_the_disks_enough() {
 fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
     for_many_banks(|mut cluster, seats| {
         let n = cluster.rng.usize(..seats);
-        let old = if cluster.rng.bool() {
-            cluster.machines[n].disk.saved.clone()
-        } else {
-            Saved::default()
-        };
+        let old = cluster.machines[n].disk.saved.clone();
         cluster.run(ms(300));
         (0..seats).for_each(|n| cluster.power_off(n));
         cluster.machines[n].disk = MemoryDisk::new(old);
@@ -183,6 +180,85 @@ fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
             Some(Need::Replicas(vec![address(0)]))
         );
         cluster.start(0);
+        cluster.expect_progress(ms(400));
+        cluster.expect_health(seats, ms(300));
+    });
+}
+
+/// Seats 0 and 2 have moved to 3 and 4. Replica 0 never hears of it, and 2 is released and wiped.
+/// Also gives the disk of 1 from before all that.
+fn with_two_seats_moved(seed: u64) -> (Cluster, Saved) {
+    let mut cluster = healthy(seed, 3, 2);
+    cluster.settings.snapshot_after_bytes = 1 << 20;
+    (0..5).for_each(|n| cluster.kill(n));
+    (0..4).for_each(|n| cluster.start(n));
+    cluster.expect_health(3, ms(2000));
+    cluster.run(ms(200));
+    let old = cluster.machines[1].disk.saved.clone();
+    cluster.power_off(0);
+    cluster.run(ms(5000));
+    cluster.start(4);
+    cluster.consensus(2).give_notice();
+    cluster.run_until(ms(5000), |c| c.process(2).leaving == Some(Leaving::Released)).unwrap();
+    cluster.restart_on(2, Saved::default());
+    cluster.expect_progress(ms(1000));
+    (cluster, old)
+}
+
+/// After a power loss, 0, 1 and 2 must wait for the seats that they know nothing of.
+fn expect_former_seats_to_wait(mut cluster: Cluster, old: Saved) {
+    (0..5).for_each(|n| cluster.power_off(n));
+    cluster.machines[1].disk = MemoryDisk::new(old);
+    (0..3).for_each(|n| cluster.start(n));
+    assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
+    cluster.start_all();
+    cluster.expect_progress(ms(3000));
+}
+
+#[test]
+fn former_seats_and_one_old_disk_elect_nobody() {
+    for seed in 0..10 {
+        let (cluster, old) = with_two_seats_moved(seed);
+        expect_former_seats_to_wait(cluster, old);
+    }
+}
+
+#[test]
+fn nor_when_the_old_disk_is_from_before_the_first_election() {
+    for seed in 0..10 {
+        let (cluster, _) = with_two_seats_moved(seed);
+        expect_former_seats_to_wait(
+            cluster,
+            Saved::new_bank(seed, &[0, 1, 2].map(address)).unwrap(),
+        );
+    }
+}
+
+#[test]
+fn nor_when_the_wiped_one_had_begun_to_catch_up_for_another_seat() {
+    for seed in 0..10 {
+        let (mut cluster, old) = with_two_seats_moved(seed);
+        cluster.consensus(3).give_notice();
+        cluster.run_until(ms(5000), |c| !c.machines[2].disk.saved.is_blank()).unwrap();
+        expect_former_seats_to_wait(cluster, old);
+    }
+}
+
+#[test]
+fn a_bank_comes_back_from_a_power_loss_with_one_empty_folder_once_that_is_explained() {
+    for_many_banks(|mut cluster, seats| {
+        let n = cluster.rng.usize(..seats);
+        (0..seats).for_each(|n| cluster.power_off(n));
+        cluster.machines[n].disk = MemoryDisk::default();
+        cluster.start_all();
+        assert_eq!(cluster.run_until(ms(3000), |c| c.leader().is_some()), None);
+        let need = cluster.process((n + 1) % seats).consensus.need();
+        assert_eq!(need, Some(Need::SeatsFolders(vec![address(n)])));
+        if cluster.rng.bool() {
+            cluster.declare_gone(n, &[]);
+        } else {
+            cluster.consensus(n).note_damage();
+        }
         cluster.expect_progress(ms(400));
         cluster.expect_health(seats, ms(300));
     });
@@ -223,8 +299,26 @@ fn a_second_restart_during_a_rejoin_only_costs_time() {
         let second = (leader + 2 * (gap_ms as usize % 2)) % 3;
         cluster.kill(second);
         cluster.start(second);
+        cluster.give_up_empty_folders();
         cluster.expect_progress(ms(2000));
         cluster.expect_health(3, ms(1000));
+    }
+}
+
+#[test]
+fn an_empty_folder_that_a_leader_has_begun_to_fill_needs_no_operator() {
+    for seed in 0..20 {
+        let mut cluster = healthy(seed, 3, 0);
+        let empty = (cluster.leader().unwrap() + 1) % 3;
+        cluster.restart_on(empty, Saved::default());
+        cluster.consensus(empty).set_congested(true);
+        cluster.run(ms(500));
+        let others = [1, 2].map(|n| (empty + n) % 3);
+        others.into_iter().for_each(|n| cluster.power_off(n));
+        assert!(cluster.machines[empty].disk.saved.is_blank());
+        cluster.consensus(empty).set_congested(false);
+        cluster.start_all();
+        cluster.expect_health(3, ms(3000));
     }
 }
 
@@ -239,6 +333,7 @@ fn a_majority_of_blank_disks_stops_the_bank_until_one_is_restored() {
     let lost = Need::LostDisks(vec![address(1), address(2)]);
     assert_eq!(cluster.process(0).consensus.need(), Some(lost));
     cluster.restart_on(1, backup);
+    cluster.declare_gone(2, &[]);
     cluster.expect_health(3, ms(1000));
 }
 
@@ -611,12 +706,13 @@ fn a_check_finds_no_replica_healthy_that_was_emptied_just_before() {
     });
 }
 
-/// A roll call gives it its seat at once.
+/// It has found its log damaged, so a roll call gives it its seat at once.
 #[test]
 fn an_emptied_replica_is_not_healthy_after_a_roll_call_until_it_has_the_log() {
     for_many_banks(|mut cluster, seats| {
         (0..seats).for_each(|n| cluster.power_off(n));
         cluster.restart_on(0, Saved::default());
+        cluster.consensus(0).note_damage();
         cluster.consensus(0).set_congested(true);
         cluster.start_all();
         cluster.expect_progress(ms(2000));

@@ -34,6 +34,8 @@ pub enum Need {
     Data,
     /// The bank cannot choose a leader without the replicas at these addresses.
     Replicas(Vec<Address>),
+    /// The replicas at these addresses have empty folders, which cannot tell whether the seats have moved.
+    SeatsFolders(Vec<Address>),
     /// What answers at this address belongs elsewhere.
     RightFolder(Address),
     /// These replicas have empty folders and are a majority, so confirmed entries may be on no disk.
@@ -136,6 +138,7 @@ impl Wait {
             Need::AnyReplica(_) => "any_replica",
             Need::Data => "data",
             Need::Replicas(_) => "replicas",
+            Need::SeatsFolders(_) => "seats_folders",
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
@@ -213,6 +216,11 @@ impl Wait {
             Need::Replicas(absent) => {
                 format!("bank {bank} has no leader, and is waiting for {}", list(absent))
             }
+            Need::SeatsFolders(empty) => format!(
+                "bank {bank} has no leader, and is waiting for {}, where the folder is empty: the \
+                 seats may have moved to replicas that do not answer",
+                list(empty)
+            ),
             Need::RightFolder(address) => format!(
                 "bank {bank} has no leader: the replica at {address} belongs to another bank, or \
                  to one that was created separately, or is of another build"
@@ -283,6 +291,11 @@ impl Wait {
                 "run {start} there or, if the disk is gone for good, \
                  `allback bank disk-gone {} --bank {bank} --peers OTHER-REPLICAS`",
                 absent.first().map_or("ADDR", String::as_str)
+            ),
+            Need::SeatsFolders(empty) => format!(
+                "run {start} wherever the bank last had a seat or, if the seat's disk is gone for \
+                 good, `allback bank disk-gone {} --bank {bank} --peers OTHER-REPLICAS`",
+                empty.first().map_or("ADDR", String::as_str)
             ),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),

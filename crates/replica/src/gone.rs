@@ -21,7 +21,7 @@ const SPARE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What has become of the seat. Either way, the bank has a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Succession {
-    /// A spare has it.
+    /// A spare has it, or a replica at the same address.
     Taken,
     /// No spare has caught up yet. The first that does will have it.
     Vacant,
@@ -40,7 +40,9 @@ pub fn declare_gone(options: &GoneOptions) -> Result<Succession, Error> {
             // Anybody may listen at the address of a replica that is gone.
             if let Some(refusal) = hub.take_refusal().filter(|_| seats.is_empty()) {
                 return Err(refusal.into());
-            } else if seats.contains(&Seat::Answers) {
+            } else if had_seat && seats.contains(&Seat::Filled) {
+                return Ok(Succession::Taken);
+            } else if seats.contains(&Seat::Answers) || seats.contains(&Seat::Filled) {
                 return Err(Error::NotGone(address.clone()));
             } else if seats.contains(&Seat::Vacant) {
                 if vacant_since.get_or_insert_with(Instant::now).elapsed() > SPARE_TIMEOUT {

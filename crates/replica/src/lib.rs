@@ -59,8 +59,10 @@ const LOGIC: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"))
 /// Why a replica has ended, if nothing went wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// It got SIGTERM or SIGINT.
-    Signalled,
+    /// It got SIGTERM, and its leader has said that its folder is not needed.
+    Released,
+    /// It got SIGTERM or SIGINT, and may still have a seat.
+    FolderNeeded,
     /// An operator has [given it notice](give_notice), and it has handed over, so it must not be restarted unasked.
     Drained,
     /// Its cluster was [stopped](stop()), so it must not be restarted unasked.

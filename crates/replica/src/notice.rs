@@ -76,8 +76,7 @@ impl Notice {
     /// Gives nothing at the first SIGTERM, and the ending once it is time for that. Cancel-safe.
     pub async fn next(&mut self) -> Result<Option<Ending>, Error> {
         if let Some((Leaving::Released, _)) = self.progress {
-            tracing::info!("this replica has no seat any more, and its folder is not needed");
-            return Ok(Some(self.signalled_at.map_or(Ending::Drained, |_| Ending::Signalled)));
+            return self.end("it is released").map(Some);
         }
         let Some(signalled_at) = self.signalled_at else {
             self.signalled().await;
@@ -97,20 +96,24 @@ impl Notice {
         if !left.is_zero() {
             _ = tokio::time::timeout(left, self.terminate.recv()).await;
         }
+        self.end(why).map(Some)
+    }
+
+    /// How a replica that was asked to end does so now. Whoever waits for the exit takes a success to mean
+    /// that the disk can go, so only the leader's release gives one.
+    pub fn end(&self, why: &str) -> Result<Ending, Error> {
+        if let Some((Leaving::Released, _)) = self.progress {
+            tracing::info!("this replica has no seat any more, and its folder is not needed");
+            return Ok(self.signalled_at.map_or(Ending::Drained, |_| Ending::Released));
+        }
         tracing::warn!(
             "this replica ends without handing over a seat, since {why}: keep its folder"
         );
-        self.end_in_seat().map(Some)
-    }
-
-    /// How it ends after a SIGTERM if it may still have its seat. Where a hand-over was expected, a success
-    /// would tell whoever waits for the exit that the disk can go.
-    pub fn end_in_seat(&self) -> Result<Ending, Error> {
-        let is_late = self.signalled_at.is_some_and(|at| at.elapsed() >= self.timeout);
-        if self.waits_for_spare || is_late {
-            Err(Error::NotHandedOver)
-        } else {
-            Ok(Ending::Signalled)
+        match self.signalled_at {
+            Some(at) if self.waits_for_spare || at.elapsed() >= self.timeout => {
+                Err(Error::NotHandedOver)
+            }
+            _ => Ok(Ending::FolderNeeded),
         }
     }
 }

@@ -115,6 +115,7 @@ impl Replication {
             }
             Err(error) => return Err(error),
         };
+        let has_lost_log = folder.as_ref().map_or(true, |it| it.was_damaged);
         let mut peers = BTreeSet::from_iter(saved.seats());
         peers.extend(allback_net::read_lists(&options.peers));
         if peers.is_empty() {
@@ -158,8 +159,12 @@ impl Replication {
                 }
             };
             let _ = listening_out.send(Ok(()));
+            let mut consensus = Consensus::new(config, saved, Duration::ZERO);
+            if has_lost_log {
+                consensus.note_damage();
+            }
             let driver = Driver {
-                consensus: Consensus::new(config, saved, Duration::ZERO),
+                consensus,
                 token_file,
                 started: Instant::now(),
                 porter,

@@ -41,7 +41,7 @@ pub(crate) async fn serve(options: Options) -> Result<Ending, Error> {
             ending = serve_one_log(&options, &mut notice) => if let Some(outcome) = ending.transpose() {
                 break outcome;
             },
-            _ = interrupt.recv() => break Ok(Ending::Signalled),
+            _ = interrupt.recv() => break notice.end("it is interrupted"),
         }
     };
     if options.stay_stopped
@@ -152,7 +152,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             // No seat changes hands behind a barrier, so a signal has nothing to wait for.
             return tokio::select! {
                 ending = at_barrier::wait(server, barrier, dir, report, held_until, &mut replication) => ending,
-                () = notice.signalled() => notice.end_in_seat().map(Some),
+                () = notice.signalled() => notice.end("its bank is being stopped").map(Some),
             };
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.

@@ -77,7 +77,7 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
             let is_taken = allback_replica::declare_gone(&options)? == Succession::Taken;
             let GoneOptions { address, bank, .. } = options;
             let seat = match is_taken {
-                true => "A spare has its seat",
+                true => "Another replica has its seat",
                 false => "No spare has its seat yet: start one, unless one is catching up",
             };
             let text = format!("Bank {bank} goes on without {address}. {seat}.");
@@ -101,7 +101,9 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
                 }
                 Ok(Ending::Drained) => return Ok(Exit::Removed),
                 Ok(Ending::Stopped) => return Ok(Exit::Stopped),
-                other => _ = other?,
+                Ok(Ending::FolderNeeded) => return Ok(Exit::FolderNeeded),
+                Ok(Ending::Released) => {}
+                Err(error) => return Err(error.into()),
             }
         }
     }

@@ -266,7 +266,11 @@ impl State {
         if is_stopped || status.code() == Some(Exit::Removed as i32) {
             return;
         }
-        if self.restarting == Restarting::Never && !status.success() {
+        // A local cluster keeps its replicas' folders.
+        let has_failed = !status.success()
+            && (status.code() != Some(Exit::FolderNeeded as i32)
+                || process.program.replica.is_none());
+        if self.restarting == Restarting::Never && has_failed {
             self.failed_to_drain.push(process.program.name.clone());
         }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
@@ -277,7 +281,7 @@ impl State {
         } else {
             process.failures += 1;
         }
-        if !killed && !status.success() && process.failures <= 1 {
+        if !killed && has_failed && process.failures <= 1 {
             let program = &process.program;
             tracing::warn!("{} ended with {status}{}", program.name, program.last_words());
         }

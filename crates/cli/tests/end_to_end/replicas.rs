@@ -155,6 +155,34 @@ fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
 }
 
 #[test]
+fn after_a_power_loss_a_damaged_log_needs_no_operator_and_an_empty_folder_does() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let client = connect(&site.join());
+    let job = client.submit_json("saved", "unknown", "0").unwrap();
+    let lose_power = |site: &mut Site| {
+        (0..3).for_each(|seat| site.stop(0, seat));
+        let before = site.root();
+        site.generation += 1;
+        fs::rename(before, site.root()).unwrap();
+    };
+    crate::stops::expect_voters(&client, 3);
+    lose_power(&mut site);
+    fs::remove_file(site.dir(0, 1).join("end-of-log")).unwrap();
+    (0..3).for_each(|seat| site.run(0, seat));
+    crate::stops::expect_voters(&client, 3);
+
+    lose_power(&mut site);
+    fs::remove_dir_all(site.dir(0, 0)).unwrap();
+    (0..3).for_each(|seat| site.run(0, seat));
+    site.expect_wait("status --connect-timeout 2s", "seats_folders");
+    let command = format!("bank disk-gone {} --json --peers {}", site.addresses[0][0], site.join());
+    assert_eq!(site.ask(&command).json()["replaced"], true);
+    crate::stops::expect_voters(&client, 3);
+    assert_eq!(client.job("saved").unwrap().id(), job.id());
+}
+
+#[test]
 fn disk_gone_waits_for_the_end_of_an_answer_that_comes_in_parts() {
     let turn = Turn::take();
     let site = Site::start(&turn, 1);

@@ -253,18 +253,22 @@ fn without_a_spare_or_at_an_interrupt_a_replica_ends_and_keeps_its_seat() {
     let before = seats(&client, 0);
     for address in &before {
         fleet.signal(address, libc::SIGTERM);
-        assert!(fleet.expect_exit(address, 0).contains("ends without handing over a seat"));
+        assert!(fleet.expect_exit(address, 10).contains("ends without handing over a seat"));
         fleet.run(0, address, &fleet.list());
         crate::stops::expect_voters(&client, 3);
     }
     let (address, _) = (before.first().unwrap(), fleet.add_spare(0, &client));
     fleet.signal(address, libc::SIGINT);
-    fleet.expect_exit(address, 0);
+    assert!(fleet.expect_exit(address, 10).contains("keep its folder"));
     assert_eq!(seats(&client, 0), before);
 
     let all = Vec::from_iter(fleet.replicas.keys().cloned());
     all.iter().for_each(|it| fleet.signal(it, libc::SIGTERM));
-    all.iter().for_each(|it| drop(fleet.expect_exit(it, 0)));
+    for address in all {
+        let code = fleet.replicas.remove(&address).unwrap().1.finish().code;
+        let log = fs::read_to_string(turn.path(&format!("{address}.log"))).unwrap();
+        assert_eq!(code, Some(if log.contains("keep its folder") { 10 } else { 0 }));
+    }
 }
 
 #[test]
@@ -289,5 +293,17 @@ fn a_replica_that_waits_for_a_spare_in_vain_ends_in_time_and_says_so() {
     let (mut fleet, client) = Fleet::start(&turn, 1, "--wait-for-spare --drain-timeout 1s");
     let address = seats(&client, 0).pop_first().unwrap();
     fleet.signal(&address, libc::SIGTERM);
+    assert!(fleet.expect_exit(&address, 1).contains("keep its folder"));
+}
+
+#[test]
+fn an_interrupt_does_not_make_a_success_of_a_wait_for_a_spare() {
+    let turn = Turn::take();
+    let (mut fleet, client) = Fleet::start(&turn, 1, "--wait-for-spare --drain-timeout 1h");
+    let address = seats(&client, 0).pop_first().unwrap();
+    fleet.signal(&address, libc::SIGTERM);
+    let log = || fs::read_to_string(turn.path(&format!("{address}.log"))).unwrap();
+    eventually("it says what it waits for", || log().contains("waits for a spare"));
+    fleet.signal(&address, libc::SIGINT);
     assert!(fleet.expect_exit(&address, 1).contains("keep its folder"));
 }

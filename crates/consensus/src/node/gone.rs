@@ -1,7 +1,7 @@
 //! An operator's word that a replica's disk is gone for good.
 //!
-//! A roll call then leaves that seat out, as if a blank replica had answered there, and a leader
-//! gives it to a spare at once. The word is kept only in memory, and counts only in a roll call all
+//! A roll call then leaves that seat out, and a leader gives it to a spare at once, or to an empty folder
+//! at its address. The word is kept only in memory, and counts only in a roll call all
 //! of whose members have it. Otherwise it could outlive its truth: the seat may be filled again, and
 //! its new disk be the only one that has an entry which a member has since forgotten.
 
@@ -13,7 +13,9 @@ use crate::Seat;
 impl Consensus {
     /// Takes an operator's word that the disk of the replica at `address` is gone for good.
     pub fn declare_gone(&mut self, address: &Address) -> Seat {
-        if self.peers.at(address).is_some() {
+        if self.leader_address().is_some() && self.peers.at(address).is_some() {
+            return Seat::Filled;
+        } else if self.peers.at(address).is_some_and(|there| !there.blank) {
             return Seat::Answers;
         }
         let has_seat = self.roll().all_voters().any(|seat| seat.address == *address);
@@ -30,12 +32,12 @@ impl Consensus {
         }
     }
 
-    /// Forgets the word once a replica answers at that address, or a spare has its seat.
+    /// Forgets the word once a replica with data answers there, or a spare has its seat.
     pub(super) fn review_gone(&mut self) {
         if !self.gone.is_empty() {
             let roll = self.roll();
             self.gone.retain(|address| {
-                self.peers.at(address).is_none()
+                self.peers.at(address).is_none_or(|there| there.blank)
                     && roll.all_voters().any(|it| it.address == *address)
             });
         }

@@ -141,6 +141,7 @@ impl Consensus {
                 leader: None,
                 seats: Vec::new(),
                 blank: true,
+                found_damage: false,
                 last: applied,
                 committed: applied,
                 seats_saved_at: 0,
@@ -341,6 +342,7 @@ impl Consensus {
         // In calm times this runs once a tick, and not for every entry.
         while std::mem::take(&mut self.is_stirred) || self.is_unsettled() {
             self.review_gone();
+            self.review_damage();
             self.peers.announce(self.presence(), self.clock.now);
             self.keep_links();
             self.check_nothing_is_lost();
@@ -381,6 +383,7 @@ impl Consensus {
         let all_voters = roll
             .all_voters()
             .chain(self.configuration.all_voters())
+            .chain(self.offered_founding().into_iter().flat_map(Configuration::all_voters))
             .map(|replica| &replica.address);
         let wanted = all_voters.chain(&self.config.peers).chain(&self.hints).cloned().collect();
         self.peers.keep(wanted, self.clock.now);
@@ -404,6 +407,7 @@ impl Consensus {
             leader: self.leader_address().cloned(),
             seats: seats.map(|voter| voter.address.clone()).collect(),
             blank: is_blank,
+            found_damage: self.roll_call.found_damage,
             last,
             committed: self.committed(),
             seats_saved_at: if self.disk.has_unsaved_seats() { 0 } else { self.applied.index },

@@ -34,6 +34,13 @@ impl Consensus {
     }
 }
 
+impl Consensus {
+    /// Whether a spare that does not answer now may be about to. Silence is no proof that there is none.
+    fn expects_a_spare(&self) -> bool {
+        self.clock.now < self.seats.expects_spares_until
+    }
+}
+
 pub(super) fn is_hand_over_due(consensus: &Consensus) -> bool {
     consensus.notice.as_ref().is_some_and(|it| consensus.clock.now >= it.hand_over_at)
 }
@@ -59,7 +66,7 @@ fn judge(consensus: &Consensus, leaver: &Presence) -> Leaving {
     let is_known = configuration.has_quorum(|seat| knows(seat) == Some(true))
         && configuration.voters.iter().all(|seat| knows(seat) != Some(false));
     if consensus.next_configuration().1.iter().any(is_leavers) && !configuration.is_joint() {
-        Leaving::NoSpare
+        if consensus.expects_a_spare() { Leaving::HandingOver } else { Leaving::NoSpare }
     } else if consensus.roll().all_voters().any(is_leavers) || !is_known {
         Leaving::HandingOver
     } else {
@@ -77,7 +84,9 @@ pub(super) fn report(consensus: &mut Consensus) {
             Leaving::HandingOver
         }
         Some(leader) => leader.leavers.get(&consensus.id()).map_or(Leaving::NoLeader, |it| *it),
-        None if consensus.spares().all(|it| it.has_notice) => Leaving::NoSpare,
+        None if consensus.spares().all(|it| it.has_notice) && !consensus.expects_a_spare() => {
+            Leaving::NoSpare
+        }
         None => Leaving::NoLeader,
     };
     if notice.reported.replace(leaving) != Some(leaving) {

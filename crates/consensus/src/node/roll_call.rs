@@ -13,9 +13,13 @@
 //! 4. With every answer in, the caller leads. Its first entry gives the seats to those who
 //!    answered, and is committed by a majority of them.
 //!
+//! The caller's log may be from before seats moved. A majority of the seats that it names has saved that
+//! they did, so one of those says so, unless its folder has been released and wiped since. Therefore **an
+//! empty folder answers for no seat**, and it is filled only with a snapshot of the present seats.
+//!
 //! A seat whose disk an operator has declared gone is left out, and stays vacant (`gone.rs`).
 //!
-//! `models/src/restart.rs` checks this rule, and shows what goes wrong without each part.
+//! `models/src/restart.rs` and `moved_seats.rs` check this rule, and show what goes wrong without each part.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,6 +43,8 @@ pub struct RollCall {
     /// Since when every seat has been present and without a leader, and nobody electable.
     possible_since: Option<Time>,
     call: Option<OpenCall>,
+    /// Whether this process has found its log damaged or outdated, and has not been a spare since.
+    pub found_damage: bool,
 }
 
 struct OpenCall {
@@ -62,17 +68,47 @@ impl Consensus {
         let is_blank = |address: &Address| {
             self.peers.at(address).map_or(self.gone.contains(address), |there| there.blank)
         };
-        let absent =
-            seats(&|address| self.peers.at(address).is_none() && !self.is_left_out(address, &roll));
+        let is_awaited = |address: &Address| {
+            self.answers_for(address).is_none() && !self.is_left_out(address, &roll)
+        };
+        let absent = seats(&|address| is_awaited(address) && self.peers.at(address).is_none());
         if roll.voters.is_empty() {
             Some(Need::Data)
         } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
             Some(Need::RightFolder(address.clone()))
         } else if self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address)) {
             Some(Need::LostDisks(seats(&is_blank)))
+        } else if !absent.is_empty() {
+            Some(Need::Replicas(absent))
         } else {
-            (!absent.is_empty()).then_some(Need::Replicas(absent))
+            let empty = seats(&is_awaited);
+            (!empty.is_empty()).then_some(Need::SeatsFolders(empty))
         }
+    }
+
+    /// Says that this process has found its log damaged or outdated, and starts blank for that reason alone.
+    pub fn note_damage(&mut self) {
+        (self.roll_call.found_damage, self.is_dirty, self.is_stirred) = (true, true, true);
+    }
+
+    /// A spare may stay blank for ever, and its disk counts as bad no longer.
+    pub(super) fn review_damage(&mut self) {
+        let is_spare = |leader: &Presence| !leader.seats.contains(&self.config.address);
+        self.roll_call.found_damage &= !self.peers.leader().is_some_and(is_spare);
+    }
+
+    /// The replica at `address`, if it can speak for what the seat there has saved.
+    ///
+    /// A blank one can if its disk is known to be one of the minority that may go bad: it has just found
+    /// its log unusable, or a leader has seen it while the seat was still there. And a bank that has had no
+    /// leader since it was restored has released no folder.
+    fn answers_for(&self, address: &Address) -> Option<&Presence> {
+        let Configuration { roll_call, voters, learners, .. } = &self.configuration;
+        let has_never_run = *roll_call == 0 && !voters.is_empty();
+        self.peers.at(address).filter(|it| {
+            let is_learner = learners.iter().any(|learner| learner.id == it.name.id);
+            !it.blank || it.found_damage || is_learner || has_never_run
+        })
     }
 
     /// The seats that a roll call must hear from.
@@ -145,16 +181,21 @@ impl Consensus {
         }
     }
 
-    /// A bank is created on one replica. The others copy its first entry, until any has voted.
-    pub(super) fn copy_founding(&mut self) {
-        if self.last().index > 0 || self.term() > 1 {
-            return;
-        }
+    /// The seats of a new bank that has one for this blank replica, as another replica gives them.
+    pub(super) fn offered_founding(&self) -> Option<&Configuration> {
         let has_our_seat = |configuration: &&Configuration| {
             configuration.is_valid()
                 && configuration.all_voters().any(|seat| seat.address == self.config.address)
         };
-        let offered = self.peers.present().filter_map(|p| p.founding.as_ref()).find(has_our_seat);
+        let offers = self.peers.present().filter_map(|p| p.founding.as_ref());
+        offers.filter(|_| self.last().index == 0 && self.term() <= 1).find(has_our_seat)
+    }
+
+    /// A bank is created on one replica. The others copy its first entry once every seat shows that it
+    /// has never voted, since the offer may come from an old disk.
+    pub(super) fn copy_founding(&mut self) {
+        let is_new = |seat: &Replica| self.peers.at(&seat.address).is_some_and(|it| it.term <= 1);
+        let offered = self.offered_founding().filter(|it| it.all_voters().all(is_new));
         if let Some(entry) = offered.map(Entry::founding) {
             self.node.raft.become_follower(1, INVALID_ID);
             self.node.raft.raft_log.append(&[entry.into()]);
@@ -200,7 +241,8 @@ impl Consensus {
     /// Who is at each seat, if all answer, none has a leader and enough of them have data.
     fn all_present(&self, roll: &Configuration) -> Option<Vec<&Presence>> {
         let called = roll.all_voters().filter(|r| !self.is_left_out(&r.address, roll));
-        let present: Vec<_> = called.map(|r| self.peers.at(&r.address)).collect::<Option<_>>()?;
+        let present: Vec<_> =
+            called.map(|r| self.answers_for(&r.address)).collect::<Option<_>>()?;
         let has_data = |r: &Replica| self.peers.at(&r.address).is_some_and(|there| !there.blank);
         // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
         let enough_data = if self.term() == 1 {
@@ -212,16 +254,18 @@ impl Consensus {
             .then_some(present)
     }
 
-    /// Whether we and all who answer at a seat have been told that the disk at `address` is gone.
+    /// Whether we and all who have data at a seat have been told that the disk at `address` is gone.
     fn is_left_out(&self, address: &Address, roll: &Configuration) -> bool {
         let mut present = roll.all_voters().filter_map(|r| self.peers.at(&r.address));
-        self.gone.contains(address) && present.all(|there| there.gone.contains(address))
+        self.gone.contains(address) && present.all(|it| it.blank || it.gone.contains(address))
     }
 
     /// Gives each seat to the process that is there now.
     fn reseat(&self, mut configuration: Configuration) -> Configuration {
+        let left_out = self.gone.iter().filter(|address| self.is_left_out(address, &configuration));
+        let left_out = Vec::from_iter(left_out);
         for seat in configuration.voters.iter_mut().chain(&mut configuration.outgoing) {
-            match self.gone.iter().position(|address| *address == seat.address) {
+            match left_out.iter().position(|&address| *address == seat.address) {
                 Some(nth) => seat.id = FIRST_REAL_ID - 1 - nth as Id,
                 None => *seat = self.peers.at(&seat.address).expect("all are present").into(),
             }
@@ -257,7 +301,7 @@ impl Consensus {
 
 impl RollCall {
     pub fn new(promised: Term) -> RollCall {
-        RollCall { promised, possible_since: None, call: None }
+        RollCall { promised, possible_since: None, call: None, found_damage: false }
     }
 
     pub fn promised(&self) -> Term {

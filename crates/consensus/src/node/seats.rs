@@ -1,12 +1,12 @@
 //! How a leader keeps the bank's seats filled.
 //!
 //! A seat needs a *successor* when another process answers at its address. A spare succeeds a holder that has
-//! been silent for a long time, whose disk is declared gone, or that has been given notice.
+//! been silent or lacked a committed entry for a long time, whose disk is declared gone, or that has been given notice.
 //! The successor becomes a learner, catches up, and takes the seat
 //! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
 //! cannot take any.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use allback_protocol::link::{Address, Time};
@@ -22,9 +22,15 @@ use crate::{Entry, Output, Position, Term};
 /// A voter is not healthy if it lacks what was committed between once and twice this long ago.
 const MAX_LAG: Duration = Duration::from_millis(2500);
 
+/// How long spares get to find a replica that has just been seated, or to answer again after a hiccup.
+const SPARES_ANSWER_WITHIN: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct Seats {
     leading_since: Time,
+    /// For each seat, when its holder last had no notice and had caught up, and what was committed then.
+    sound_at: BTreeMap<Address, (Time, u64)>,
+    pub expects_spares_until: Time,
     /// The entry of the last change of configuration. A learner needs that, and so all that was committed
     /// before it came. To ask for more would keep a slow one out for as long as the bank is busy, though
     /// a slow vote is better than the dead one that it replaces.
@@ -45,6 +51,7 @@ impl Seats {
         self.leading_since = now;
         (self.keep_up_to, self.next_keep_up_to) = (applied, (now, applied));
         self.reported.clear();
+        self.sound_at.clear();
     }
 
     /// What to put out, if `leader` has other seats than the last.
@@ -105,6 +112,12 @@ impl Consensus {
         if !self.is_leader() || self.has_taken_seats() {
             self.configure_raft(&configuration);
         }
+        // Spares have links only to the seats, so a replica that is seated knows none of the others yet.
+        let has_moved = !self.configuration.voters.is_empty()
+            && !self.configuration.has_same_addresses(&configuration);
+        if has_moved || self.learns_at_a_new_address() {
+            self.seats.expects_spares_until = self.clock.now + SPARES_ANSWER_WITHIN;
+        }
         self.configuration = configuration;
         self.seats.changed_at = self.applied.index;
         self.is_stirred = true;
@@ -115,11 +128,33 @@ impl Consensus {
         }
     }
 
+    /// Whether a spare is catching up.
+    fn learns_at_a_new_address(&self) -> bool {
+        let Configuration { voters, learners, .. } = &self.configuration;
+        learners.iter().any(|learner| voters.iter().all(|it| it.address != learner.address))
+    }
+
+    /// Notes which seats are as they should be.
+    fn review_seats(&mut self) {
+        let now = (self.clock.now, self.node.raft.raft_log.committed);
+        let review = |seat: &Replica| {
+            let last = self.seats.sound_at.get(&seat.address).copied().unwrap_or(now);
+            let has_notice = self.peers.at(&seat.address).is_some_and(|it| it.has_notice);
+            let is_sound = self.has_log(seat, last.1) && !has_notice;
+            (seat.address.clone(), if is_sound { now } else { last })
+        };
+        self.seats.sound_at = self.configuration.voters.iter().map(review).collect();
+        if self.learns_at_a_new_address() {
+            self.seats.expects_spares_until = self.clock.now + SPARES_ANSWER_WITHIN;
+        }
+    }
+
     /// Proposes the next change of configuration, if we lead and one is due.
     pub(super) fn fill_seats(&mut self) {
         if self.role != RaftRole::Leader(self.term()) || !self.is_leader() {
             return;
         }
+        self.review_seats();
         self.report_replicas();
         if self.node.raft.has_pending_conf() {
             return;
@@ -222,8 +257,10 @@ impl Consensus {
         };
         // If spares are scarce, a seat without a vote needs one more than a seat that will lose its vote.
         let (voting, silent): (Vec<_>, Vec<_>) = (0..holders.len()).partition(votes);
+        let mut rivals = Vec::new();
         for seat in silent.into_iter().chain(voting) {
-            let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
+            let mut successors = self.successors(&planned, &next.voters, seat).into_iter();
+            let Some(successor) = successors.next() else { continue };
             planned[seat] = successor.clone();
             // A vote that works is not given up for one that lags, which would cost the bank its slack.
             let keeps_up = self.has_log(&successor, self.seats.keep_up_to)
@@ -233,21 +270,31 @@ impl Consensus {
                 next.voters[seat] = successor;
             } else {
                 next.learners.push(successor);
+                rivals.extend(successors);
             }
         }
+        next.learners.extend(rivals.into_iter().filter(|rival| !planned.contains(rival)));
+        next.learners.sort_by_key(|learner| learner.id);
+        next.learners.dedup();
         (next, planned)
     }
 
-    /// `voters` are as planned, and `next` as they will be meanwhile.
-    fn successor(&self, voters: &[Replica], next: &[Replica], seat: usize) -> Option<Replica> {
+    /// Who is to catch up for a seat, the best first. One that is slow gets a rival and is not turned out,
+    /// since it may be the state that is large. `voters` are as planned, and `next` as they will be meanwhile.
+    fn successors(&self, voters: &[Replica], next: &[Replica], seat: usize) -> Vec<Replica> {
         let holder = &voters[seat];
         let there = self.peers.at(&holder.address);
         let restarted = there.filter(|there| there.name.id != holder.id);
+        let patience = self.config.settings.replace_after;
         let silent_since = self.peers.seen_at(&holder.address).max(self.seats.leading_since);
-        let is_awaited = self.clock.now < silent_since + self.config.settings.replace_after;
+        let is_awaited = self.clock.now < silent_since + patience;
         let is_gone = !is_awaited || self.gone.contains(&holder.address);
-        if !there.map_or(is_gone, |there| there.has_notice) {
-            return restarted.map(Into::into);
+        // One that fails at each start answers now and then, so its silence never lasts.
+        let sound_at = self.seats.sound_at.get(&holder.address).map_or(self.clock.now, |it| it.0);
+        let is_overdue = |times: u32| self.clock.now >= sound_at + times * patience;
+        let has_notice = there.is_some_and(|there| there.has_notice);
+        if !(has_notice || there.is_none() && is_gone || is_overdue(1)) {
+            return restarted.map(Into::into).into_iter().collect();
         }
         // A spare must neither leave the bank in fewer failure domains, nor give one of them a
         // majority of the seats: that one's loss could then take confirmed entries along.
@@ -266,11 +313,17 @@ impl Consensus {
                 && is_as_safe(&spare.domain)
                 && !spare.has_notice
         });
-        let is_learner = |id| self.configuration.learners.iter().any(|learner| learner.id == id);
-        spares
-            .max_by_key(|spare| (is_learner(spare.name.id), others_in(&spare.domain) == 0))
-            .or(restarted)
-            .map(Into::into)
+        let mut ranked = Vec::from_iter(spares.chain(restarted));
+        ranked.sort_by_key(|it| {
+            let has_log = |up_to| self.has_log(&Replica::from(*it), up_to);
+            let is_ready = has_log(self.seats.changed_at);
+            let is_learner = self.configuration.learners.iter().any(|l| l.id == it.name.id);
+            let has_room = (!it.is_out_of_room, !it.is_short_of_room);
+            let progress = (is_ready && has_log(self.seats.keep_up_to), is_ready, is_learner);
+            (!it.has_notice, has_room, progress, it.is_fit(), others_in(&it.domain) == 0)
+        });
+        let has_rival = is_overdue(if has_notice || restarted.is_some() { 1 } else { 2 });
+        ranked.into_iter().rev().take(1 + usize::from(has_rival)).map(Into::into).collect()
     }
 
     pub(super) fn spares(&self) -> impl Iterator<Item = &Presence> {

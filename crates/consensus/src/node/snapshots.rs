@@ -179,12 +179,18 @@ impl Consensus {
         let most_bytes = (4 * base_bytes).max(to_send).min(MAX_KEPT_BYTES);
         let unneeded = self.oldest_needed().min(applied);
         let everywhere = self.committed_everywhere().min(unneeded);
+        // Without the first entry, a blank replica is sent a snapshot. If it got only the start of
+        // the log, it would be an old disk that nobody has counted.
+        self.node.mut_store().trim(applied.min(1), 0);
         self.node.mut_store().trim(everywhere, LEAST_KEPT_BYTES);
         self.node.mut_store().trim(unneeded, base_bytes / 2);
         self.node.mut_store().trim(applied, most_bytes);
     }
 
     pub(super) fn start_transfer(&mut self, to: Id) {
+        // One from before a seat moved would make an old disk of a folder that was released and wiped.
+        let seats = &self.configuration;
+        self.node.mut_store().on_offer.take_if(|it| !it.configuration.has_same_addresses(seats));
         match (self.node.store().on_offer.clone(), self.peers.backlog(to)) {
             (Some(snapshot), Some((link, _))) => {
                 let repeats = self.snapshots.sent.get(&to).cloned().unwrap_or_default();

@@ -43,6 +43,7 @@ pub struct Cluster {
     pub blobs: Vec<Blob>,
     /// The size of the frames so far that carried part of the first blob, whose bytes must be all alike.
     pub sent_blob_bytes: usize,
+    given_up: Vec<usize>,
     links: Vec<Link>,
     proposed: u64,
 }
@@ -125,6 +126,7 @@ impl Cluster {
             tamper: None,
             blobs: Vec::new(),
             sent_blob_bytes: 0,
+            given_up: Vec::new(),
             links: Vec::new(),
             proposed: 0,
         };
@@ -214,6 +216,11 @@ impl Cluster {
         }
     }
 
+    /// From now on an operator keeps declaring the disks gone whose folders are empty, as the command repeats itself.
+    pub fn give_up_empty_folders(&mut self) {
+        self.given_up = (0..self.machines.len()).collect();
+    }
+
     pub fn isolate(&mut self, n: usize) {
         self.cuts.extend((0..self.machines.len()).flat_map(|other| [(n, other), (other, n)]));
     }
@@ -289,6 +296,10 @@ impl Cluster {
 
     fn step(&mut self) {
         self.now += ms(1);
+        self.given_up.retain(|&n| self.machines[n].disk.saved.is_blank());
+        if self.now.as_millis().is_multiple_of(200) {
+            self.given_up.clone().into_iter().for_each(|n| self.declare_gone(n, &[]));
+        }
         for link in 0..self.links.len() {
             self.deliver(link, 0);
             self.deliver(link, 1);

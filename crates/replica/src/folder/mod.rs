@@ -60,6 +60,8 @@ pub struct Folder {
     /// A snapshot that is waiting for that.
     unsaved: Option<Snapshot>,
     has_litter: bool,
+    /// Whether the log was damaged when it was opened, and has been set aside.
+    pub(crate) was_damaged: bool,
     scrub: Option<Scrub>,
     _lock: allback_net::FolderLock,
 }
@@ -96,7 +98,9 @@ impl Folder {
                 );
             }
         }
-        let found = match recovery::read(dir, scrub::bytes_to_check(dir)) {
+        let found = recovery::read(dir, scrub::bytes_to_check(dir));
+        let was_damaged = matches!(found, Err(ReadError::Damaged(_)));
+        let found = match found {
             Ok(found) => found,
             Err(ReadError::Failed(error)) => return Err(error),
             Err(ReadError::Damaged(file)) => {
@@ -142,6 +146,7 @@ impl Folder {
             chore: None,
             unsaved: None,
             has_litter: true,
+            was_damaged,
             scrub: (!unchecked.is_empty()).then(|| Scrub::start(dir, unchecked)).transpose()?,
             _lock: lock,
         };
