@@ -119,7 +119,7 @@ def _note_placeholders(absent: list[str]) -> None:
             path = os.path.abspath(os.fsdecode(args[0]))
             while _copy.is_inside(path) and not os.path.lexists(path):
                 path = os.path.dirname(path)
-            if _copy.is_inside(path) and (os.path.islink(path) or _copy.is_absent(path)):
+            if _copy.is_inside(path) and (_copy.is_wired(path) or _copy.is_absent(path)):
                 absent.append(path)
 
     sys.addaudithook(audit)

@@ -33,7 +33,7 @@ T = TypeVar("T")
 OnFailure = Literal["fail", "park"]
 
 # The latest submission of each `run` that has not returned, by its process, client and thread.
-_runs: dict[tuple[int, Client, int], Future[Job]] = {}
+_runs: dict[tuple[int, Client, int], _Run] = {}
 
 ENDING = signal.SIGTERM, signal.SIGHUP
 # How often a wait looks whether its job has a task that no worker can run.
@@ -84,13 +84,14 @@ class Client(Tables):
     def _run(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Outcome:
         name = self._native.fresh_name(checked(task).name)
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
-        submission: Future[Job] | None = None
+        run: _Run | None = None
         key = os.getpid(), self, threading.get_ident()
         status: JobStatus | None = None
 
         def submit(first: Call, number: int) -> Job:
-            nonlocal submission
-            submission = _runs[key] = Future()
+            nonlocal run
+            submission: Future[Job] = Future()
+            run = _runs[key] = _Run(self, name, submission)
             _settle(submission, lambda: self._submit(name, first, number))
             return submission.result()
 
@@ -110,7 +111,7 @@ class Client(Tables):
         except BaseException as error:
             # A job that is done is kept if its results cannot be read.
             if not (status and isinstance(error, Exception)):
-                _abandon([submission])
+                _abandon([run] if run else [])
             raise
         finally:
             _runs.pop(key, None)
@@ -604,9 +605,9 @@ def _abandon_runs(of: Client | None) -> None:
     _abandon([it for (pid, client, _), it in runs if pid == os.getpid() and of in (client, None)])
 
 
-def _abandon(submissions: list[Future[Job] | None]) -> None:
+def _abandon(runs: list[_Run]) -> None:
     """It waits only briefly: the cluster may be the very thing that the user is tired of waiting for."""
-    threads = [threading.Thread(target=_discard, args=[it], daemon=True) for it in submissions]
+    threads = [threading.Thread(target=_discard, args=[it], daemon=True) for it in runs]
     deadline = time.monotonic() + 2
     # Some versions of Python start no thread as they exit.
     with suppress(RuntimeError):
@@ -616,11 +617,16 @@ def _abandon(submissions: list[Future[Job] | None]) -> None:
             thread.join(max(0, deadline - time.monotonic()))
 
 
-def _discard(submission: Future[Job] | None) -> None:
-    if not submission or submission.exception():
-        return
-    job = submission.result()
+class _Run(NamedTuple):
+    client: Client
+    name: str
+    submission: Future[Job]
+
+
+def _discard(run: _Run) -> None:
     with suppress(AllbackError):
+        # A submission that has raised may have started its job all the same.
+        job = run.client.job(run.name) if run.submission.exception() else run.submission.result()
         job.cancel()
         job.wait(check=False)
         job.delete()

@@ -25,6 +25,15 @@ def globals_of(code: CodeType) -> list[str]:
     return [*dict.fromkeys(names)]
 
 
+@functools.lru_cache(1 << 10)
+def of(text: bytes) -> list[CodeType]:
+    """That of a module, unless it has a mistake."""
+    try:
+        return [compile(text, "", "exec", dont_inherit=True)]
+    except (SyntaxError, ValueError):
+        return []
+
+
 def words_of(code: CodeType) -> set[str]:
     """Its names and its texts."""
     found = (it for inner in codes(code) for it in (*inner.co_names, *inner.co_consts))

@@ -75,7 +75,12 @@ def files_in(folder: str) -> Iterator[str]:
 def has(copy: str, name: Path) -> bool:
     """Whether that has travelled. It goes from the top down, since a path through a link would be a use."""
     steps = (copy / it for it in [*reversed(name.parents), name])
-    return not any(map(os.path.islink, steps)) and not is_absent(copy / name)
+    return not any(map(is_wired, steps)) and not is_absent(copy / name)
+
+
+def is_wired(path: str | Path) -> bool:
+    """Whether it is a link that is a placeholder. Those that have travelled have the time of their unpacking."""
+    return os.path.islink(path) and os.lstat(path).st_mtime == 0
 
 
 def is_absent(path: str | Path) -> bool:

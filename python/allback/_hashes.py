@@ -3,6 +3,7 @@
 import ctypes
 import dis
 import enum
+import functools
 import os
 import sys
 from contextlib import suppress
@@ -78,11 +79,19 @@ class KeptHashes:
                 hasattr(cls, it) for it in ("__setstate__", "__getnewargs__")
             )
             methods = (it for base in cls.__mro__ if not has_own_way for it in vars(base).values())
-            for code in (it.__code__ for it in methods if type(it) is FunctionType):
+            for method in methods:
+                is_cached = type(method) is functools.cached_property
+                function = method.func if is_cached else method
+                if (
+                    type(function := function.fget if type(function) is property else function)
+                    is not FunctionType
+                ):
+                    continue
+                code = function.__code__
                 stores = (
                     "__setattr__" in code.co_names or dis.opmap["STORE_ATTR"] in code.co_code[::2]
                 )
-                if stores and "hash" in code.co_names:
+                if (stores or is_cached) and "hash" in code.co_names:
                     names.update(code.co_names, code.co_varnames)
         return self._names[id(cls)]
 

@@ -13,7 +13,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from . import _copy, _earlier, _hashes, _modules, _packages, _paths, _poison
+from . import (
+    _copy,
+    _earlier,
+    _environment,
+    _hashes,
+    _importing,
+    _modules,
+    _packages,
+    _paths,
+    _poison,
+    _settings,
+)
 from ._sending import State
 from ._task import AT_START, TASKS
 from .errors import AllbackError
@@ -24,7 +35,7 @@ COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allb
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
-FORMAT, READABLE = 3, (2, 3)
+FORMAT, READABLE = 4, (2, 3, 4)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
@@ -54,16 +65,10 @@ class Plan(NamedTuple):
     found: list[str]
     # The absolute paths in the first task's arguments.
     paths: Sequence[str] = ()
-
-
-class _Lacking(NamedTuple):
-    """The last finder. Without it, a task that catches `ImportError` would go another way than its client."""
-
-    names: list[str]
-
-    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
-        if name in self.names:
-            _poison.fail(f"the job imports {name}, which the client has and this worker lacks")
+    # Earlier formats lack these.
+    late: _importing.LateImports | None = None
+    settings: list[_settings.Setting] | None = None
+    environment: dict[str, bytes] | None = None
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -140,22 +145,34 @@ def _load_clients(copy: str, launch: Launch) -> None:
     refused = _packages.differences({k: v for k, v in plan.versions.items() if k != "allback"})
     if "cloudpickle" in refused:
         raise AllbackError(refused["cloudpickle"])
-    import_in(copy, plan.folder, plan.imports, refused)
+    environment = dict(os.environ)
+    finder = import_in(copy, plan.folder, plan.imports, refused)
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
     plan.state.restore(plan.imports, copy)
     sys.argv[:] = plan.argv
-    sys.meta_path.append(_Lacking(plan.found))
+    # An import may have left the folder. One that went to the original has the right to stay there.
+    if os.getcwd() != plan.folder:
+        os.chdir(copy + plan.folder)
+    _importing.order_path(plan.imports, copy)
+    if plan.late:
+        plan.late.restore(finder)
+    sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
+    _settings.restore(plan.settings or [])
+    _environment.guard(plan.environment or {}, environment)
     _paths.check_arguments(copy, plan.paths)
     _earlier.guard_unlisted_folders(copy)
     _modules.pickle_by_value(plan.imports.script)
 
 
-def import_in(copy: str, folder: str, imports: _modules.Imports, refused: dict[str, str]) -> None:
+def import_in(
+    copy: str, folder: str, imports: _modules.Imports, refused: dict[str, str]
+) -> _modules.Finder:
     """Imports a client's modules from a copy of its files, in a job's process and in a clean import alike."""
     _enter(copy, folder, [it for part in imports.path for it in part])
-    imports.run(_modules.Finder(copy, refused=refused))
+    imports.run(finder := _modules.Finder(copy, refused=refused))
+    return finder
 
 
 def _load_program(copy: str, modules: list[str]) -> None:

@@ -18,7 +18,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from importlib.machinery import ModuleSpec, NamespaceLoader, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from . import _copy, _poison
@@ -32,6 +32,8 @@ is_shipped = False
 texts: dict[str, bytes] = {}
 # The module that was last seen to run as a script, and its file.
 _script: tuple[ModuleType, str] | None = None
+# The modules through which code imports, or reads the environment.
+GO_BETWEENS = "importlib", "_frozen_importlib", "os", "collections", "allback"
 # What Python and its prompts keep in `builtins`, besides functions and classes.
 OF_PROMPTS = frozenset(
     """None True False Ellipsis NotImplemented _ copyright credits license exit quit help display
@@ -126,6 +128,8 @@ class Finder:
     # Why each of these modules must not be imported.
     refused: dict[str, str] = field(default_factory=dict)
     files: dict[str, str | list[str]] = field(default_factory=dict)
+    # The files of modules that the client has yet to import, and that need not be on the path.
+    elsewhere: dict[str, str] = field(default_factory=dict)
 
     def install(self, known: dict[str, bytes] | None = None) -> None:
         texts.update(known or {})
@@ -146,6 +150,10 @@ class Finder:
             # A script may put its project on the path, and this machine may have other texts there.
             given = (it for it in (sys.path if path is None else path) if isinstance(it, str))
             spec = PathFinder.find_spec(name, [it for at in given for it in self._with_copy(at)])
+            if name in self.elsewhere and not (spec and spec.origin):
+                spec = importlib.util.spec_from_file_location(
+                    name, self.copy + self.elsewhere[name]
+                )
             if spec and name in self.refused:
                 _poison.fail(self.refused[name])
             is_source = spec and type(spec.loader) is SourceFileLoader
@@ -237,27 +245,54 @@ def pickle_by_value(script: str) -> None:
     A child of joblib would otherwise import the script anew. Such packages may have a cloudpickle of their own.
     """
 
-    def register(name: str, module: ModuleType) -> None:
-        if name.endswith("cloudpickle") and hasattr(module, "register_pickle_by_value"):
+    def register(name: str) -> None:
+        if hasattr(module := sys.modules[name], "register_pickle_by_value"):
             module.register_pickle_by_value(sys.modules[script])
 
-    class Loader(SourceFileLoader):
+    if script and type(sys.modules[script]) is ModuleType:
+        after_import(lambda name: name.rpartition(".")[2] == "cloudpickle", register)
+
+
+def after_import(is_wanted: Callable[[str], bool], act: Callable[[str], None]) -> None:
+    """Has it `act` on each such module: now if that is loaded, and otherwise at the end of its import."""
+
+    class Loader:
+        def __init__(self, spec: ModuleSpec) -> None:
+            self.spec = spec
+            self.usual: Any = spec.loader
+
+        def __getattr__(self, name: str) -> Any:
+            return getattr(self.usual, name)
+
         def exec_module(self, module: ModuleType) -> None:
-            super().exec_module(module)
-            register(self.name, module)
+            module.__loader__ = self.spec.loader = self.usual
+            self.usual.exec_module(module)
+            # It is whole, though Python has yet to note that.
+            vars(self.spec)["_initializing"] = False
+            act(self.spec.name)
 
     class Watcher:
         @staticmethod
-        def find_spec(name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
-            spec = PathFinder.find_spec(name, path) if name.endswith(".cloudpickle") else None
-            if spec and spec.origin and type(spec.loader) is SourceFileLoader:
-                spec.loader = Loader(name, spec.origin)
+        def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+            others = sys.meta_path[sys.meta_path.index(Watcher) + 1 :] if is_wanted(name) else []
+            finders = (it for it in others if hasattr(it, "find_spec"))
+            spec = next(filter(None, (it.find_spec(name, path, target) for it in finders)), None)
+            if spec and hasattr(spec.loader, "exec_module"):
+                spec.loader = Loader(spec)  # type: ignore[assignment]
             return spec
 
-    if script and type(sys.modules[script]) is ModuleType:
-        for name, module in loaded().items():
-            register(name, module)
-        sys.meta_path.insert(0, Watcher)
+    for name in filter(is_wanted, loaded()):
+        act(name)
+    sys.meta_path.insert(0, Watcher)
+
+
+def users_caller(frame: FrameType) -> FrameType | None:
+    """The first frame from this one on that does more than pass a call on, if that has the user's code."""
+    for caller, _ in traceback.walk_stack(frame):
+        name, file = caller.f_globals.get("__name__"), caller.f_globals.get("__file__")
+        if str(name).partition(".")[0] not in GO_BETWEENS:
+            return caller if name == "__main__" or (file and not is_installed(file)) else None
+    return None
 
 
 def load(modules: list[str], finder: Finder) -> None:

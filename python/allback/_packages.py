@@ -15,8 +15,9 @@ from . import _copy
 
 _PYTHONS = [sysconfig.get_path(it) for it in ("stdlib", "platstdlib")]
 _FOLDERS = tuple(f"{it}/" for it in [*_PYTHONS, os.path.dirname(__file__)])
-# An editor brings its debugger along in a folder of its own.
-_NAMES = frozenset(["site-packages", "dist-packages", "lib-dynload", "debugpy", "pydev"])
+_NAMES = frozenset(["site-packages", "dist-packages", "lib-dynload"])
+# An editor brings its debugger along in a folder of its own. Each has one of these in it.
+_DEBUGGERS = {"debugpy": "_vendored", "pydev": "pydevd.py"}
 # The folders of commands such as `pytest`, which Python puts first on the path of what they run.
 COMMANDS = [
     os.path.realpath(sysconfig.get_path("scripts", it))
@@ -30,6 +31,9 @@ def is_installed(path: str) -> bool:
     file = Path(os.path.abspath(path))
     if f"{file}/".startswith(_FOLDERS) or not _NAMES.isdisjoint(file.parts):
         return True
+    for folder in file, *file.parents:
+        if folder.name in _DEBUGGERS and os.path.lexists(folder / _DEBUGGERS[folder.name]):
+            return True
     return any(file in _installed_in(folder) for folder in file.parents)
 
 

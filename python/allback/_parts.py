@@ -118,6 +118,24 @@ class Parts:
             return None if cls.__module__ in self.own else parts
         return _with_attributes(parts, attributes)
 
+    def to_send(self, it: Any, parts: Reduced) -> Reduced:
+        """Mends those that are fit to compare, but would make another value. Saved jobs have digests of them."""
+        cls = type(it)
+        if cls is memoryview:
+            return _make_memoryview, (it.tobytes(), it.format, it.shape)
+        base = _native_base(cls)
+        if cls.__module__ not in self.own or issubclass(cls, type) or base is cls:
+            return parts
+        make, arguments, state, items, pairs, setter = (*parts, None, None, None, None)[:6]
+        if make is cls and all(getattr(cls, way) is getattr(base, way) for way in OWN_WAYS):
+            make, arguments = _construct, (cls, base, arguments)
+        if make is not _construct:
+            return parts
+        # Pickle would put them in by the user's methods.
+        items = [*base.__iter__(it)] if items is not None else []
+        pairs = [*base.items(it)] if pairs is not None else []
+        return make, arguments, (items, pairs, state, setter), None, None, _fill_past_methods
+
     def _reduce(self, it: Any, cls: Any) -> Any:
         """A compiled base, such as `deque`, is asked past the user's class, which may leave out its items."""
         if id(cls) in self._with_own_way and not self._rehashes(it):
@@ -443,8 +461,27 @@ def _allocate(cls: type, base: Any, value: Any, space: Any, slots: Any) -> objec
 
 def _construct(cls: type, base: Any, arguments: Any) -> object:
     it = base.__new__(cls, *arguments)
-    base.__init__(it, *arguments)
+    if base.__init__ is not object.__init__:
+        base.__init__(it, *arguments)
     return it
+
+
+def _fill_past_methods(it: Any, all: Any) -> None:
+    (items, pairs, state, setter), base = all, _native_base(type(it))
+    for item in items:
+        base.append(it, item)
+    for key, value in pairs:
+        base.__setitem__(it, key, value)
+    _set_with_attributes(it, (state, setter, {}))
+
+
+def _make_memoryview(data: bytes, format: Any, shape: tuple[int, ...]) -> object:
+    try:
+        return (
+            memoryview(data).cast(format, shape) if shape != (0,) else memoryview(data).cast(format)
+        )
+    except (TypeError, ValueError):
+        return _poison.poison(f"a memoryview of the format {format!r} cannot be copied")
 
 
 def _fill(it: Any, state: Any) -> None:

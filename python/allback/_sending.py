@@ -9,6 +9,8 @@ import io
 import pickle
 import random
 import sys
+import weakref
+from collections.abc import Iterable
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from pathlib import PosixPath
@@ -33,9 +35,12 @@ GENERATORS = frozenset(
         "numpy.Generator",
         "numpy.BitGenerator",
         "numpy.RandomState",
+        "numpy.SeedSequence",
         "torch.Generator",
     ]
 )
+# Packages tell these by `is`, or a list does.
+SENTINELS = ("argparse", "SUPPRESS"), ("math", "nan"), ("numpy", "nan")
 
 
 @dataclass
@@ -69,8 +74,9 @@ class State:
             sender = _Sender(file := io.BytesIO(), variables, digests.keys() - sent, unfit)
             try:
                 orders = [Call(_order_names, it, [*vars(it)]) for it in holders.values()]
-                # Its `tables` come last, and so are complete by the time that they are pickled.
-                sender.dump([*chosen, *orders, Call(_rehash, sender.tables)])
+                # These come last, and so are complete by the time that they are pickled.
+                last = Call(_rehash, sender.tables), Call(_keep, sender.weakly_held)
+                sender.dump([*chosen, *orders, *last])
                 break
             except Exception as error:
                 why = f"`{sender.key}` cannot be copied: {error}. {variables.cure(sender.key)}"
@@ -135,7 +141,7 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file, PROTOCOL)
         self._variables, self._kept, self._unfit = variables, kept, unfit
         # Texts and short tuples have no places, but a module's own may be told by `is`.
-        self._constants = {
+        self._constants = _sentinels_of_packages() | {
             id(it.value): f"constant {key}"
             for key, it in variables.all.items()
             if key in kept and "." not in it.path and _may_be_a_sentinel(it.value)
@@ -146,6 +152,8 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         self.key = ""
         # The sets and dictionaries whose keys may run code to be hashed, each with its variable.
         self.tables: dict[int, tuple[str, Any]] = {}
+        # The client may keep these alive by a variable that does not travel.
+        self.weakly_held: list[object] = []
         # The packages that have been met.
         self.packages: set[str] = set()
 
@@ -193,7 +201,8 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             return super().reducer_override(it) if issubclass(cls, type) else NotImplemented
         else:
             self._hashes.check(it)
-            return parts
+            self.weakly_held += _weakly_held(it)
+            return variables.parts.to_send(it, parts)
         why = f"`{self.key}` has a {names[0].removeprefix('builtins.')}, which {problem}"
         return poison, (f"{why}. {variables.cure(self.key)}",)
 
@@ -265,14 +274,32 @@ class _Receiver(pickle.Unpickler):
         return poison(f"no import makes `{module}.{path}`") if value is ABSENT else value
 
 
-# Nothing else may refer to a subclass that has travelled.
-_subclasses: list[Variable] = []
+# Nothing else may refer to a subclass that has travelled, or to the members of a weak container.
+_kept: list[object] = []
+
+
+def _keep(objects: Iterable[object]) -> None:
+    _kept.extend(objects)
+
+
+def _weakly_held(it: Any) -> list[object]:
+    if issubclass(type(it), weakref.WeakValueDictionary):
+        return [*it.values()]
+    if issubclass(type(it), weakref.WeakSet | weakref.WeakKeyDictionary):
+        return [*it]
+    return [it()] if type(it) is weakref.ref else []
 
 
 def _may_be_a_sentinel(it: Any) -> bool:
     if type(it) is float or type(it) is int:
         return not -5 <= it <= 256
     return any(type(it) is cls for cls in (str, bytes, tuple, frozenset)) and len(it) > 0
+
+
+def _sentinels_of_packages() -> dict[int, str]:
+    """Others may differ between machines, and a value that is only equal to one must not change with it."""
+    found = ((it, _parts.attribute(*it)) for it in SENTINELS if it[0] in sys.modules)
+    return {id(value): "variable {} {}".format(*it) for it, value in found if value is not ABSENT}
 
 
 def _expect(key: str) -> None:
@@ -323,7 +350,7 @@ def _order_names(holder: object, names: list[str]) -> None:
 
 def _order_subclasses(families: list[Variable]) -> None:
     """Has `__subclasses__` give what it gives in the client."""
-    _subclasses.extend(families)
+    _keep(families)
     classes = {id(cls): cls for family in families for cls in family.value}
 
     def wrong() -> list[Variable]:

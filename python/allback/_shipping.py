@@ -15,7 +15,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from . import _clean, _hashes, _job, _native, _packages
+from . import (
+    _clean,
+    _code,
+    _environment,
+    _hashes,
+    _importing,
+    _job,
+    _native,
+    _packages,
+    _settings,
+    _unshipped,
+)
 from ._modules import Imports
 from ._sending import State
 from ._task import Task, modules_with_tasks
@@ -27,6 +38,8 @@ if TYPE_CHECKING:
 
 # Among the flags of a zip file's member.
 ENCRYPTED = 1
+# Code with one of these words may depend on the command line.
+READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
 
 def gather(
@@ -51,10 +64,11 @@ def gather(
         module = imports.script if task._module == "__main__" else task._module
         if isinstance(file := imports.files.get(module), str):
             start = str(Path(file).parents[module.count(".") + file.endswith("/__init__.py")])
-        program.add(os.path.join(folder, ""), _place(start))
     _add(program, [start, *imports.path[0], *imports.path[1]])
     for file in imports.files.values():
         _add(program, [file] if isinstance(file, str) else file)
+    if folder is not None:
+        program.lay_over(os.path.join(folder, ""), _place(start))
 
     files = program.digest(True)
     clean = _clean.digests(imports, files, (program, start))
@@ -66,15 +80,16 @@ def gather(
     variables.digest(taken)
     roots = [key for it in [task, *named] for key in variables.keys_of(it)]
     variables.digest_what_is_named([*taken, *roots])
-    # An editable package is not on the path, and a task may be the first to import it.
-    found = {it for it in variables.imported if "." not in it and sys.modules.get(it) is not None}
-    for name in variables.imported - sys.modules.keys():
-        with suppress(ImportError, ValueError):
-            spec = None if "." in name else importlib.util.find_spec(name)
-            if spec:
-                found.add(name)
-            if spec and spec.has_location and not _packages.is_installed(spec.origin):
-                _add(program, [str(spec.origin)])
+    # A task may be the first to import a module, and what that imports.
+    texts = _unshipped.closure(sorted(variables.imported - sys.modules.keys()))
+    codes = [it for name, text in texts.items() if name not in sys.modules for it in _code.of(text)]
+    words = variables.words_of(roots).union(*map(_code.words_of, codes))
+    imported = variables.imported.union(*(_code.imports_of(it, "") for it in codes))
+    words |= {f"import {it}" for it in imported - variables.imported}
+    late = _importing.LateImports.here(imports, imported)
+    _add(program, late.files.values())
+    found = sorted(filter(_can_be_imported, variables.imported))
+    settings = _settings.here(variables, words)
 
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
@@ -83,7 +98,13 @@ def gather(
         unsteady = spread((key for key in clean if again.get(key) != clean[key]), variables.needs)
         digests = {key: it for key, it in digests.items() if key not in unsteady}
     libraries = {name: _packages.digest(name) for name in imports.libraries}
-    identity = repr([program.digest(False), sorted(digests.items()), libraries])
+    identity = [
+        program.digest(False),
+        sorted(digests.items()),
+        libraries,
+        *_outside(imports, words),
+    ]
+    identity += _settings.chosen(settings)
 
     launch = _job.Launch(
         _job.runtime(),
@@ -93,11 +114,42 @@ def gather(
     )
     state = State.of(variables, clean)
     versions = _packages.versions()
-    plan = _job.Plan(imports, state, start, [*sys.argv], versions, libraries, sorted(found), paths)
+    plan = _job.Plan(
+        imports,
+        state,
+        start,
+        [*sys.argv],
+        versions,
+        libraries,
+        found,
+        paths,
+        late,
+        settings,
+        _environment.changes(imports, words),
+    )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
     program.add_file(_job.PLAN, pickle.dumps(plan))
-    return program, hashlib.sha256(identity.encode()).digest()
+    return program, hashlib.sha256(repr(identity).encode()).digest()
+
+
+def _can_be_imported(name: str) -> bool:
+    if "." in name or name in sys.modules:
+        return "." not in name and sys.modules[name] is not None
+    with suppress(ImportError, ValueError):
+        return bool(importlib.util.find_spec(name))
+    return False
+
+
+def _outside(imports: Imports, words: set[str]) -> list[object]:
+    """What tells two jobs apart besides their files and variables, if their code has these `words`."""
+    found: list[object] = []
+    # A notebook has another command line after each restart.
+    if words & READS_ARGUMENTS and "ipykernel" not in sys.modules:
+        found += sys.argv[1:]
+    if os.getcwd() not in imports.path[0][:1]:
+        found.append({"folder": os.getcwd()})
+    return found
 
 
 def _add(program: _native.Program, paths: Iterable[str]) -> None:

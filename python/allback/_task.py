@@ -11,7 +11,7 @@ import sys
 import traceback
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType
 from typing import (
     TYPE_CHECKING,
     Any,
@@ -283,16 +283,22 @@ def _open_result(value: object, needs: object) -> object:
 
 def goal_key(key: GoalKey) -> bytes:
     """The same bytes on every worker, which a pickle is not: it shows which strings are one object."""
+    key = _plain(key)
     if isinstance(key, str):
         return key.encode()
     # Other languages share a tag of bytes, so it stands for itself unless it could be mistaken.
     if isinstance(key, bytes) and not key.startswith(WRITTEN_OUT):
-        return bytes(key)
-    return WRITTEN_OUT + ascii(_plain(key)).encode()
+        return key
+    return WRITTEN_OUT + ascii(key).encode()
 
 
 def _plain(key: GoalKey) -> GoalKey:
     """Without the subclasses, such as enums and named tuples, that are equal but written otherwise."""
+    if isinstance(key, tuple | str | bytes | int) and type(type(key).__eq__) is FunctionType:
+        raise TypeError(
+            f"{type(key).__name__} has its own `__eq__`, so unequal keys could be taken for one: "
+            "pass a plain tuple or a text"
+        )
     if isinstance(key, tuple):
         return tuple(map(_plain, key))
     if isinstance(key, str):

@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _clean, _code, _modules, _packages
+from ._parts import is_code
 from ._task import TASKS, Task, modules_with_tasks
 from ._variables import Variables
 from .errors import AllbackError
@@ -37,6 +38,8 @@ RESTART = "Restart the workers, or leave out `ship=False`"
 
 # In a worker: the digest of each module's variables as its import left them, and when its first process began.
 _imported: dict[str, str] = {}
+# The same for those that tasks have imported, after each import, since one may add to an earlier module.
+_imported_late: dict[str, set[str]] = {}
 _began_ns = _checked_ns = time.time_ns()
 # Whether a task has started a program, or imported or opened one of the files. It may expect an edit, or get one.
 _may_read_anew = False
@@ -127,6 +130,7 @@ def load(modules: list[str]) -> None:
             pickle.dump((_modules.texts, _began_ns), file)
     variables = Variables(_modules.Imports.here(()))
     _imported.update(_by_module(variables, [*variables.all]))
+    _modules.after_import(lambda name: name not in sys.modules, _note_late_import)
     sys.addaudithook(_audit)
 
 
@@ -166,6 +170,23 @@ def has_older_code() -> bool:
     except (AllbackError, OSError):
         return True
     return False
+
+
+def _note_late_import(name: str) -> None:
+    """Digests the modules that tasks have imported, before a task can change them."""
+    file = getattr(sys.modules.get(name), "__file__", None)
+    if not isinstance(file, str) or _packages.is_installed(file):
+        return
+    variables = Variables(_modules.Imports.here(()))
+    data = [it for it in variables.all.values() if it.kind == "name" and not is_code(it.value)]
+    # Earlier tasks may have changed what such a module has taken from an older one.
+    older = {id(it.value) for it in data if it.module in _imported and type(it.value) is not Task}
+    sharing = {it.module for it in data if id(it.value) in older}
+    keys = [key for key, it in variables.all.items() if it.module not in _imported]
+    for module, digest in _by_module(variables, keys).items():
+        if module not in _imported and module not in sharing:
+            _imported_late.setdefault(module, set()).add(digest)
+    _compare.cache_clear()
 
 
 @functools.cache
@@ -214,7 +235,7 @@ def _compare(proof: bytes, files: int) -> str | None:
     for name, (text, digest) in modules.items():
         if name in texts and _short(texts[name]) != text:
             raise AllbackError(f"this worker has other code for the module {name}. {RESTART}")
-        if digest and _imported.get(name, digest) != digest:
+        if digest and digest not in _imported_late.get(name, [_imported.get(name, digest)]):
             raise AllbackError(
                 f"the variables of the module {name} differ between the client and this worker, as "
                 f"by a command line, the environment, PYTHONHASHSEED or another import. {RESTART}"
@@ -274,10 +295,7 @@ def _locate(name: str, places: dict[str, Any]) -> tuple[str | None, Any]:
 
 @functools.lru_cache(1 << 10)
 def _imports_in(text: bytes, package: str) -> list[str]:
-    try:
-        return [*_code.imports_of(compile(text, "", "exec", dont_inherit=True), package)]
-    except (SyntaxError, ValueError):
-        return []
+    return [name for code in _code.of(text) for name in _code.imports_of(code, package)]
 
 
 def _short(value: object) -> str:

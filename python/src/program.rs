@@ -34,6 +34,10 @@ impl Program {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
     }
 
+    fn lay_over(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().lay_over(&folder, &name)).map_err(refuse)
+    }
+
     fn blank(&self, name: PathBuf, ranges: Vec<(usize, usize)>) {
         ranges.into_iter().for_each(|(start, end)| self.0.lock().blank(&name, start..end));
     }

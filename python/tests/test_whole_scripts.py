@@ -2,9 +2,14 @@
 
 # ruff: noqa: F811
 
+import os
+import sys
+
 import pytest
-from test_right_code import bare, output, put  # noqa: F401
+from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
+
+import allback
 
 # Each has a task `look`. It prints whether the job agrees, by `compare()`.
 START = """
@@ -33,6 +38,91 @@ def look(cx):
     return subprocess.check_output([sys.executable, "-c", code], input=cloudpickle.dumps(search))
 if __name__ == "__main__":
     DEPTH = 9
+    compare()
+""",
+    "an import that changes the folder": """
+os.chdir(os.path.dirname(os.path.abspath(__file__)))
+@allback.task
+def look(cx): return os.listdir()
+if __name__ == "__main__":
+    os.chdir("stable")
+    compare()
+""",
+    "a second name and a folder that is put first": """
+import rules
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "stable"))
+@allback.task
+def look(cx):
+    import backend, tactics
+    return backend.DEPTH, tactics.NAME
+if __name__ == "__main__":
+    sys.modules["backend"] = rules
+    sys.path.insert(0, os.path.abspath("pydev"))
+    compare()
+""",
+    "a folder that is named like a debugger's": """
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "pydev"))
+import tactics
+@allback.task
+def look(cx): return tactics.NAME
+if __name__ == "__main__":
+    tactics.NAME = "changed"
+    compare()
+""",
+    "settings of packages": """
+import decimal, string, numpy as np
+@allback.task
+def look(cx):
+    import calendar
+    third = str(decimal.Decimal(1) / 3)
+    return third, string.digits, np.geterr(), calendar.EPOCH, os.environ.get("MODE")
+if __name__ == "__main__":
+    import calendar
+    decimal.getcontext().prec, string.digits, calendar.EPOCH = 40, "01", 2000
+    os.environ["MODE"] = "exact"
+    np.seterr(all="raise")
+    compare()
+""",
+    "a setting from the environment": """
+import decimal
+decimal.getcontext().prec = int(os.environ.get("DIGITS", 3))
+@allback.task
+def look(cx): return str(decimal.Decimal(1) / 3)
+if __name__ == "__main__": compare()
+""",
+    "subclasses of compiled classes": """
+import collections, decimal
+class Recent(collections.OrderedDict):
+    def __init__(self, size=2): self.size = size
+    def __setitem__(self, key, value):
+        super().__setitem__(key, value)
+        if len(self) > self.size: self.popitem(last=False)
+class Agenda(collections.deque):
+    def __init__(self): super().__init__(["root"])
+class Percent(decimal.Decimal):
+    def __new__(cls, n): return super().__new__(cls, decimal.Decimal(n) / 100)
+@allback.task
+def look(cx): return [*LEMMAS], LEMMAS.size, [*AGENDA], str(SLACK)
+if __name__ == "__main__":
+    LEMMAS, AGENDA, SLACK = Recent(10), Agenda(), Percent(250)
+    LEMMAS.update(dict.fromkeys(range(5)))
+    compare()
+""",
+    "a typed view, a weak set and a package's constant": """
+import array, math, weakref
+class Rule: pass
+@allback.task
+def look(cx): return [*VIEW], len(ALL), math.nan in MISSING
+if __name__ == "__main__":
+    rules = [Rule(), Rule()]
+    VIEW, ALL, MISSING = memoryview(array.array("i", [1000, -2])), weakref.WeakSet(rules), [math.nan]
+    compare()
+""",
+    "a link": """
+@allback.task
+def look(cx): return sorted(it for it, _, _ in os.walk(".") if "cache" not in it), os.readlink("latest")
+if __name__ == "__main__":
+    os.symlink("stable", "latest")
     compare()
 """,
 }
@@ -64,7 +154,103 @@ if __name__ == "__main__":
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_a_task_agrees_with_its_script(bare, name):
     put({"main.py": START + SCRIPTS[name]})
-    assert output("main.py", env=join_env(bare)) == "True"
+    put({"rules.py": "DEPTH = 1", "stable/tactics.py": "NAME = 1", "pydev/tactics.py": "NAME = 2"})
+    assert output("main.py", env={**join_env(bare), "DIGITS": "40"}) == "True"
+
+
+REFUSED = {
+    "os.environ['MODE']": """
+@allback.task
+def look(cx): return os.environ.get("MODE", "default")
+if __name__ == "__main__":
+    os.environ.update(MODE="exact")
+    compare()
+""",
+    "the job imports fast": """
+@allback.task
+def look(cx): return __import__("optional").fast is None
+if __name__ == "__main__":
+    sys.path.append(os.environ["PACKAGES"])
+    compare()
+""",
+    "the same numbers": """
+import numpy
+@allback.task
+def look(cx): return SEEDS.spawn(1)[0].spawn_key
+if __name__ == "__main__":
+    SEEDS = numpy.random.SeedSequence()
+    compare()
+""",
+    "its own `__eq__`": """
+class And(tuple):
+    def __eq__(self, other): return self is other
+@allback.task
+def other(cx): pass
+@allback.task
+def look(cx): return cx and cx.spawn_once(And(), other)
+if __name__ == "__main__": compare()
+""",
+    "keeps a hash": """
+import functools
+class Term:
+    @functools.cached_property
+    def _hash(self): return hash(type(self))
+    def __hash__(self): return self._hash
+@allback.task
+def look(cx): return len(TERMS)
+if __name__ == "__main__":
+    TERMS = {Term()}
+    compare()
+""",
+}
+
+
+@pytest.mark.parametrize("cause", REFUSED)
+def test_a_task_that_cannot_agree_with_its_script_says_why(bare, cause, tmp_path_factory):
+    packages = tmp_path_factory.mktemp("outside") / "site-packages"
+    put({"main.py": START + REFUSED[cause], packages / "fast.py": ""})
+    put({"optional.py": "try: import fast\nexcept ImportError: fast = None"})
+    assert cause in output("main.py", env={**join_env(bare), "PACKAGES": str(packages)})
+
+
+def test_a_script_with_another_command_line_is_another_job(bare):
+    script = """
+        import sys, allback
+        @allback.task
+        def echo(cx): return sys.argv[1]
+        if __name__ == "__main__":
+            try: print(*allback.Client().submit("echo", echo).results())
+            except allback.Refused: print("refused")
+    """
+    put({"main.py": script})
+    assert [output("main.py", it, env=join_env(bare)) for it in "335"] == ["3", "3", "refused"]
+
+
+def test_a_folder_that_is_shipped_hides_no_file_beside_the_code(bare):
+    put({"project/problems/a.cnf": "", "solver/options.txt": ""})
+    code = "import glob\n" + task("return sorted(glob.glob('**/*.*', recursive=True))")
+    said = client(bare, code + "print(*client.run(solve).results)", "'../solver'", cwd="project")
+    assert said == "['options.txt', 'problems/a.cnf']"
+
+
+def test_an_unshipped_module_that_a_task_imports_is_compared():
+    put({"settings.py": "import os\nDEPTH = os.environ.get('DEPTH', 'one')"})
+    put({"work.py": task("import settings; return settings.DEPTH")})
+    code = """
+        import settings, work
+        try: print(*client.run(work.solve).results)
+        except allback.JobFailed as failure: print("module settings differ" in str(failure))
+    """
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        assert client(cluster, code, ship=False) == "one"
+        assert client(cluster, code, ship=False, env={"DEPTH": "nine"}) == "True"
+
+
+def test_a_task_sees_its_childs_failure_though_its_worker_was_to_ignore_children():
+    put({"work.py": "import subprocess\n" + task("return subprocess.run('false').returncode")})
+    code = "import allback, work\nwith allback.LocalCluster(1) as it: print(*it.run(work.solve).results)"
+    ignoring = "import os, signal, sys; signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.execv(sys.executable, sys.argv[1:])"
+    assert output("-c", ignoring, sys.executable, "-c", code) == "1"
 
 
 def test_kept_hashes_suit_a_later_client_and_its_new_program(bare):
@@ -72,3 +258,30 @@ def test_kept_hashes_suit_a_later_client_and_its_new_program(bare):
     env = {**join_env(bare), "PYTHONHASHSEED": "random"}
     said = [output("main.py", verb, env=env) for verb in ("park", "retry", "read")]
     assert said == ["", "True True", "True True"]
+
+
+def test_a_placeholder_over_the_limit_on_files_kills_no_worker():
+    put({"work.py": task("return 7"), "large.bin": ""})
+    os.truncate("large.bin", 1 << 40)
+    code = """
+import resource, allback, work
+resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 36, 1 << 36))
+with allback.LocalCluster(1) as cluster:
+    print(cluster.submit("job", work.solve).wait(30).requeued)
+"""
+    assert output("-c", code) == "0"
+
+
+def test_a_run_whose_submission_raises_leaves_no_job(bare):
+    put({"work.py": task("pass")})
+    code = """
+        import work
+        usual, before = client._submit, len(client.jobs())
+        def lose_the_answer(*args):
+            usual(*args)
+            raise allback.Unreachable("lost")
+        client._submit = lose_the_answer
+        try: client.run(work.solve)
+        except allback.Unreachable: print(len(client.jobs()) - before)
+    """
+    assert client(bare, code) == "0"

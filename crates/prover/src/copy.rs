@@ -8,11 +8,14 @@ use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use rustix::process::{Resource, getrlimit};
+
+use crate::links;
 use crate::placeholders::{Placeholders, SIGN, link_to_wire};
 use crate::program::{Kind, LAUNCH, Program, is_folder};
 use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all, set_modes};
@@ -90,7 +93,11 @@ impl Copy {
                 // It may have been deleted before this worker came to watch it.
                 top.join(name).symlink_metadata()?;
                 match file.kind {
-                    Kind::LeftBehind if top.join(name).is_symlink() => placeholders.link(name),
+                    Kind::LeftBehind | Kind::FileLeftBehind { .. }
+                        if top.join(name).is_symlink() =>
+                    {
+                        placeholders.link(name)
+                    }
                     Kind::FileLeftBehind { .. } | Kind::FolderLeftBehind => {
                         placeholders.watch(name)
                     }
@@ -158,6 +165,10 @@ impl Program {
                 OpenOptions::new().write(true).create_new(true).mode(mode).open(top.join(name))
             };
             let mut made;
+            if let Some(target) = file.target() {
+                symlink(links::text(name, target), top.join(name))?;
+                continue;
+            }
             match file.kind {
                 Kind::LeftBehind => {
                     link_to_wire(folder, &top.join(name))?;
@@ -166,6 +177,12 @@ impl Program {
                 // It must be readable, since inotify reports no opening that is refused.
                 Kind::FileLeftBehind { len, is_executable } => {
                     made = create(SIGN, is_executable)?;
+                    // Past that limit the kernel would end the whole worker.
+                    if getrlimit(Resource::Fsize).current.is_some_and(|most| len > most) {
+                        fs::remove_file(top.join(name))?;
+                        link_to_wire(folder, &top.join(name))?;
+                        continue;
+                    }
                     made.set_len(len)?;
                 }
                 kind => {

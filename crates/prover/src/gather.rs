@@ -13,7 +13,7 @@ use crate::Error;
 use crate::archive::{self, KEYS};
 use crate::pem::is_private_key;
 use crate::placeholders::is_placeholder;
-use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program};
+use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program, is_folder};
 
 /// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
 const SMALL: (u64, usize) = (32 << 20, 2000);
@@ -27,19 +27,51 @@ impl Program {
         if is_cluster(path) || (!path.is_dir() && is_secret(path)) {
             return Err(Error::Secret(path.into()));
         }
-        self.add_whole(path, name, true)?;
+        let name = &self.past_links(name);
+        self.add_with_links(path, name, true)?;
         if self.has(name) { Ok(()) } else { Err(Error::Secret(path.into())) }
+    }
+
+    /// Adds a folder as [`Program::add`] does, to one of that name which is there already. Its files win.
+    pub fn lay_over(&mut self, folder: &Path, name: &Path) -> Result<(), Error> {
+        let mut upper = Program { bytes: self.bytes, ..Program::new(self.start.clone()) };
+        upper.add(folder, &self.past_links(name))?;
+        for (name, file) in upper.files {
+            if !is_folder(&name) && (file.has_travelled() || !self.files.contains_key(&name)) {
+                let inner = self.files.range(name.clone()..).map(|it| it.0.clone());
+                for other in Vec::from_iter(inner.take_while(|it| it.starts_with(&name))) {
+                    self.files.remove(&other);
+                }
+            } else if !is_folder(&name) {
+                continue;
+            } else if !self.has(&name) {
+                // A folder that has stayed behind must not seem to have only the upper one's entries.
+                let lower = self.behind.iter().find(|it| it.1 == name);
+                for inner in lower.and_then(|it| entries(&it.0).ok()).unwrap_or_default() {
+                    self.leave_behind(&inner, &name.join(inner.file_name().unwrap_or_default()));
+                }
+            }
+            self.files.remove(&name);
+            self.files.insert(name, file);
+        }
+        self.bytes = upper.bytes;
+        self.behind.extend(upper.behind);
+        Ok(())
     }
 
     /// Adds a folder in which Python code lies or runs. Of one that is not small, or is the user's home,
     /// only the code is added, with each package by the same rule. The rest is marked as left behind.
     pub fn add_surroundings(&mut self, folder: &Path, name: &Path) -> Result<(), Error> {
+        let name = &self.past_links(name);
         if self.has(name) {
             return Ok(());
         }
-        if !is_home(folder) && !is_cluster(folder) && fits(folder, &mut { SMALL }).is_some() {
-            return self.add_whole(folder, name, false);
+        let real = folder.canonicalize().map_err(unreadable(folder))?;
+        let is_small = || fits(folder, &mut vec![real.clone()], &mut { SMALL }).is_some();
+        if !is_home(folder) && !is_cluster(folder) && is_small() {
+            return self.add_with_links(folder, name, false);
         }
+        self.links.folders.push((real, name.into()));
         let entries = entries(folder).map_err(unreadable(folder))?;
         self.note_folder(name);
         for path in entries {
@@ -47,7 +79,10 @@ impl Program {
             if !may_travel(&path) {
                 self.leave_behind(&path, &name);
             } else if path.join("__init__.py").is_file() {
-                self.add_surroundings(&path, &name)?;
+                let target = path.is_symlink().then(|| self.name_of_target(&path)).flatten();
+                if !target.is_some_and(|target| self.link(&name, &target, false)) {
+                    self.add_surroundings(&path, &name)?;
+                }
             } else if is_code(&path) && path.is_file() {
                 self.add_whole(&path, &name, false)?;
             } else {
@@ -62,14 +97,40 @@ impl Program {
         self.files.get(name).map_or(self.has_top && name == Path::new(""), File::has_travelled)
     }
 
+    fn add_with_links(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
+        let mut next = Some((path.to_owned(), name.to_owned()));
+        while let Some((path, name)) = next.take() {
+            let real = path.canonicalize().ok().filter(|it| it.is_dir());
+            self.links.folders.extend(real.map(|it| (it, name.clone())));
+            self.add_whole(&path, &name, is_named)?;
+            while next.is_none()
+                && let Some((link, name)) = self.links.waiting.pop()
+            {
+                next = match self.name_of_target(&link) {
+                    Some(target) if self.link(&name, &target, is_named) => None,
+                    _ if self.has(&name) => None,
+                    // Its target travels in its place.
+                    _ => Some((link, name)),
+                };
+            }
+        }
+        Ok(())
+    }
+
     fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
         let added = if path.is_dir() {
-            entries(path).map_err(unreadable(path)).and_then(|entries| {
+            entries(path).map_err(unreadable(path)).and_then(|mut entries| {
                 self.note_folder(name);
+                // So that every `submit` makes the same of its links.
+                entries.sort();
                 let inner = |it: &PathBuf| name.join(it.file_name().unwrap_or_default());
                 let (going, staying): (Vec<_>, Vec<_>) =
                     entries.iter().partition(|it| may_travel(it));
                 staying.into_iter().for_each(|it| self.leave_behind(it, &inner(it)));
+                let (links, going): (Vec<_>, Vec<_>) = going.iter().partition(|it| it.is_symlink());
+                self.links
+                    .waiting
+                    .extend(links.iter().map(|it: &&PathBuf| ((*it).clone(), inner(it))));
                 going.into_iter().try_for_each(|it| self.add_whole(it, &inner(it), is_named))
             })
         } else {
@@ -162,11 +223,24 @@ pub(crate) fn is_executable(file: &fs::Metadata) -> bool {
 }
 
 /// Takes all that is in a folder from `room`, and stops as soon as that is used up.
-fn fits(folder: &Path, room: &mut (u64, usize)) -> Option<()> {
+/// Links into the `counted` folders take nothing.
+fn fits(folder: &Path, counted: &mut Vec<PathBuf>, room: &mut (u64, usize)) -> Option<()> {
     for path in entries(folder).unwrap_or_default().into_iter().filter(|it| may_travel(it)) {
         room.1 = room.1.checked_sub(1)?;
+        if path.is_symlink()
+            && let Ok(target) = path.canonicalize()
+        {
+            let is_in = |top: &PathBuf| {
+                let mut way = target.ancestors().take_while(|it| it != top);
+                target.starts_with(top) && way.all(may_travel)
+            };
+            if counted.iter().any(is_in) {
+                continue;
+            }
+            counted.push(target);
+        }
         match path.is_dir() {
-            true => fits(&path, room)?,
+            true => fits(&path, counted, room)?,
             false => room.0 = room.0.checked_sub(path.metadata().map_or(0, |it| it.len()))?,
         }
     }

@@ -9,6 +9,7 @@
 //! ```text
 //!  program    the files that travel, and the tasks that refer to them
 //!  gather     which of the user's files those are
+//!  links      what becomes of the links among them
 //!  pem        knowing a private key among them
 //!  outline    what it says of those that stay behind
 //!  saved      their formats in a table, that of each release
@@ -36,6 +37,7 @@ mod family;
 mod gather;
 mod host;
 mod installed;
+mod links;
 mod mending;
 mod message;
 mod outline;
@@ -174,6 +176,9 @@ fn cores_per_slot(options: &WorkerOptions) -> u32 {
 }
 
 fn for_provers(worker: Worker, options: &mut WorkerOptions) -> Worker {
+    // Whoever started the worker may have ignored it. Provers would inherit that, and see each child succeed.
+    // SAFETY: it touches no memory.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     options.tables.as_files = true;
     // Each task that waits has a prover, which may be large.
     options.waiting_tasks = options.waiting_tasks.or(options.slots).or(options.cores);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::gather::unreadable;
+use crate::links::Links;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
@@ -39,6 +40,8 @@ pub struct Program {
     /// Whether all entries of the outermost folder are here. That has no name among the files.
     #[serde(skip)]
     pub(crate) has_top: bool,
+    #[serde(skip)]
+    pub(crate) links: Links,
 }
 
 /// How a program's prover is started, in the folder that has its files.
@@ -70,7 +73,7 @@ impl File {
     }
 
     pub fn has_travelled(&self) -> bool {
-        matches!(self.kind, Kind::Plain | Kind::Executable)
+        matches!(self.kind, Kind::Plain | Kind::Executable | Kind::Link)
     }
 }
 
@@ -88,6 +91,8 @@ pub(crate) enum Kind {
     },
     /// A folder that has not travelled, but each name in it has.
     FolderLeftBehind,
+    /// A link to something that has travelled, whose name is in its bytes.
+    Link,
 }
 
 /// A program that has been put in a table.
@@ -99,7 +104,8 @@ pub struct Shipped {
 impl Program {
     /// One without files so far.
     pub fn new(start: Start) -> Program {
-        Program { start, files: BTreeMap::new(), bytes: 0, behind: Vec::new(), has_top: false }
+        let (files, behind, links) = Default::default();
+        Program { start, files, bytes: 0, behind, has_top: false, links }
     }
 
     /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).

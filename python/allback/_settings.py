@@ -1,0 +1,238 @@
+"""What a client has set inside packages, such as `mp.dps = 40`. A job's processes get the same values.
+
+Packages change their own state all the time, so a comparison cannot tell a setting from a cache. A setting is
+what the user's code assigns, or what a well-known package gives to a getter.
+"""
+
+from __future__ import annotations
+
+import contextvars
+import decimal
+import dis
+import os
+import re
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial, reduce
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from . import _assignments, _contents, _modules, _parts
+from ._assignments import Step
+from ._parts import ABSENT, ATOMS
+from ._variables import Variables
+from .errors import AllbackError
+
+SETTER = re.compile("set|use|enable|disable|config")
+
+
+class Setting(NamedTuple):
+    module: str
+    # From the module to the value. The last may be the name of one that is `KNOWN`.
+    steps: tuple[Step, ...]
+    value: Any
+    # Whether only an import has set it.
+    is_imports: bool = False
+
+    def apply(self) -> None:
+        *way, last = self.steps
+        try:
+            holder = reduce(_take, way, sys.modules[self.module])
+            now = ABSENT
+            with suppress(AttributeError, LookupError):
+                now = _take(holder, last)
+            if repr(now) != repr(self.value):
+                _put(holder, last, self.value)
+        except Exception as error:
+            name = _assignments.shown(self.module, self.steps)
+            raise AllbackError(f"`{name}` cannot be given the client's value: {error}") from error
+
+
+def _of_decimals(decimal: Any) -> dict[str, Any]:
+    context = decimal.getcontext()
+    traps = [signal.__name__ for signal, is_on in context.traps.items() if is_on]
+    return {name: getattr(context, name) for name in _parts.OF_DECIMALS} | {"traps": traps}
+
+
+def _set_decimals(decimal: Any, values: dict[str, Any]) -> None:
+    traps = {it: it.__name__ in values["traps"] for it in decimal.getcontext().traps}
+    _parts.assign(decimal.getcontext(), values | {"traps": traps})
+
+
+# How to get and how to set what no assignment shows.
+KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
+    "decimal.context": (_of_decimals, _set_decimals),
+    "mpmath.precision": (lambda it: it.mp.prec, lambda it, n: setattr(it.mp, "prec", n)),
+    "numpy.errors": (lambda it: it.geterr(), lambda it, how: it.seterr(**how)),
+    "numpy.printing": (
+        lambda it: {k: v for k, v in it.get_printoptions().items() if _is_plain(v)},
+        lambda it, how: it.set_printoptions(**{**it.get_printoptions(), **how}),
+    ),
+    "sys.digits": (
+        lambda it: it.get_int_max_str_digits(),
+        lambda it, n: it.set_int_max_str_digits(n),
+    ),
+    "sys.recursion": (
+        lambda it: it.getrecursionlimit(),
+        lambda it, n: it.setrecursionlimit(max(n, it.getrecursionlimit())),
+    ),
+}
+# Each thread has its own of these.
+OF_THREADS = "decimal", "numpy"
+
+
+def here(variables: Variables, words: set[str]) -> list[Setting]:
+    """Those of this client, for a job whose code has these `words`."""
+    assigned = sorted(_assigned(variables, words), key=lambda it: not it.is_imports)
+    found = {(it.module, it.steps): it for it in assigned}
+    return [*found.values(), *_compiled(variables), *_known()]
+
+
+def chosen(settings: list[Setting]) -> list[str]:
+    """Those that make a job another one."""
+    usual = {
+        ("known", "decimal.context"): contextvars.Context().run(_of_decimals, decimal),
+        ("known", "mpmath.precision"): 53,
+    }
+    # What an import sets may be the time, and the files already count.
+    later = (it for it in settings if not it.is_imports)
+    return sorted(
+        repr(it)
+        for it in later
+        if it.steps[0][0] != "known" or usual.get(it.steps[0], it.value) != it.value
+    )
+
+
+def restore(settings: list[Setting]) -> None:
+    by_module: dict[str, list[Setting]] = {}
+    for setting in settings:
+        by_module.setdefault(setting.module, []).append(setting)
+
+    def apply(module: str) -> None:
+        for setting in by_module[module]:
+            setting.apply()
+
+    _modules.after_import(by_module.__contains__, apply)
+
+
+def _assigned(variables: Variables, words: set[str]) -> Iterator[Setting]:
+    for module, text in _assignments.texts(variables.imports):
+        space = _modules.variables(sys.modules[module])
+        staying = tuple(f"{it}." for it in variables.imports.stays_behind.get(module, ()))
+        is_imported = module in variables.imports.files
+        for target in _assignments.targets(text):
+            if f"{_assignments.shown(target.name, target.steps)}.".startswith(staying):
+                continue
+            # The statement may never have run, or its name may be a local variable's.
+            with suppress(Exception):
+                for it in _resolve(target, space, variables):
+                    is_imports = is_imported and target.is_at_top
+                    # A worker's own import knows its own paths better.
+                    if _may_travel(it, words) and not (is_imports and "/" in repr(it.value)):
+                        yield it._replace(is_imports=is_imports)
+
+
+def _resolve(
+    target: _assignments.Target, space: dict[str, Any], variables: Variables
+) -> Iterator[Setting]:
+    """The values inside a package that a statement sets."""
+    it, steps = space.get(target.name, ABSENT), [*target.steps]
+    if it is ABSENT:
+        top, *names = target.origin.split(".")
+        it, steps = sys.modules[top], [*((".", name) for name in names), *steps]
+    while not (place := _place(it, variables)):
+        if not issubclass(type(it), ModuleType):
+            return
+        it = _modules.variables(it)[steps.pop(0)[1]]
+    module, way = place[0], place[1]
+    for step in steps:
+        if issubclass(type(it), ModuleType):
+            module, way = it.__name__, ()
+        it, way = _take(it, step), (*way, step)
+    if target.keys is None:
+        yield Setting(module, way, it)
+    elif type(it) is FunctionType and it.__module__ == "z3.z3":
+        for key in target.keys if it.__name__ in ("set_param", "set_option") else ():
+            with suppress(Exception):
+                yield Setting("z3", (("z3", key),), _take(sys.modules["z3"], ("z3", key)))
+    elif type(it) is FunctionType and SETTER.match(it.__name__):
+        stores = (step for step in dis.get_instructions(it) if step.opname == "STORE_GLOBAL")
+        values = {step.argval: it.__globals__[step.argval] for step in stores}
+        # Half of its effect would be worse than none.
+        for name, value in values.items() if _is_plain([*values.values()]) else ():
+            yield Setting(it.__globals__["__name__"], ((".", name),), value)
+
+
+def _place(it: Any, variables: Variables) -> tuple[str, tuple[Step, ...]] | None:
+    """Where a package has it, if it is one's."""
+    how, module, name, *_ = f"{variables.named.get(id(it), '- -')} -".split()
+    if issubclass(type(it), type | FunctionType):
+        how, module, name = "variable", it.__module__, it.__qualname__
+    if how not in ("module", "variable") or module in variables.parts.own:
+        return None
+    return module, tuple((".", part) for part in name.split(".") if how == "variable")
+
+
+def _may_travel(it: Setting, words: set[str]) -> bool:
+    """A text may be a password, so the job's code must name its package, or its variable of the environment."""
+    first = it.steps[0][1]
+    if not _is_plain(it.value) or (it.module == "sys" and first in _contents.OF_THE_PROCESS):
+        return False
+    if (it.module, first) == ("os", "environ"):
+        return it.steps[-1][1] in words
+    has_text = any(mark in repr(it.value) for mark in "'\"")
+    return not has_text or f"import {it.module.partition('.')[0]}" in words
+
+
+def _compiled(variables: Variables) -> Iterator[Setting]:
+    """The plain variables of the user's compiled modules."""
+    for module in variables.imports.files.keys() - variables.modules.keys():
+        staying = variables.imports.stays_behind.get(module, ())
+        for name, value in _parts.entries(sys.modules[module]).items():
+            is_path = type(value) is str and os.path.isabs(value)
+            if _is_plain(value) and not (name.startswith("__") or is_path or name in staying):
+                yield Setting(module, ((".", name),), value)
+
+
+def _known() -> Iterator[Setting]:
+    is_main = threading.current_thread() is threading.main_thread()
+    for name, (get, _) in KNOWN.items():
+        module = name.partition(".")[0]
+        # It may be a module of the user's, or another version.
+        with suppress(Exception):
+            value = (ask := partial(get, sys.modules[module]))()
+            # Another thread that has set nothing must not undo what a module's top has set.
+            if is_main or module not in OF_THREADS or value != contextvars.Context().run(ask):
+                yield Setting(module, (("known", name),), value)
+
+
+def _take(holder: Any, step: Step) -> Any:
+    match step:
+        case ".", name:
+            return getattr(holder, name)
+        case "known", name:
+            return KNOWN[name][0](holder)
+        case "z3", name:
+            return holder.get_param(name)
+    return holder[step[1]]
+
+
+def _put(holder: Any, step: Step, value: Any) -> None:
+    match step:
+        case ".", name:
+            setattr(holder, name, value)
+        case "known", name:
+            KNOWN[name][1](holder, value)
+        case "z3", name:
+            holder.set_param(name, value)
+        case _, key:
+            holder[key] = value
+
+
+def _is_plain(it: Any, depth: int = 3) -> bool:
+    if type(it) in (tuple, list, set, frozenset, dict):
+        parts = it.items() if type(it) is dict else it
+        return depth > 0 and len(it) <= 1000 and all(_is_plain(part, depth - 1) for part in parts)
+    return id(type(it)) in ATOMS
