@@ -449,13 +449,17 @@ class _Results(Iterator[Any]):
     def __init__(self, job: Job, check: bool) -> None:
         self._job, self._check, self._count = job, check, 0
         self._results = job._client.results(job._job)
+        # A result that has been read but not returned, as after Ctrl-C.
+        self._held: list[Any] = []
 
     def __next__(self) -> Any:
-        self._await_next()
-        for result in self._results:
+        if not self._held:
+            self._await_next()
+        for result in self._held or self._results:
+            self._held = [result]
             if not self._job._owner._ship:
                 _pickling.dumps_noting(result, self._job._owner._hashes().check)
-            self._count += 1
+            self._held, self._count = [], self._count + 1
             return result
         status = self._job.wait(check=self._check)
         if status.verdict == "done" and self._count < status.result_count:

@@ -7,7 +7,7 @@ import pickle
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
 from . import _native, _pickling, _poison, _threads, _unshipped
@@ -305,9 +305,10 @@ class Context(Tables):
             self._scope_of_caller()
             self._scopes.append(scope)
         _threads.follow_pools()
-        token = _threads.opened.set(scope)
+        token, is_whole = _threads.opened.set(scope), False
         try:
             yield
+            is_whole = True
         except GeneratorExit:
             # Whoever read the generator has spawned into the scope, and knows nothing of this.
             self._misuse = "a generator was dropped inside `with cx.scope`"
@@ -321,8 +322,12 @@ class Context(Tables):
                     self._scopes.remove(scope)
             members, scope.members = scope.members, []
             _threads.follow_pools()
-            with suppress(ValueError):
+            try:
                 _threads.opened.reset(token)
+            except ValueError:
+                # Another coroutine has ended it, as asyncio does with a generator that was dropped.
+                if not is_whole:
+                    self._misuse = "a generator was dropped inside `with cx.scope`"
         self._spawn((then, members, None))
 
     def _scope_of_caller(self) -> _Scope | None:

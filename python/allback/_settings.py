@@ -156,13 +156,22 @@ def _resolve(
     elif type(it) is FunctionType and it.__module__ == "z3.z3":
         for key in target.keys if it.__name__ in ("set_param", "set_option") else ():
             with suppress(Exception):
-                yield Setting("z3", (("z3", key),), _take(sys.modules["z3"], ("z3", key)))
+                yield _of_z3(key)
     elif type(it) is FunctionType and SETTER.match(it.__name__):
         stores = (step for step in dis.get_instructions(it) if step.opname == "STORE_GLOBAL")
         values = {step.argval: it.__globals__[step.argval] for step in stores}
         # Half of its effect would be worse than none.
         for name, value in values.items() if _is_plain([*values.values()]) else ():
             yield Setting(it.__globals__["__name__"], ((".", name),), value)
+
+
+def _of_z3(key: str) -> Setting:
+    """Its printers keep some options themselves, and the solver would complain of those."""
+    printing = sys.modules["z3.z3printer"]
+    for name in "_PP", "_Formatter":
+        if hasattr(printer := getattr(printing, name), key):
+            return Setting(printing.__name__, ((".", name), (".", key)), getattr(printer, key))
+    return Setting("z3", (("z3", key),), _take(sys.modules["z3"], ("z3", key)))
 
 
 def _place(it: Any, variables: Variables) -> tuple[str, tuple[Step, ...]] | None:
