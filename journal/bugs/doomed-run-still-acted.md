@@ -11,3 +11,5 @@
 **Cost.** An import after each run that fails.
 
 **Regression tests.** `test_doomed_runs.py`.
+
+**It also cured** a job that never ended, since views in `cx.kept` had filled the cache and each refused run was tried again in the same process.

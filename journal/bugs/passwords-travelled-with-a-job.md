@@ -1,6 +1,6 @@
 # Passwords and keys travelled with a job
 
-**What happened.** Every client and worker could read a password of the script's main block that only another function named, one in the cell that defined a task, keys in PEM after attributes or in JSON, and a zipped package's `.env`.
+**What happened.** Every client and worker could read a password of the script's main block that only another function named, one in the cell that defined a task, keys in PEM after attributes or in JSON, a zipped package's `.env`, and the cluster's own key in a notebook's saved output.
 
 **What found it.** A model that tested the clients.
 
