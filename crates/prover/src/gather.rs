@@ -11,7 +11,7 @@ use std::{env, fs, io};
 
 use crate::Error;
 use crate::archive::{self, KEYS};
-use crate::pem::is_private_key;
+use crate::pem::{is_pem, is_private_key};
 use crate::placeholders::is_placeholder;
 use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program, is_folder};
 
@@ -158,13 +158,14 @@ impl Program {
         let kind = if is_executable(&metadata) { Kind::Executable } else { Kind::Plain };
         let bytes = fs::read(path).map_err(unreadable(path))?;
         // Code may have a key for its tests, and no job can do without its code.
-        if is_private_key(&bytes) && !is_code(path) && !bytes.starts_with(b"#!") {
+        let is_key = is_private_key(&bytes) && !is_code(path) && !bytes.starts_with(b"#!");
+        // To leave out an archive would take the user's other files along.
+        if !(is_key && is_pem(&bytes)) && archive::has_key(path, &bytes) {
+            return Err(Error::Secret(path.into()));
+        }
+        if is_key {
             self.leave_behind(path, name);
             return Ok(());
-        }
-        // To leave out an archive would take the user's other files along.
-        if archive::has_key(path, &bytes) {
-            return Err(Error::Secret(path.into()));
         }
         let is_surrounding = !is_named && !is_code(path);
         let modified = metadata.modified().ok();
