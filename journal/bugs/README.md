@@ -305,3 +305,45 @@ Each says what happened, what found it, and what fixed it.
 - [Without namespaces, a client's task could read the authority's key](shield-only-warned.md).
 - [`start_put` saved bytes that its file got later](start-put-read-later.md).
 - [Other users of a login node could read the status page](status-page-open-to-other-users.md).
+- [`worker --count` ignored `--drained-exit-code`](count-ignored-the-drained-exit-code.md).
+- [Jobs waited beside drained workers, and `status` named no wait](drained-workers-hid-a-wait.md).
+- [A cluster that was half stopped opened under no release](half-stopped-cluster-opened-under-no-release.md).
+- [An entry that panicked locked a bank's data in for good](panic-locked-the-data-in.md).
+- [A worker could not restart once its working folder was gone](restart-needed-the-working-folder.md).
+- [No spare could start after an upgrade](spare-could-not-start-after-an-upgrade.md).
+- [`stop` passed its check for room, and the next start had none](stop-filled-a-shared-disk.md).
+- [`stop` with an address of bank 1 said that bank 0 did not answer](stop-through-a-second-bank.md).
+- [`stop` waited for ever for one hung disk, with every bank frozen](stop-waited-for-a-hung-disk.md).
+- [With two domains, two copies stayed on one machine](two-copies-on-one-machine.md).
+- [A bank that could not start under a new release could not go back either](upgrade-without-a-majority-could-not-go-back.md).
+- [A backup failed its job](backup-failed-its-job.md).
+- [A copy was open to all users, and closed to its own](copy-was-open-to-all.md).
+- [A suspend that was killed filled its place](dead-try-filled-its-place.md).
+- [An edited copy hung or crashed a resume](edited-copy.md).
+- [Runs that erred kept a backup from ending](errors-kept-a-backup-from-ending.md).
+- [A resume that failed deleted the suspended job](failed-resume-deleted-the-job.md).
+- [An interrupted suspend went on](interrupted-suspend-went-on.md).
+- [A cut's markers were queued for a bank that had been written off](marker-for-a-removed-bank.md).
+- [Tasks counted in a program that had been replaced](old-program-came-back.md).
+- [A repeated resume made two tables of one](one-table-became-two.md).
+- [A resume changed the ids of tables](resume-changed-table-ids.md).
+- [A resumed job forgot its age](resumed-job-forgot-its-age.md).
+- [A silent place held up workers and commands](silent-place.md).
+- [A suspend lost a new program](suspend-lost-a-new-program.md).
+- [A suspend started over for ever](suspend-started-over-for-ever.md).
+- [A job was suspended that its cluster could not resume](suspended-but-too-large.md).
+- [A worker wrote where its client could not](worker-followed-a-link.md).
+- [Workers vouched for an object in another folder](workers-vouched-for-another-folder.md).
+- [Former seats and one old disk rolled a bank back](former-seats-rolled-a-bank-back.md).
+- [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
+- [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
+- [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).
+- [A name that was out of date left a bank without a leader](stale-name-between-replicas.md).
+- [A dropped async generator swallowed its reader's children](async-generator-swallowed-children.md).
+- [A task had another folder, path or module than its client](imports-in-a-task-found-other-modules.md).
+- [Ctrl-C in a stream of results dropped one](interrupt-dropped-a-result.md).
+- [Links became copies, and a shipped folder hid the files beside the code](links-became-copies.md).
+- [`run` left its job after a fence](run-left-its-job-after-a-fence.md).
+- [Some values changed on their way to a task](sent-values-were-built-anew.md).
+- [Settings inside packages stayed behind](settings-of-packages-stayed-behind.md).
+- [A worker's ignored signal and limit on files reached its programs](workers-settings-reached-programs.md).

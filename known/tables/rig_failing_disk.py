@@ -1,7 +1,6 @@
-# Of three workers, c's disk gives I/O errors. 5 s later, when c has long logged that, a and b are
-# drained.
-# Expected: their folders are still needed. DRAIN=1 uses `drain --wait` in place of SIGTERM.
-# CONTROL=1: the notice comes after 20 s.
+# Of three workers, c's disk gives I/O errors. 5 s later, when c has long logged that, a and b are drained.
+# Expected: their folders are still needed. DRAIN=1 uses `drain --wait` in place of SIGTERM. CONTROL=1: the notice comes after 20 s.
+# ELECTION=3: the bank's leader is restarted three times while they wait.
 import os
 import shutil
 import time
@@ -18,7 +17,7 @@ def scene(c):
     c.await_workers(3)
     c.put_for_later("job", 5, 2_000_000)
     c.break_disk("c")
-    time.sleep(20 if rig.CONTROL else 5)
+    time.sleep(20 if rig.CONTROL else 2.5 if os.environ.get("ELECTION") else 5)
     print("c says:", *[it for it in c.log("c").splitlines() if "is failing" in it][:1])
     if os.environ.get("DRAIN"):
         code = subprocess.run("allback drain a b --wait --timeout 30s".split()).returncode
@@ -26,6 +25,13 @@ def scene(c):
     else:
         for name in "ab":
             c.processes[name].terminate()
+        for _ in range(int(os.environ.get("ELECTION", 0))):
+            leader = next(
+                n for n, it in enumerate(c.status()["banks"][0]["replicas"]) if it["leads"]
+            )
+            c.kill(f"bank0-{leader}")
+            c.start(f"bank0-{leader}")
+            time.sleep(3.3)
         codes = {name: c.processes[name].wait(60) for name in "ab"}
     print("exit codes:", codes)
     os.environ["USES"] = "1"

@@ -1,6 +1,5 @@
-# Three machines with one table of 45 MB get 30 s of notice. Their successors are behind one link of
-# 2.5 MB/s, which carries the table in 19 s. Expected: a copy arrives. CONTROL=1: no narrow link.
-# COUNT, BYTES, RATE vary the scene.
+# Three machines with one table of 45 MB get 30 s of notice. Their successors are behind one link of 2.5 MB/s, which
+# carries the table in 19 s. Expected: a copy arrives. CONTROL=1: no narrow link. COUNT, BYTES, RATE and SLOW (successors behind the link) vary the scene.
 import os
 import shutil
 import time
@@ -18,7 +17,7 @@ def scene(c):
     c.put_for_later("job", int(env("COUNT", 1)), int(env("BYTES", 45_000_000)))
     tables = c.files("a1")
     if not rig.CONTROL:
-        rig.narrow([7600, 7601, 7602], env("RATE", "20mbit"))
+        rig.narrow([7600, 7601, 7602][: int(env("SLOW", 3))], env("RATE", "20mbit"))
     for n, name in enumerate(NEW):
         c.worker(name, "--listen", f"127.0.0.1:{7600 + n}")
     c.await_workers(6)
