@@ -98,9 +98,8 @@ const PATIENCE: Time = Time::from_secs(5);
 /// then begins beside it, or one slow successor could use up the notice.
 const LAG: Time = Time::from_secs(1);
 const GOOD_BYTES_PER_MS: u64 = 100_000;
-/// A larger table gets such a spare only if another disk has been twice as quick. Where all successors are behind
-/// one narrow link, each spare would slow the first copy down.
-const CHEAP_BYTES: u64 = 1 << 20;
+/// A table gets such a spare only if another disk has been twice as quick within this time. Where all successors are
+/// behind one narrow link, each spare would slow the first copies down.
 const PACE_MEMORY: Time = Time::from_secs(30);
 const DOUBTED_FOR: Time = Time::from_secs(5);
 /// Tables of up to this size do not wait for a worker that has died. A needless copy of one costs
@@ -185,7 +184,7 @@ impl Repairs {
                 disk != to && (now - order.began).as_secs_f64() > 2.0 * would_take
             };
             order.patience.filter(|&until| until <= now)?;
-            let wants_a_spare = order.bytes <= CHEAP_BYTES || self.paces.iter().any(is_quicker);
+            let wants_a_spare = self.paces.iter().any(is_quicker);
             order.patience = (!wants_a_spare).then_some(now + LAG);
             catalog.get(table).filter(|_| wants_a_spare).map(|record| (table, record))
         });

@@ -53,10 +53,10 @@ impl Housekeeping {
         self.looked_at += since;
         let (usage, neighbours) = (node.store.usage(), node.store.neighbours());
         let has_lease = identity.with(|state, now| {
-            // Now and then even without a change, for the sake of a new leader.
-            let is_stale = (usage.peak_memory_bytes + usage.saved_bytes > 0
-                || usage.is_disk_given_up)
-                && now.as_secs() % 4 == 0;
+            // Even without a change, for the sake of a new leader, which takes a disk for sound until it hears.
+            let is_stale = usage.is_disk_failing
+                || usage.is_disk_given_up
+                || (usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0);
             if self.usage.replace(usage) != Some(usage) || is_stale {
                 state.worker.bank_link().send_usage(usage, now);
             }
