@@ -285,6 +285,10 @@ Each says what happened, what found it, and what fixed it.
 - [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
 - [One rolling restart filled the disks](restarts-filled-the-disks.md).
 - [A script's variables were lost to joblib, and its top to a late thread](script-had-another-name.md).
+- [A cloudpickled object was of another class in the next task](cloudpickle-made-a-second-class.md).
+- [A later client gave a result another term's hash](kept-hash-was-another-terms.md).
+- [A function that a task looked up lost the main block's variables](looked-up-function-lost-its-variables.md).
+- [Paths that were equal in the client differed in the job](equal-paths-differed.md).
 - [A second client process turned "proved" into "no proof"](second-client-had-other-hashes.md).
 - [`submit` emptied the user's log](submit-emptied-the-log.md).
 - [Sweeps of idle tables filled the leader's link](sweeps-filled-a-link.md).

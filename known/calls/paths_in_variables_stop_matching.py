@@ -1,4 +1,4 @@
-# Paths that are equal in the client differ in the job, since only some are led into the copy.
+# A path in a job's arguments stays the client's, while an unchanged variable has it in the copy.
 # Exit 1 while the bug shows, 0 if not (a refusal is fine). CONTROL=1 uses the files' names in place
 # of paths.
 import os
@@ -16,7 +16,7 @@ TODO, SOLVED = problems(), set()
 @allback.task
 def look(cx, p): return [DEPTH.get(p, "none"), sum(it in SOLVED for it in TODO)]
 if __name__ == "__main__":
-    for p in DEPTH: DEPTH[p] = 9
+    p = problems()[-1]
     TODO.reverse(); SOLVED.add(problems()[0])
     with allback.LocalCluster(1) as c:
         try: [got] = c.run(look, p).results

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from . import (
+    _cloudpickling,
     _copy,
     _earlier,
     _environment,
@@ -150,7 +151,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
-    plan.state.restore(plan.imports, copy)
+    plan.state.restore(plan.imports, copy, plan.paths)
     sys.argv[:] = plan.argv
     # An import may have left the folder. One that went to the original has the right to stay there.
     if os.getcwd() != plan.folder:
@@ -163,7 +164,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     _environment.guard(plan.environment or {}, environment)
     _paths.check_arguments(copy, plan.paths)
     _earlier.guard_unlisted_folders(copy)
-    _modules.pickle_by_value(plan.imports.script)
+    _cloudpickling.send_by_value(plan.imports.script)
 
 
 def import_in(

@@ -239,20 +239,6 @@ def name_main() -> str:
     return str(name)
 
 
-def pickle_by_value(script: str) -> None:
-    """In a job: has cloudpickle send the script's functions with their variables, as it does where that is `__main__`.
-
-    A child of joblib would otherwise import the script anew. Such packages may have a cloudpickle of their own.
-    """
-
-    def register(name: str) -> None:
-        if hasattr(module := sys.modules[name], "register_pickle_by_value"):
-            module.register_pickle_by_value(sys.modules[script])
-
-    if script and type(sys.modules[script]) is ModuleType:
-        after_import(lambda name: name.rpartition(".")[2] == "cloudpickle", register)
-
-
 def after_import(is_wanted: Callable[[str], bool], act: Callable[[str], None]) -> None:
     """Has it `act` on each such module: now if that is loaded, and otherwise at the end of its import."""
 

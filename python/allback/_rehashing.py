@@ -16,6 +16,7 @@ from ._hashes import KeptHashes
 from ._native import TableRef
 from ._parts import assign, attributes_of
 from ._poison import poison
+from .errors import AllbackError
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
@@ -26,7 +27,13 @@ def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
         return fast.load()
     slow = _Mender(io.BytesIO(data))
     slow.hashes, slow.find_class = hashes, super(_UntilAKeptHash, fast).find_class
-    return slow.load()
+    try:
+        return slow.load()
+    except TypeError as error:
+        # A set has asked for a hash that is poison.
+        if slow.why_lost:
+            raise AllbackError(slow.why_lost) from error
+        raise
 
 
 class _MayKeepAHash(Exception):
@@ -48,46 +55,68 @@ _Slow: Any = pickle._Unpickler
 
 
 class _Mender(_Slow):  # type: ignore[misc]
+    why_lost = ""
+
     def load_build(self) -> None:
         super().load_build()
         if names := self.hashes.unfit(it := self.stack[-1]):
             fresh = _attributes_anew(it)
-            assign(it, {name: fresh[name] if name in fresh else _lost(it, name) for name in names})
+            for name in names:
+                if name not in fresh:
+                    self.why_lost = _why_lost(it, name)
+                assign(it, {name: fresh[name] if name in fresh else poison(self.why_lost)})
 
     dispatch: ClassVar = {**_Slow.dispatch, pickle.BUILD[0]: load_build}
 
 
 def _attributes_anew(it: object) -> dict[str, Any]:
-    """Those of an equal object, if its class makes one of the attributes that are named like its parameters."""
-    values = {name.lstrip("_"): value for name, value in attributes_of(it).items()}
-    args, kwargs = list[object](), dict[str, object]()
-    with suppress(Exception):
-        for name, parameter in inspect.signature(type(it)).parameters.items():
-            if parameter.kind is parameter.VAR_POSITIONAL:
-                args += values.get(name, ())
-            elif parameter.kind is parameter.KEYWORD_ONLY:
-                kwargs[name] = values.get(name, parameter.default)
-            elif parameter.kind is not parameter.VAR_KEYWORD:
-                args.append(values.get(name, parameter.default))
-        given = [*args, *kwargs.values()]
-        # A class that is handed its hash would only give the old one back.
-        is_handed_it = any(type(value) is int and hash(value) == hash(hash(it)) for value in given)
-        if not is_handed_it and all(value is not inspect.Parameter.empty for value in given):
-            fresh = type(it)(*args, **kwargs)
+    """Those of an equal object, if its class makes one of its attributes."""
+    kept, old = KeptHashes.names_of(it), attributes_of(it)
+    for is_guess in False, True:
+        with suppress(Exception):
+            fresh = _remake(it, kept, is_guess)
             hash(fresh)
-            anew = attributes_of(fresh)
-            # Its `__eq__` may compare the hashes first.
-            kept = KeptHashes.names_of(it)
-            assign(fresh, {name: attributes_of(it)[name] for name in kept})
-            is_equal = fresh == it
-            assign(fresh, {name: anew[name] for name in kept})
-            if is_equal and fresh is not it:
+            anew = dict(attributes_of(fresh))
+            if fresh is it:
+                break
+            if not is_guess and fresh == it:
                 return anew
+            # Its `__eq__` may compare the hashes in place of some attributes, so each of those must agree.
+            assign(fresh, {name: old[name] for name in kept})
+            try:
+                if fresh == it and all(old[k] == v for k, v in anew.items() if k not in kept):
+                    return anew
+            finally:
+                assign(fresh, {name: anew[name] for name in kept})
     return {}
 
 
-def _lost(it: object, name: str) -> object:
-    return poison(
+def _remake(it: object, kept: list[str], is_guess: bool) -> object:
+    """Each parameter gets the attribute of its name. Another gets its default, or as a guess the next one left."""
+    parameters = inspect.signature(type(it)).parameters
+    values = {name.lstrip("_"): value for name, value in attributes_of(it).items()}
+    if is_guess:
+        taken = {*parameters, *(name.lstrip("_") for name in kept)}
+        left = [value for name, value in values.items() if name not in taken]
+        values |= zip([name for name in parameters if name not in values], left, strict=False)
+    args, kwargs = list[object](), dict[str, object]()
+    for name, parameter in parameters.items():
+        if parameter.kind is parameter.VAR_POSITIONAL:
+            args += values.get(name, ())
+        elif parameter.kind is parameter.KEYWORD_ONLY:
+            kwargs[name] = values.get(name, parameter.default)
+        elif parameter.kind is not parameter.VAR_KEYWORD:
+            args.append(values.get(name, parameter.default))
+    for value in *args, *kwargs.values():
+        # A class that is handed its hash would only give the old one back.
+        is_its_hash = type(value) is int and hash(value) == hash(hash(it))
+        if is_its_hash or value is inspect.Parameter.empty:
+            raise TypeError("its attributes do not make it")
+    return type(it)(*args, **kwargs)
+
+
+def _why_lost(it: object, name: str) -> str:
+    return (
         f"`{type(it).__qualname__}.{name}` keeps a hash from a process that hashed texts in another "
         "way. Give the class a `__setstate__` that makes it anew"
     )

@@ -101,14 +101,15 @@ class State:
         data, keys = file.getvalue(), {*variables.all}
         return State(clean, variables.needs, keys, data, references, unnamed, submodules)
 
-    def restore(self, imports: _modules.Imports, copy: str) -> None:
-        _order_subclasses(self._assign(Variables(imports, copy)))
+    def restore(self, imports: _modules.Imports, copy: str, paths: Iterable[str]) -> None:
+        """The job's arguments have these `paths`."""
+        _order_subclasses(self._assign(Variables(imports, copy), paths))
 
-    def _assign(self, here: Variables) -> list[Variable]:
+    def _assign(self, here: Variables, paths: Iterable[str]) -> list[Variable]:
         here.digest(self.clean)
         differing = (key for key, it in self.clean.items() if here.digests.get(key) != it)
         unsteady = spread((key for key in differing if key in self.keys), self.needs)
-        receiver = _Receiver(self.data, here, unsteady)
+        receiver = _Receiver(self.data, here, unsteady, paths)
         for name in self.submodules:
             importlib.import_module(name)
         for key in here.all.keys() - self.keys:
@@ -239,9 +240,14 @@ class _Receiver(pickle.Unpickler):
     # The variable that is being unpickled.
     key = ""
 
-    def __init__(self, data: bytes, here: Variables, unsteady: dict[str, str]) -> None:
+    def __init__(
+        self, data: bytes, here: Variables, unsteady: dict[str, str], paths: Iterable[str]
+    ) -> None:
         super().__init__(io.BytesIO(data))
         self._here, self._unsteady = here, unsteady
+        self._data = [key for key in here.digests if here.all[key].rank[0] == 2]
+        # Those in the job's arguments stay the client's.
+        self._in_copy = dict.fromkeys(paths, False)
 
     def variables(self) -> list[Variable]:
         try:
@@ -255,12 +261,18 @@ class _Receiver(pickle.Unpickler):
             return f"`{cause}` is made by the client's import, but not by this worker's"
         return f"`{cause}` has another value at each import. {self._here.cure(cause)}"
 
+    def _leads_into_copy(self, path: str) -> bool:
+        """It does if the import has it there, or this worker lacks it. Equal paths must stay equal."""
+        if path not in self._in_copy:
+            has = self._here.digester.has_in_copy
+            is_imports = any(has(key, path) for key in [self.key, *self._data])
+            self._in_copy[path] = is_imports or _paths.is_only_in_copy(self._here.copy, path)
+        return self._in_copy[path]
+
     def persistent_load(self, name: str) -> Any:
         kind, rest = name.split(" ", 1)
         if kind == "path":
-            # The variable is sent for a change elsewhere in it, or the worker would find nothing there.
-            copy, is_imports = self._here.copy, self._here.digester.has_in_copy(self.key, rest)
-            return copy + rest if is_imports or _paths.is_only_in_copy(copy, rest) else rest
+            return self._here.copy + rest if self._leads_into_copy(rest) else rest
         if kind in ("kept", "constant"):
             number, key = rest.split(" ", 1) if kind == "kept" else ("", rest)
             if key in self._unsteady:

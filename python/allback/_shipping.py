@@ -112,6 +112,8 @@ def gather(
         os.environ.get("PYTHONHASHSEED"),
         sys.flags.optimize,
     )
+    # Those that no code names must not make it another job.
+    variables.digest_flags()
     state = State.of(variables, clean)
     versions = _packages.versions()
     plan = _job.Plan(

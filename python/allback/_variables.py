@@ -42,6 +42,9 @@ DESCRIPTIONS: dict[str, Callable[[Any], Any]] = {
     "z3.ExprRef": lambda it: [it.sexpr(), it.sort().sexpr()],
     "z3.AstRef": lambda it: [it.sexpr()],
 }
+# Code with one of these words may get hold of the script's variables, or of those of its own module.
+FINDS_THE_SCRIPT = frozenset(["__main__", "__globals__", "f_globals", "getmodule"])
+FINDS_OWN_MODULE = _code.LOOKUPS | {"import_module", "__import__", "resolve_name"}
 
 
 class Variable(NamedTuple):
@@ -79,6 +82,7 @@ class Mentions:
     names: list[str] = field(default_factory=list)
     # All names and texts in its code, and `import NAME` for each package that it has or imports.
     words: set[str] = field(default_factory=set)
+    has_function: bool = False
 
 
 class Variables:
@@ -139,6 +143,12 @@ class Variables:
 
         self._follow(roots, named)
         self._follow([*self.digests], lambda it: it.parts)
+
+    def digest_flags(self) -> None:
+        """Digests each that is `None`, `True` or `False`. It is no secret, and no poison could catch an `is`."""
+        plain = (it for it in self.all.values() if it.kind == "name" and "." not in it.path)
+        flags = (it for it in plain if it.value is None or type(it.value) is bool)
+        self.digest(it.key for it in flags if not it.path.startswith("__"))
 
     def words_of(self, roots: Iterable[str]) -> set[str]:
         """Those of all code that these may lead to."""
@@ -229,7 +239,8 @@ class Variables:
         mentions.parts += needs
         met = self.digester.take_met()
         for how, package, *_ in (self.named[it].split() for it in {*met}):
-            if how != "globals":
+            # Each function has its module's variables, and only names some.
+            if how != "globals" or (package == self.imports.script and not mentions.has_function):
                 self._meet_package(package)
         for address in met:
             if _contents.is_container(shared := self._of_packages.get(address)):
@@ -241,20 +252,23 @@ class Variables:
                 mentions.parts.append(it.key)
 
     def _meet_package(self, module: str) -> None:
-        self._now.words.add(f"import {module.partition('.')[0]}")
+        self._now.words |= {f"import {module}", f"import {module.partition('.')[0]}"}
 
     def _meet(self, function: FunctionType) -> None:
         code, space = function.__code__, function.__globals__
         module = self._spaces.get(id(space))
+        self._now.has_function = True
         if module:
             names = {name for it in _code.codes(code) for name in it.co_names}
             imported = {*_code.imports_of(code, space.get("__package__") or "")}
             self.words |= names
             self.imported |= imported
-            self._now.words |= _code.words_of(code) | {f"import {it}" for it in imported}
+            words = _code.words_of(code)
+            self._now.words |= words | {f"import {it}" for it in imported}
             self._now.names += (f"builtins.{name}" for name in self._builtins if name in names)
-            if module == self.imports.script and names & _code.LOOKUPS:
-                self._meet_package(module)
+            finds_own = module == self.imports.script and names & FINDS_OWN_MODULE
+            if self.imports.script and (finds_own or words & FINDS_THE_SCRIPT):
+                self._meet_package(self.imports.script)
         if module in self.imports.typed_in or module == self.imports.script:
             self._now.names += (f"{module}.{name}" for name in _code.globals_of(code))
 

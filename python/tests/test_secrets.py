@@ -44,18 +44,33 @@ def test_a_password_does_not_travel(bare, name):
     assert output(*words, env=join_env(bare), input="sesame") == "False"
 
 
-def test_a_function_that_a_task_looks_up_has_the_main_blocks_variables(bare):
-    script = """
-        import allback
+LOOKUPS = [
+    "globals()[strategy]",
+    "TABLE[strategy]",
+    "getattr(importlib.import_module(__name__), strategy)",
+    "getattr(inspect.getmodule(other), strategy)",
+    "other.__globals__[strategy]",
+    "helper.find(strategy)",
+]
+
+
+@pytest.mark.parametrize("words", [["main.py"], ["-m", "prover.main"]], ids=["file", "module"])
+@pytest.mark.parametrize("lookup", LOOKUPS)
+def test_a_function_that_a_task_looks_up_has_the_main_blocks_variables(bare, lookup, words):
+    script = f"""
+        import allback, importlib, inspect{", helper" * ("helper" in lookup)}
+        TABLE = globals()
+        def other(): pass
         def deep(): return DEPTH
         @allback.task
-        def solve(cx, strategy): return globals()[strategy]()
+        def solve(cx, strategy): return {lookup}()
         if __name__ == "__main__":
             DEPTH = 9
             print(*allback.Client().run(solve, "deep").results)
     """
-    put({"main.py": script})
-    assert output("main.py", env=join_env(bare)) == "9"
+    helper = "import sys\ndef find(name): return getattr(sys.modules['__main__'], name)"
+    put({"main.py": script, "prover/main.py": script, "helper.py": helper})
+    assert output(*words, env=join_env(bare)) == "9"
 
 
 @pytest.mark.parametrize("name", ["server.pem", "account.json"])

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import tasks
-from support import copies_of, expect_no_tables, pids, within
+from support import expect_no_tables, pids, within
 from test_faults import expect_exact
 from test_scripts import run, started, write
 
@@ -151,13 +151,21 @@ def test_tasks_of_a_notebook_run_and_can_be_defined_anew(helper):
     assert ran.returncode == 0, ran.stderr
 
 
-def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(bare):
+@pytest.fixture
+def apart(monkeypatch, tmp_path_factory):
+    """A cluster, and the folder in which it alone unpacks programs."""
+    monkeypatch.setenv("ALLBACK_PROGRAM_DIR", str(programs := tmp_path_factory.mktemp("programs")))
+    with allback.LocalCluster(3) as cluster:
+        yield cluster, programs
+
+
+def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(apart):
+    bare, programs = apart
     squares = bare.put(np.arange(4096, dtype=np.int64) ** 2)
     job = bare.submit("squares", tasks.halve, 0, 4096, pause=0.004, table=squares)
     within(60, lambda: job.status().tasks > 500)
     first, *others = pids(bare.dir, "worker")
-    copies = set().union(*map(copies_of, [first, *others]))
-    assert copies
+    assert [*programs.iterdir()]
     for children in Path(f"/proc/{first}/task").glob("*/children"):
         for prover in children.read_text().split():
             os.kill(int(prover), signal.SIGKILL)
@@ -166,7 +174,7 @@ def test_a_shipped_job_is_exact_while_its_provers_and_workers_are_killed(bare):
     expect_exact(job)
     del squares
     expect_no_tables(bare)
-    within(30, lambda: not any(map(os.path.exists, copies)))
+    within(30, lambda: not [*programs.iterdir(), *bare.dir.glob("*/allback-program-*")])
 
 
 def test_a_shipped_task_keeps_a_table_and_crashes_or_spins_only_its_own_process():

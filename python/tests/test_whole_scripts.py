@@ -40,6 +40,59 @@ if __name__ == "__main__":
     DEPTH = 9
     compare()
 """,
+    "an object that goes to the client by cloudpickle": """
+import cloudpickle, dataclasses, enum, pickle
+class Sort(enum.Enum): INT = 1
+@dataclasses.dataclass(frozen=True)
+class Goal:
+    sort: Sort
+    def depth(self): return DEPTH
+@allback.task
+def look(cx): return cloudpickle.dumps(Goal(Sort.INT))
+if __name__ == "__main__":
+    DEPTH = 1
+    [data] = allback.Client().run(look).results
+    DEPTH = 2
+    print((goal := pickle.loads(data)) == Goal(Sort.INT) and goal.depth() == 2)
+""",
+    "an object that goes to another Python by cloudpickle": """
+import cloudpickle, subprocess
+DEPTH = 1
+class Search:
+    def __call__(self): return DEPTH
+@allback.task
+def look(cx):
+    code = f"import pickle, sys; sys.path[:] = {sys.path}; print(pickle.load(sys.stdin.buffer)())"
+    return subprocess.check_output([sys.executable, "-c", code], input=cloudpickle.dumps(Search()))
+if __name__ == "__main__":
+    DEPTH = 9
+    compare()
+""",
+    "a path in two variables": """
+import glob
+def modules(): return sorted(glob.glob(os.path.dirname(os.path.abspath(__file__)) + "/*.py"))
+TODO, SOLVED = modules(), set()
+@allback.task
+def look(cx): return sum(it in SOLVED for it in TODO)
+if __name__ == "__main__":
+    SOLVED.add(modules()[0])
+    compare()
+""",
+    "a path in a changed variable and in an argument": """
+DEPTH = {os.path.abspath(__file__): 0}
+@allback.task
+def look(cx, path): return DEPTH.get(path)
+if __name__ == "__main__":
+    DEPTH[path := os.path.abspath(__file__)] = 9
+    print(allback.Client().run(look, path).results == [9])
+""",
+    "a flag that no code names": """
+@allback.task
+def look(cx): return globals()["strict".upper()] is True
+if __name__ == "__main__":
+    STRICT = True
+    compare()
+""",
     "an import that changes the folder": """
 os.chdir(os.path.dirname(os.path.abspath(__file__)))
 @allback.task
@@ -258,6 +311,31 @@ def test_kept_hashes_suit_a_later_client_and_its_new_program(bare):
     env = {**join_env(bare), "PYTHONHASHSEED": "random"}
     said = [output("main.py", verb, env=env) for verb in ("park", "retry", "read")]
     assert said == ["", "True True", "True True"]
+
+
+@pytest.mark.parametrize("kind", ["sort", "sort + '!'"])
+def test_a_later_client_gives_no_result_the_hash_of_another(bare, kind):
+    script = f"""
+        import sys, allback
+        class Term:
+            def __init__(self, name, sort="int"):
+                self.name, self.kind, self._hash = name, {kind}, hash((name, sort))
+            def __hash__(self): return self._hash
+            def __eq__(self, other): return (self._hash, self.name) == (other._hash, other.name)
+        @allback.task
+        def solve(cx): return {{Term("a", "bool")}}
+        if __name__ == "__main__":
+            client, name = allback.Client(), "sorts{len(kind)}"
+            if not sys.argv[1:]: client.submit(name, solve).wait()
+            else:
+                try: print([*client.job(name).results()] == [{{Term("a", "bool")}}])
+                except allback.AllbackError as error: print(error)
+    """
+    put({"main.py": script})
+    env = {**join_env(bare), "PYTHONHASHSEED": "random"}
+    output("main.py", env=env)
+    said = output("main.py", "read", env=env)
+    assert ("True" if kind == "sort" else "`Term._hash` keeps a hash") in said
 
 
 def test_a_placeholder_over_the_limit_on_files_kills_no_worker():
