@@ -124,3 +124,17 @@ They took 23% more processor time. These costs are from single runs on a busy ma
 ## Formats
 
 The protocol is version 11, and a replica's folder version 8. An older folder is refused. Each bug's page has its other costs.
+
+## The fixes of 6b514bc1
+
+This is e575fa8f against 6b514bc1: in turns, three runs each, on 32 cores, with `--workers 8 --banks 2 --replicas 3 --slots 256 --seed 22`. Every count was exact.
+
+| `allback bench` | before, s | after, s | times as long, by medians |
+|---|---|---|---|
+| `search --tasks 5000000 --depth 1000 --task-ms 0.5 --tables 750 --table-bytes 10KB..500KB` | 8.50, 9.41, 9.51 | 9.04, 9.81, 9.30 | 0.99 |
+| the same, with `--kill-workers-every 2s --kill-leaders-every 3s` | 8.38, 9.28, 9.51 | 8.52, 9.51, 11.30 | 1.02 |
+| `uts --tree T1L` | 0.96, 0.96, 0.91 | 0.99, 1.14, 1.17 | **1.20** |
+
+The machine's host grew busy, more so during the later runs. Only the first pair was quiet, and there the three took 1.06, 1.02 and 1.04 times as long. `relay --depth 15000` did not end in 60 s under either commit.
+
+A model that tested the fixes saw two more costs, once each. Ten failing Python tasks that import sympy took 38 s against 8, since a process now ends after a failed run. Pins were 18 times slower beside clients that kept unpinning.

@@ -351,3 +351,6 @@ Each says what happened, what found it, and what fixed it.
 - [Some values changed on their way to a task](sent-values-were-built-anew.md).
 - [Settings inside packages stayed behind](settings-of-packages-stayed-behind.md).
 - [A worker's ignored signal and limit on files reached its programs](workers-settings-reached-programs.md).
+- [A task was shed, and came back, a dozen times](task-shed-again-and-again.md).
+- [A replica with an old log ignored `disk-gone`](old-log-ignored-disk-gone.md).
+- [Workers of one machine discarded each other's copy of a program](workers-discarded-each-others-copy.md).

@@ -22,7 +22,7 @@ impl FromPyObject<'_, '_> for Score {
         }
         // A search that prunes by a rounded bound could drop its optimum.
         let float = value.extract::<f64>()?;
-        if !float.is_nan() && value.ne(float)? {
+        if value.lt(float)? || value.gt(float)? {
             let why = format!("{} would be rounded: offer an `int` or a `float`", value.repr()?);
             return Err(pyo3::exceptions::PyValueError::new_err(why));
         }

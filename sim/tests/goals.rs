@@ -42,7 +42,15 @@ fn seen_keys_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
     for machine in world.replicas(1) {
         world.inject(Fault::Wipe(machine));
         world.inject(Fault::Start(machine));
-        world.run_until(|world| world.replicas(1).all(|it| world.can_spare_disk(it)));
+        // A wipe just as the last seat is being filled leaves no leader, and then an empty folder needs an operator.
+        let is_filled = |world: &World| world.replicas(1).all(|it| world.can_spare_disk(it));
+        let patience = world.now() + ms(2000);
+        world.run_until(|world| is_filled(world) || world.now() >= patience);
+        if !is_filled(&world) {
+            assert_eq!(world.leader(1), None);
+            world.inject(Fault::DeclareGone(machine));
+            world.run_until(is_filled);
+        }
     }
     assert!(world.report().done == 0 && world.report().restores >= 3);
     assert_eq!(world.settle().done, 1);

@@ -85,7 +85,7 @@ impl Copy {
         let mut placeholders = Placeholders::new(folder.path(), &top, origin.as_ref());
         let mut watch = || {
             if program.is_python() {
-                placeholders.watch_for_losses(folder.path())?;
+                placeholders.watch_for_a_move(folder.path())?;
                 let mut folders = program.folders().into_iter();
                 folders.try_for_each(|name| placeholders.watch_for_losses(&top.join(name)))?;
             }

@@ -10,7 +10,7 @@ const LEAST_RUN: usize = 12;
 /// Whether it is a file in PEM with a private key, or any text that has a whole one, as in JSON.
 pub fn is_private_key(bytes: &[u8]) -> bool {
     let mut keys = memmem::find_iter(bytes, BEGIN).filter_map(|at| after_label(&bytes[at..]));
-    keys.any(|body| is_pem(bytes) || is_whole(body)) && memchr(0, bytes).is_none()
+    keys.any(|body| is_pem(bytes) || is_whole(body) && memchr(0, bytes).is_none())
 }
 
 pub(crate) fn is_pem(bytes: &[u8]) -> bool {

@@ -80,6 +80,11 @@ impl Placeholders {
         self.add_watch(&self.top.join(name), WatchFlags::OPEN, Some(self.shown(name)))
     }
 
+    /// Has it count as a loss if this folder is moved. Other workers' drafts come and go in it.
+    pub fn watch_for_a_move(&mut self, folder: &Path) -> io::Result<()> {
+        self.add_watch(folder, WatchFlags::MOVE_SELF, None)
+    }
+
     /// Has it count as a loss if this folder or anything in it is deleted or moved.
     pub fn watch_for_losses(&mut self, folder: &Path) -> io::Result<()> {
         self.add_watch(folder, LOSSES, None)

@@ -31,7 +31,7 @@ fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
     let pid = gate.first_arrival();
     browser.expect("#jobs .chosen", name);
     browser.expect("#job .holding.task", &format!("process {pid}"));
-    browser.expect("#tables-note", "1 live (1 MB), 0 freed, 3 MB on disks");
+    browser.expect("#tables-note", "1 live (1 MB), 0 freed, 3.01 MB on disks");
     eventually("both charts are drawn", || browser.eval("all('#job .line').length") == 2);
 
     signal(pid, libc::SIGKILL);

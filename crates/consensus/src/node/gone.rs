@@ -19,7 +19,8 @@ impl Consensus {
             return Seat::Answers;
         }
         let has_seat = self.roll().all_voters().any(|seat| seat.address == *address);
-        if has_seat {
+        // Without a leader, this log may be too old to name the seat, and a roll call still needs its word.
+        if has_seat || self.leader_address().is_none() {
             if self.gone.insert(address.clone()) {
                 tracing::warn!("an operator has declared the disk at {address} gone");
             }
@@ -35,10 +36,10 @@ impl Consensus {
     /// Forgets the word once a replica with data answers there, or a spare has its seat.
     pub(super) fn review_gone(&mut self) {
         if !self.gone.is_empty() {
-            let roll = self.roll();
+            let (roll, has_leader) = (self.roll(), self.leader_address().is_some());
             self.gone.retain(|address| {
                 self.peers.at(address).is_none_or(|there| there.blank)
-                    && roll.all_voters().any(|it| it.address == *address)
+                    && (!has_leader || roll.all_voters().any(|it| it.address == *address))
             });
         }
     }

@@ -1,7 +1,8 @@
 //! Waiting tasks leave: for the bank, or for another worker.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
+use allback_protocol::mark::Mark;
 use allback_protocol::summary::Pass;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{JobId, TableId, TaskId};
@@ -11,6 +12,27 @@ use crate::Call;
 
 /// So many readers are passed over in search of tasks to shed. A queue with more has little else.
 const MAX_PASSED_OVER: usize = 64;
+
+/// A task that has been shed so often, and has always come back, stays. It loses its place in the queue each time, and
+/// so is the next to be shed, while no other worker may have room for it either.
+const MOST_SHEDS: usize = 3;
+const REMEMBERED_SHEDS: usize = 64;
+
+/// The marks of the tasks that were shed last.
+#[derive(Default)]
+pub(crate) struct LatestSheds(VecDeque<Mark>);
+
+impl LatestSheds {
+    /// Says whether this task may be shed once more, and counts that if so.
+    fn admit(&mut self, mark: Mark) -> bool {
+        let may = self.0.iter().filter(|&&it| it == mark).count() < MOST_SHEDS;
+        if may {
+            self.0.truncate(REMEMBERED_SHEDS - 1);
+            self.0.push_front(mark);
+        }
+        may
+    }
+}
 
 /// Chooses waiting tasks to give up or pass on.
 pub(crate) struct Shedding<'a> {
@@ -64,8 +86,11 @@ impl Shedding<'_> {
                 // The bank could take it only after the save, which would feed no idle slot for seconds.
                 task.state = State::Placing;
                 self.tasks.placing.push(at);
-            } else {
+            } else if task.id.is_none() || self.tasks.latest_sheds.admit(task.call.mark) {
                 self.give_up(at);
+            } else {
+                kept.push(at);
+                continue;
             }
             tasks -= 1;
         }
