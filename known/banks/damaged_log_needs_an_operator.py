@@ -5,7 +5,7 @@ import signal
 import sys
 import time
 
-from rig import CONTROL, bank, bank_status, no_scene, run, sys, until
+from rig import CONTROL, bank, bank_status, no_scene, run, until
 
 a, b, c = bank(0, 3)
 if (

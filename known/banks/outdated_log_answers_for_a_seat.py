@@ -17,7 +17,6 @@ from rig import (
     nodes,
     replica,
     run,
-    sys,
     top,
     until,
     worker,
