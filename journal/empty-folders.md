@@ -17,3 +17,13 @@
 **The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk. And if every other founding address is empty, and no present seat answers, a copy of a folder from before the bank's first election founds the bank again. Nothing tells that from its creation. The same holds for two folders that have not run since a restore.
 
 `models/src/moved_seats.rs` has five addresses and up to six entries. It is a model of its own, since `restart.rs` takes half an hour with one more entry or restart.
+
+## What its reviews found
+
+Two models read the tests that changed with this rule. No check of safety was removed, but these are looser, and are yet to be made strict:
+
+- The storms and the simulator declare every empty folder gone, whether or not the bank asks for it. So a needless wait passes. They should declare only what `Need::SeatsFolders` names.
+- `a_second_restart_during_a_rejoin_only_costs_time` has an operator at every gap.
+- The last loop of `without_a_spare_or_at_an_interrupt…` accepts 0 or 10, whichever the log says.
+
+One of them also found two bugs on real processes, which are [known issues](../docs/known-issues.md). Both come from `found_damage`: it is lost at a restart, and it is set for a log that is merely outdated.

@@ -354,3 +354,4 @@ Each says what happened, what found it, and what fixed it.
 - [A task was shed, and came back, a dozen times](task-shed-again-and-again.md).
 - [A replica with an old log ignored `disk-gone`](old-log-ignored-disk-gone.md).
 - [Workers of one machine discarded each other's copy of a program](workers-discarded-each-others-copy.md).
+- [A written-off bank that returns while the first is down still answers](written-off-bank-confirms.md).

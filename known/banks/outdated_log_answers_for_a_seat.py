@@ -42,9 +42,13 @@ await_workers(1)
 
 
 def seats(*wanted):
-    found = lambda: {
-        it["address"] for it in bank_status().get("replicas", []) if it["voter"] and it["healthy"]
-    }
+    def found():
+        return {
+            it["address"]
+            for it in bank_status().get("replicas", [])
+            if it["voter"] and it["healthy"]
+        }
+
     if not until(lambda: found() == {it.address for it in wanted}, 40):
         no_scene("the seats are not as they should be")
 
