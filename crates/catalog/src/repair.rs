@@ -98,8 +98,11 @@ const PATIENCE: Time = Time::from_secs(5);
 /// then begins beside it, or one slow successor could use up the notice.
 const LAG: Time = Time::from_secs(1);
 const GOOD_BYTES_PER_MS: u64 = 100_000;
-/// A table gets such a spare only if another disk has been twice as quick within this time. Where all successors are
-/// behind one narrow link, each spare would slow the first copies down.
+/// A larger table gets such a spare only if another disk has been twice as quick. Where all successors are behind
+/// one narrow link, each spare would slow the first copies down.
+const CHEAP_BYTES: u64 = 1 << 20;
+/// So does any table, while more than this is under way.
+const CHEAP_BYTES_IN_ALL: u64 = 8 << 20;
 const PACE_MEMORY: Time = Time::from_secs(30);
 const DOUBTED_FOR: Time = Time::from_secs(5);
 /// Tables of up to this size do not wait for a worker that has died. A needless copy of one costs
@@ -178,13 +181,15 @@ impl Repairs {
         self.call_off(catalog, placement, disk_list, now);
         self.now = now;
         self.paces.retain(|_, pace| now < pace.ended + PACE_MEMORY);
+        let under_way: u64 = self.orders.values().map(|order| order.bytes).sum();
         let lagging = self.orders.iter_mut().filter_map(|(&(table, to), order)| {
             let is_quicker = |(&disk, pace): (&DiskId, &Pace)| {
                 let would_take = pace.took.as_secs_f64() * order.bytes as f64 / pace.bytes as f64;
                 disk != to && (now - order.began).as_secs_f64() > 2.0 * would_take
             };
             order.patience.filter(|&until| until <= now)?;
-            let wants_a_spare = self.paces.iter().any(is_quicker);
+            let is_cheap = order.bytes <= CHEAP_BYTES && under_way <= CHEAP_BYTES_IN_ALL;
+            let wants_a_spare = is_cheap || self.paces.iter().any(is_quicker);
             order.patience = (!wants_a_spare).then_some(now + LAG);
             catalog.get(table).filter(|_| wants_a_spare).map(|record| (table, record))
         });

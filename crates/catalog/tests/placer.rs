@@ -719,8 +719,20 @@ fn a_repair_does_not_wait_for_the_fence_of_a_dead_source_or_target() {
 }
 
 #[test]
-fn a_small_table_gets_a_second_target_only_once_another_disk_has_been_quicker() {
-    expect_a_second_target_once_another_disk_has_been_quicker(1000);
+fn a_hand_over_that_lags_gets_a_second_target() {
+    let mut bank = Bank::with_a_table();
+    (0..3).for_each(|leaver| _ = bank.leave(leaver, &[table(0)]));
+    let targets = BTreeSet::from_iter(bank.orders(3000).into_iter().map(|(_, _, to)| to));
+    assert_eq!(targets.len(), 3);
+}
+
+#[test]
+fn many_small_tables_that_all_lag_get_no_second_target() {
+    let mut bank = Bank::with_a_table_of(1_000_000);
+    let tables = Vec::from_iter((0..20).map(table));
+    tables[1..].iter().for_each(|&it| bank.save(it, 1_000_000, [0, 1, 2]));
+    (0..3).for_each(|leaver| _ = bank.leave(leaver, &tables));
+    assert_eq!(bank.orders(3000).len(), 20, "all successors may be behind one link");
 }
 
 #[test]
@@ -813,18 +825,14 @@ fn a_worker_stays_for_an_unsaved_table_only_while_somebody_is_saving_it() {
 
 #[test]
 fn a_large_table_gets_a_second_target_only_once_another_disk_has_been_quicker() {
-    expect_a_second_target_once_another_disk_has_been_quicker(LARGE);
-}
-
-fn expect_a_second_target_once_another_disk_has_been_quicker(bytes: u64) {
-    let mut bank = Bank::with_a_table_of(bytes);
+    let mut bank = Bank::with_a_table_of(LARGE);
     (0..3).for_each(|leaver| _ = bank.leave(leaver, &[table(0)]));
     let first = bank.orders(3000);
     assert_eq!(first.len(), 1, "all successors may be behind one link");
     let (_, from, slow) = *first.first().unwrap();
     bank.tell(from, ToCatalog::Repairing(table(0)));
 
-    bank.save(table(1), bytes, [0, 1, slow]);
+    bank.save(table(1), LARGE, [0, 1, slow]);
     bank.leave(0, &[table(1)]);
     let (_, _, quick) = bank.orders(1000).pop_last().unwrap();
     bank.report_copy(table(1), quick);
