@@ -355,3 +355,4 @@ Each says what happened, what found it, and what fixed it.
 - [A replica with an old log ignored `disk-gone`](old-log-ignored-disk-gone.md).
 - [Workers of one machine discarded each other's copy of a program](workers-discarded-each-others-copy.md).
 - [A written-off bank that returns while the first is down still answers](written-off-bank-confirms.md).
+- [A restarted worker was turned away as its own twin](restarted-worker-taken-for-a-twin.md).

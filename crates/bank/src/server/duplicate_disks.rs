@@ -151,7 +151,9 @@ impl KnownWorkers<'_> {
             None => its_disk.address != disk.address,
         };
         let name = format!("worker {worker} (process {} on {})", profile.pid, profile.host);
-        Some(DiskHolder { name, seems_alive: may_be_there && !is_silent, patience: 2 * ABSENCE })
+        // At the newcomer's own address it is probably its dead predecessor, whose last frames may still arrive.
+        let patience = if its_disk.address == disk.address { 6 * ABSENCE } else { 2 * ABSENCE };
+        Some(DiskHolder { name, seems_alive: may_be_there && !is_silent, patience })
     }
 
     fn holder_elsewhere(&self, disk: &Disk, now: Time) -> Option<DiskHolder> {
