@@ -27,3 +27,5 @@ Two models read the tests that changed with this rule. No check of safety was re
 - The last loop of `without_a_spare_or_at_an_interrupt…` accepts 0 or 10, whichever the log says.
 
 One of them also found two bugs on real processes, which are [known issues](../docs/known-issues.md). Both come from `found_damage`: it is lost at a restart, and it is set for a log that is merely outdated.
+
+`crates/replica/tests/power_loss.rs` hung under this rule, since its state machine took no snapshots, and an emptied replica is now filled from one. It takes them now. Its faults and its demands are as they were.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use allback_consensus::{Output, Term};
 use allback_net::Security;
+use allback_protocol::codec;
 use allback_protocol::credential::Role;
 use allback_replica::{CreateOptions, Options, Replication, Request, create};
 use bytes::Bytes;
@@ -97,6 +98,15 @@ impl Bank {
                 while let Some(output) = replica.as_mut().and_then(|it| it.outputs.try_next()) {
                     match output.unwrap() {
                         Output::Apply(entry) => self.applied[n].push(entry),
+                        // A replica that has set its log aside is filled from a snapshot.
+                        Output::Snapshot(ticket) => {
+                            let state = codec::encode(&self.applied[n]).into();
+                            replica.as_ref().unwrap().request(Request::Snapshot(ticket, state));
+                        }
+                        Output::Restore(state, _) => {
+                            let entries: Vec<Vec<u8>> = codec::decode(&state).unwrap();
+                            self.applied[n] = entries.into_iter().map(Bytes::from).collect();
+                        }
                         Output::Lead { term, .. } => self.leader = Some((n, term)),
                         Output::Replicas(all) => {
                             self.seated = all.iter().filter(|it| it.voter && it.healthy).count();
