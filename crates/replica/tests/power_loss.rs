@@ -100,7 +100,7 @@ impl Bank {
                         Output::Apply(entry) => self.applied[n].push(entry),
                         // A replica that has set its log aside is filled from a snapshot.
                         Output::Snapshot(ticket) => {
-                            let state = codec::encode(&self.applied[n]).into();
+                            let state = codec::encode(&self.applied[n]);
                             replica.as_ref().unwrap().request(Request::Snapshot(ticket, state));
                         }
                         Output::Restore(state, _) => {
