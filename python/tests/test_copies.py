@@ -5,6 +5,7 @@
 import os
 import shutil
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 from support import copies_of, pids, within
@@ -62,7 +63,9 @@ def remove(folders):
     for folder in folders:
         for inner in [Path(folder).parent, *(it for it, _, _ in os.walk(folder))]:
             if "allback-program-" in str(inner):
-                os.chmod(inner, 0o700)
+                # What a killed worker leaves is being removed meanwhile.
+                with suppress(FileNotFoundError):
+                    os.chmod(inner, 0o700)
         shutil.rmtree(folder, ignore_errors=True)
 
 
