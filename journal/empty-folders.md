@@ -12,20 +12,23 @@
 
 **Our first guess was that this is enough.** It is not: a wiped folder must also never come to hold an old log. So a leader drops the first entry from memory, which makes it send a snapshot, and sends none from before a seat moved. The founding entry is copied only when every seat answers and none has voted.
 
-**Two empty folders still answer,** because their disks are known to be among those that may go bad. One has just found its log damaged or outdated. The other is a learner in the caller's committed log, so a leader saw it while the seat was still there. So does any in a bank that has had no leader since it was restored, which may lack a minority of its backups.
+## What entitles an empty folder
 
-**The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk. And if every other founding address is empty, and no present seat answers, a copy of a folder from before the bank's first election founds the bank again. Nothing tells that from its creation. The same holds for two folders that have not run since a restore.
+**Our second guess was a flag in memory,** set for a log that was damaged or outdated. It was wrong both ways: [a restart lost it](bugs/damaged-log-needed-an-operator.md), and [an upgrade set it in every spare](bugs/outdated-log-answered-for-a-seat.md). An empty folder now keeps its past in a file, which a wipe takes along.
+
+| its past | it may |
+|---|---|
+| It found its log damaged | Answer, until it hears that it is a spare. Its disk is one of those that may go bad. |
+| Its log is another release's | Answer as that log would: if it had entries, and none after the caller's last stop. |
+| It has heard a leader | Neither answer nor help to found that bank. |
+| None | Help to found a bank. Answer in one that has had no leader since a restore, which may lack a minority of its backups. |
+
+Any may answer if it is a learner in the caller's committed log, since a leader saw it while the seat was still there.
+
+We could have let no outdated log answer, but each seat that misses a stop would then need `disk-gone`. And a barrier cannot name those that miss it, since it is written first. So the layout of a log's records, which no release has changed, now has to stay readable.
+
+**The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk. And [a folder from before the first election](bugs/early-copy-founded-a-bank-again.md) founds the bank again if it comes back as an image of the whole disk, every other founding address has been wiped and has heard no leader since, and no present seat answers. Nothing tells that from its creation. The same holds for two folders that have not run since a restore, beside such a wiped one.
 
 `models/src/moved_seats.rs` has five addresses and up to six entries. It is a model of its own, since `restart.rs` takes half an hour with one more entry or restart.
-
-## What its reviews found
-
-Two models read the tests that changed with this rule. No check of safety was removed, but these are looser, and are yet to be made strict:
-
-- The storms and the simulator declare every empty folder gone, whether or not the bank asks for it. So a needless wait passes. They should declare only what `Need::SeatsFolders` names.
-- `a_second_restart_during_a_rejoin_only_costs_time` has an operator at every gap.
-- The last loop of `without_a_spare_or_at_an_interrupt…` accepts 0 or 10, whichever the log says.
-
-One of them also found two bugs on real processes, which are [known issues](../docs/known-issues.md). Both come from `found_damage`: it is lost at a restart, and it is set for a log that is merely outdated.
 
 `crates/replica/tests/power_loss.rs` hung under this rule, since its state machine took no snapshots, and an emptied replica is now filled from one. It takes them now. Its faults and its demands are as they were.

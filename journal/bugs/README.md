@@ -339,6 +339,9 @@ Each says what happened, what found it, and what fixed it.
 - [A worker wrote where its client could not](worker-followed-a-link.md).
 - [Workers vouched for an object in another folder](workers-vouched-for-another-folder.md).
 - [Former seats and one old disk rolled a bank back](former-seats-rolled-a-bank-back.md).
+- [After an upgrade, a released folder answered for its former seat](outdated-log-answered-for-a-seat.md).
+- [A damaged log needed an operator after one more restart](damaged-log-needed-an-operator.md).
+- [A copy from before a bank's first election founded it again](early-copy-founded-a-bank-again.md).
 - [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
 - [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
 - [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).

@@ -111,7 +111,7 @@ impl World {
         self.operator_at = self.now();
     }
 
-    /// Declares the disks of empty folders gone. Like the command, it repeats that while there are any.
+    /// Declares the empty folders gone that a replica says it waits for. It looks again while any is empty.
     pub(crate) fn give_up_empty_folders(&mut self) {
         self.operator_at = Duration::MAX;
         for machine in 0..self.machines.len() {
@@ -119,7 +119,13 @@ impl World {
                 && folder.is_bad
                 && folder.disk.saved.is_blank()
             {
-                self.apply(Fault::DeclareGone(machine));
+                let is_awaited = self.machines.iter().any(|it| match &it.role {
+                    Role::Replica { process: Some(it), .. } => it.awaits_folder(&address(machine)),
+                    _ => false,
+                });
+                if is_awaited {
+                    self.apply(Fault::DeclareGone(machine));
+                }
                 self.operator_at = self.now() + Duration::from_millis(200);
             }
         }

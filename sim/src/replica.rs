@@ -9,6 +9,7 @@ use allback_consensus::{
 };
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
+use allback_protocol::wait::Need;
 use allback_replica::{Bridge, Error};
 use fastrand::Rng;
 
@@ -153,6 +154,10 @@ impl Replica {
             folder.portable = Some(barrier.resume(state, blobs));
         }
         self.restarts_at = Some(shared.now() + Duration::from_millis(shared.rng().u64(..300)));
+    }
+
+    pub fn awaits_folder(&self, address: &Address) -> bool {
+        matches!(self.consensus.need(), Some(Need::SeatsFolders(empty)) if empty.contains(address))
     }
 
     pub fn declare_gone(&mut self, address: &Address) {

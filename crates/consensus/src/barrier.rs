@@ -35,7 +35,7 @@ impl Barrier {
         let Barrier { position, configuration } = self;
         let position = position.in_next_era();
         let snapshot = Some(Snapshot { position, configuration, data, blobs });
-        Saved { term: position.term, commit: position.index, snapshot, entries: Vec::new() }
+        Saved { term: position.term, commit: position.index, snapshot, ..Saved::default() }
     }
 
     /// The addresses of the bank's seats.

@@ -26,6 +26,25 @@ pub struct Saved {
     pub snapshot: Option<Snapshot>,
     /// The entries that follow the snapshot, without gaps.
     pub entries: Vec<Entry>,
+    /// What tells an empty log from that of a folder which has just been wiped.
+    pub past: Option<Past>,
+}
+
+/// What a replica remembers for as long as its log is empty. A wipe takes it along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Past {
+    /// It has found its log damaged, so its disk is one of the minority that may go bad.
+    Damaged,
+    /// It had a log that only another release can use.
+    Outdated {
+        /// No entry of that came after this one. It is 0 if there was none.
+        last_index: u64,
+    },
+    /// It has heard a leader, so its bank is not new.
+    SawLeader {
+        /// That of the leader's log.
+        lineage: u64,
+    },
 }
 
 /// A change to the disk. Writes must become durable in order, each whole or not at all.
@@ -40,6 +59,8 @@ pub enum Write {
     Compact(Snapshot),
     /// Part of a snapshot that is still arriving. It need not be durable, but should leave memory.
     Blob(Blob),
+    /// Replaces [`Saved::past`].
+    Past(Option<Past>),
 }
 
 /// New entries, and the state that goes with them.
@@ -104,6 +125,11 @@ impl Position {
         self.index >> Position::ERA_SHIFT
     }
 
+    /// The index with which its era began.
+    pub(crate) fn start_of_era(self) -> u64 {
+        self.era() << Position::ERA_SHIFT
+    }
+
     /// Where the log begins that follows a barrier in this place.
     pub(crate) fn in_next_era(self) -> Position {
         Position { index: (self.era() + 1) << Position::ERA_SHIFT, ..self }
@@ -128,7 +154,7 @@ impl Saved {
     /// `lineage` must be random: it tells this bank from any other created at the same addresses.
     pub fn new_bank(lineage: u64, addresses: &[Address]) -> Result<Saved, BadSeats> {
         let entries = vec![Entry::founding(&Configuration::founding(lineage, addresses)?)];
-        Ok(Saved { term: 1, commit: 1, snapshot: None, entries })
+        Ok(Saved { term: 1, commit: 1, entries, ..Saved::default() })
     }
 
     /// The same log under another lineage, so that it never mixes with one that was not restored.
@@ -181,6 +207,7 @@ impl Saved {
                 self.entries.drain(..count_before(&self.entries, snapshot.position.index + 1));
                 self.snapshot = Some(snapshot);
             }
+            Write::Past(past) => self.past = past,
             Write::Compact(_) | Write::Blob(_) => {}
         }
     }
@@ -233,6 +260,11 @@ impl Entry {
     /// The first entry of a bank's log.
     pub(crate) fn founding(configuration: &Configuration) -> Entry {
         Entry::of_configuration(Position { term: 1, index: 1 }, configuration)
+    }
+
+    /// Whether it is the first entry of a bank's log.
+    pub fn is_founding(&self) -> bool {
+        self.is_configuration && self.position.index == 1
     }
 
     pub(crate) fn of_configuration(position: Position, configuration: &Configuration) -> Entry {

@@ -40,7 +40,7 @@ use bytes::Bytes;
 
 pub use barrier::Barrier;
 pub use configuration::BadSeats;
-pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
+pub use disk::{Append, Entry, MemoryDisk, Past, Position, Saved, Snapshot, Write};
 pub use node::Consensus;
 pub use restart_token::RestartToken;
 pub use wire::{Declaration, Seat};

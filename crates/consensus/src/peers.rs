@@ -436,7 +436,7 @@ mod tests {
             leader,
             seats: Vec::new(),
             blank: false,
-            found_damage: false,
+            past: None,
             last: Default::default(),
             committed: Default::default(),
             seats_saved_at: 0,

@@ -13,7 +13,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Id};
-use crate::{Checksum, Entry, Position, Snapshot, Term};
+use crate::{Checksum, Entry, Past, Position, Snapshot, Term};
 
 /// A frame from the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,8 +90,8 @@ pub struct Presence {
     pub seats: Vec<Address>,
     /// Whether its disk holds nothing of the log.
     pub blank: bool,
-    /// Whether it has found its log damaged or outdated at this start, and has not been a spare since.
-    pub found_damage: bool,
+    /// What it remembers, if it is blank.
+    pub past: Option<Past>,
     pub last: Position,
     pub committed: Position,
     /// Even after a power loss, it would count by the seats as of this entry.

@@ -85,9 +85,15 @@ fn a_spare_with_room_comes_before_one_without() {
 
 #[test]
 fn a_replica_that_fails_at_every_start_keeps_no_spare_out() {
-    for keeps_tokens in [false, true] {
-        let mut cluster = healthy(1, 3, 1);
-        cluster.keeps_tokens = keeps_tokens;
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed / 2, 3, 1);
+        // It would take a snapshot from the leader, and so catch up after all.
+        cluster.settings.snapshot_after_bytes = 1 << 20;
+        (0..4).for_each(|n| cluster.kill(n));
+        cluster.start_all();
+        cluster.expect_health(3, ms(1000));
+        cluster.run(ms(500));
+        cluster.keeps_tokens = seed % 2 == 1;
         let sick = (cluster.leader().unwrap() + 1) % 3;
         for _ in 0..8 {
             cluster.kill(sick);
@@ -124,6 +130,18 @@ fn without_a_spare_a_leader_hands_over_its_lead_and_keeps_its_vote_until_one_com
         cluster.expect_health(3, ms(100));
         cluster.start(3);
         dismiss(&mut cluster, &[leader], ms(1000));
+    }
+}
+
+#[test]
+fn a_spare_that_dies_at_the_moment_of_the_notice_is_not_awaited_for_long() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 3, 1);
+        let leader = cluster.leader().unwrap();
+        cluster.kill(3);
+        cluster.consensus(leader).give_notice();
+        cluster.run(ms(3200));
+        assert_eq!(cluster.process(leader).leaving, Some(Leaving::NoSpare));
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod cluster;
 
-use allback_consensus::{MemoryDisk, Saved};
+use allback_consensus::{MemoryDisk, Past, Position, Saved};
 use allback_protocol::blob::Blob;
 use allback_protocol::status::Leaving;
 use allback_protocol::wait::Need;
@@ -257,11 +257,89 @@ fn a_bank_comes_back_from_a_power_loss_with_one_empty_folder_once_that_is_explai
         if cluster.rng.bool() {
             cluster.declare_gone(n, &[]);
         } else {
-            cluster.consensus(n).note_damage();
+            cluster.restart_on(n, blank(Past::Damaged));
         }
         cluster.expect_progress(ms(400));
         cluster.expect_health(seats, ms(300));
     });
+}
+
+fn blank(past: Past) -> Saved {
+    Saved { past: Some(past), ..Saved::default() }
+}
+
+#[test]
+fn damage_excuses_an_empty_folder_only_until_it_is_a_spares() {
+    for seed in 0..10 {
+        let (mut cluster, old) = with_two_seats_moved(seed);
+        cluster.restart_on(2, blank(Past::Damaged));
+        cluster.run(ms(500));
+        expect_former_seats_to_wait(cluster, old);
+    }
+}
+
+#[test]
+fn an_outdated_log_answers_only_if_it_had_entries_and_none_after_the_stop() {
+    for (last_index, need) in [
+        (0, Some(Need::SeatsFolders(vec![address(2)]))),
+        (5, None),
+        (1 << 40, None),
+        ((1 << 40) + 1, Some(Need::Stop(vec![address(2)]))),
+    ] {
+        let mut cluster = stopped();
+        cluster.machines[2].disk = MemoryDisk::new(blank(Past::Outdated { last_index }));
+        cluster.start_all();
+        cluster.run(ms(3000));
+        assert_eq!(cluster.leader().is_some(), need.is_none(), "{last_index}");
+        assert_eq!(cluster.process(0).consensus.need(), need);
+    }
+}
+
+#[test]
+fn a_majority_of_outdated_logs_is_not_called_lost() {
+    let mut cluster = stopped();
+    (1..3).for_each(|n| cluster.restart_on(n, blank(Past::Outdated { last_index: 1 << 40 })));
+    cluster.start(0);
+    assert_eq!(cluster.run_until(ms(3000), |c| c.leader().is_some()), None);
+    assert_eq!(cluster.process(0).consensus.need(), Some(Need::Stop(vec![address(1), address(2)])));
+}
+
+/// A bank whose three replicas have saved their state at its first barrier, and are off.
+fn stopped() -> Cluster {
+    let mut cluster = healthy(1, 3, 0);
+    (0..3).for_each(|n| cluster.power_off(n));
+    let saved = &cluster.machines[0].disk.saved;
+    let end = Position { term: saved.term, index: 1000 };
+    let state = allback_protocol::codec::encode(&cluster.history);
+    let resumed = saved.barrier_at(end).unwrap().resume(state, Vec::new());
+    cluster.machines.iter_mut().for_each(|it| it.disk = MemoryDisk::new(resumed.clone()));
+    cluster
+}
+
+#[test]
+fn a_disk_from_before_the_first_election_does_not_found_the_bank_again() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 3, 2);
+        for n in [1, 2] {
+            cluster.consensus(n).give_notice();
+            let is_released = |c: &Cluster| c.process(n).leaving == Some(Leaving::Released);
+            cluster.run_until(ms(5000), is_released).unwrap();
+        }
+        cluster.restart_on(1, Saved::default());
+        cluster.run(ms(500));
+        (0..5).for_each(|n| cluster.power_off(n));
+        cluster.restart_on(0, Saved::new_bank(seed, &[0, 1, 2].map(address)).unwrap());
+        // Either is enough: that the folder is known to be a copy, or that a spare has heard a leader.
+        if seed % 2 == 0 {
+            cluster.consensus(0).note_copy();
+            cluster.machines[1].disk = MemoryDisk::default();
+        }
+        cluster.start(1);
+        cluster.restart_on(2, Saved::default());
+        assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
+        cluster.start_all();
+        cluster.expect_progress(ms(3000));
+    }
 }
 
 #[test]
@@ -290,7 +368,7 @@ fn an_old_disk_cannot_help_a_paused_ex_leader() {
 }
 
 #[test]
-fn a_second_restart_during_a_rejoin_only_costs_time() {
+fn a_second_restart_during_a_rejoin_needs_no_more_than_the_bank_asks_for() {
     for gap_ms in 1..60 {
         let mut cluster = healthy(gap_ms, 3, 0);
         let leader = cluster.leader().unwrap();
@@ -711,8 +789,7 @@ fn a_check_finds_no_replica_healthy_that_was_emptied_just_before() {
 fn an_emptied_replica_is_not_healthy_after_a_roll_call_until_it_has_the_log() {
     for_many_banks(|mut cluster, seats| {
         (0..seats).for_each(|n| cluster.power_off(n));
-        cluster.restart_on(0, Saved::default());
-        cluster.consensus(0).note_damage();
+        cluster.restart_on(0, blank(Past::Damaged));
         cluster.consensus(0).set_congested(true);
         cluster.start_all();
         cluster.expect_progress(ms(2000));

@@ -40,6 +40,8 @@ pub enum Need {
     RightFolder(Address),
     /// These replicas have empty folders and are a majority, so confirmed entries may be on no disk.
     LostDisks(Vec<Address>),
+    /// These replicas have logs that another release has written, and has not stopped.
+    Stop(Vec<Address>),
     /// The bank had to trust its disks, and trades nothing until these banks have vouched for it.
     Witnesses(Vec<BankId>),
     /// What leads at the bank's addresses turns this cluster's callers away, for this reason.
@@ -141,6 +143,7 @@ impl Wait {
             Need::SeatsFolders(_) => "seats_folders",
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
+            Need::Stop(_) => "stop",
             Need::Witnesses(_) => "witnesses",
             Need::RightCluster(_) => "right_cluster",
             Need::SoundDisks(_) => "halted",
@@ -225,6 +228,11 @@ impl Wait {
                 "bank {bank} has no leader: the replica at {address} belongs to another bank, or \
                  to one that was created separately, or is of another build"
             ),
+            Need::Stop(outdated) => format!(
+                "bank {bank} has no leader: another release has run at {}, and was not stopped. \
+                 Nothing is lost",
+                list(outdated)
+            ),
             Need::LostDisks(blank) => format!(
                 "confirmed data may be lost, so the bank stays stopped: {} have no data, and they \
                  are a majority of bank {bank}",
@@ -298,6 +306,10 @@ impl Wait {
                 empty.first().map_or("ADDR", String::as_str)
             ),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
+            Need::Stop(_) => format!(
+                "run {start} wherever the bank last had a seat. If that is not enough, start its \
+                 replicas with the other release, and run that one's `allback stop --bank {bank}`"
+            ),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
             Need::RightCluster(_) => format!(
                 "run {start} on this cluster's folders or, if the other banks were restored, \

@@ -17,7 +17,7 @@ use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::folder::reading_blobs;
+use crate::folder::{is_copy, reading_blobs};
 use crate::pace::{Mark, Pace};
 use crate::porter::{Porter, ServersDoor};
 use crate::restart_token::TokenFile;
@@ -111,11 +111,18 @@ impl Replication {
                 tracing::warn!(
                     "unless the other replicas were stopped without this one, {outdated}"
                 );
-                (Err(outdated), Saved::default())
+                let past = Some(Folder::outdated(&options.dir, bank));
+                (Err(outdated), Saved { past, ..Saved::default() })
             }
             Err(error) => return Err(error),
         };
-        let has_lost_log = folder.as_ref().map_or(true, |it| it.was_damaged);
+        let is_early_copy = saved.term == 1 && saved.seats().len() > 1 && is_copy(&options.dir);
+        if is_early_copy {
+            tracing::warn!(
+                "this folder was copied before its bank first ran, so it waits for a replica that has \
+                 run. If none has, empty it and run `allback bank create` on it"
+            );
+        }
         let mut peers = BTreeSet::from_iter(saved.seats());
         peers.extend(allback_net::read_lists(&options.peers));
         if peers.is_empty() {
@@ -160,8 +167,8 @@ impl Replication {
             };
             let _ = listening_out.send(Ok(()));
             let mut consensus = Consensus::new(config, saved, Duration::ZERO);
-            if has_lost_log {
-                consensus.note_damage();
+            if is_early_copy {
+                consensus.note_copy();
             }
             let driver = Driver {
                 consensus,

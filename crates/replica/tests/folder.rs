@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use allback_consensus::{Append, Entry, Position, Saved, Snapshot, Write};
+use allback_consensus::{Append, Entry, Past, Position, Saved, Snapshot, Write};
 use allback_protocol::blob::{Blob, DamagedBlob};
 use allback_protocol::{BankId, Restoration, codec};
 use allback_replica::{CreateOptions, Error, Folder, create, restore_folder};
@@ -345,7 +345,10 @@ fn a_full_disk_is_an_error_that_loses_nothing_confirmed() {
 #[track_caller]
 fn assert_refused(dir: &Path) {
     let before: usize = ["log-", "snapshot-", END].iter().map(|it| files(dir, it).len()).sum();
-    assert_eq!(Folder::open(dir, BANK).unwrap().1, Saved::default());
+    assert_eq!(
+        Folder::open(dir, BANK).unwrap().1,
+        Saved { past: Some(Past::Damaged), ..Saved::default() }
+    );
     assert_eq!(files(&files(dir, "damaged-")[0], "").len(), before, "every file is kept");
 }
 

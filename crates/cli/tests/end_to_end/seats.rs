@@ -264,11 +264,14 @@ fn without_a_spare_or_at_an_interrupt_a_replica_ends_and_keeps_its_seat() {
 
     let all = Vec::from_iter(fleet.replicas.keys().cloned());
     all.iter().for_each(|it| fleet.signal(it, libc::SIGTERM));
+    let mut released = 0;
     for address in all {
         let code = fleet.replicas.remove(&address).unwrap().1.finish().code;
         let log = fs::read_to_string(turn.path(&format!("{address}.log"))).unwrap();
         assert_eq!(code, Some(if log.contains("keep its folder") { 10 } else { 0 }));
+        released += usize::from(code == Some(0));
     }
+    assert!(released <= 1, "three of the four have a seat");
 }
 
 #[test]

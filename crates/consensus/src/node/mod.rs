@@ -1,6 +1,7 @@
 //! The replica: its state, and the calls that drive it.
 
 mod agreement;
+mod blank;
 mod clock;
 mod divergence;
 mod election;
@@ -28,7 +29,9 @@ use crate::configuration::{Configuration, FIRST_REAL_ID, Id};
 use crate::log::Log;
 use crate::peers::{News, Peers};
 use crate::wire::{Fitness, Name, PeerAnswer, Presence};
-use crate::{Append, Config, Diverged, Entry, Output, Position, RestartToken, Saved, Term, Write};
+use crate::{
+    Append, Config, Diverged, Entry, Output, Past, Position, RestartToken, Saved, Term, Write,
+};
 
 /// One replica's part in keeping a bank's log.
 ///
@@ -55,6 +58,10 @@ pub struct Consensus {
     roll_call: roll_call::RollCall,
     reads: reads::Reads,
     seats: seats::Seats,
+    /// As it was last written.
+    past: Option<Past>,
+    /// Whether blank replicas may copy the first entry from this one.
+    offers_founding: bool,
     /// The seats whose disks an operator has declared gone.
     gone: BTreeSet<Address>,
     /// Where else replicas of this bank may be.
@@ -94,7 +101,7 @@ impl Consensus {
         let mut rng = fastrand::Rng::with_seed(config.seed);
         let token = config.token.filter(|token| token.fits(&saved));
         let id = token.map_or_else(|| rng.u64(FIRST_REAL_ID..), |token| token.id);
-        let Saved { term: saved_term, commit, snapshot, entries } = saved;
+        let Saved { term: saved_term, commit, snapshot, entries, past } = saved;
         let applied = snapshot.as_ref().map_or(Position::default(), |s| s.position);
         let last = entries.last().map_or(applied, |entry| entry.position);
         let term = saved_term.max(last.term).max(token.map_or(0, |token| token.term));
@@ -141,7 +148,7 @@ impl Consensus {
                 leader: None,
                 seats: Vec::new(),
                 blank: true,
-                found_damage: false,
+                past,
                 last: applied,
                 committed: applied,
                 seats_saved_at: 0,
@@ -171,6 +178,8 @@ impl Consensus {
             roll_call: roll_call::RollCall::new(token.map_or(0, |token| token.promised)),
             reads: Default::default(),
             seats: Default::default(),
+            past,
+            offers_founding: true,
             gone: BTreeSet::new(),
             snapshots: snapshots::Snapshots::new(&mut rng),
             disk,
@@ -342,7 +351,7 @@ impl Consensus {
         // In calm times this runs once a tick, and not for every entry.
         while std::mem::take(&mut self.is_stirred) || self.is_unsettled() {
             self.review_gone();
-            self.review_damage();
+            self.review_past();
             self.peers.announce(self.presence(), self.clock.now);
             self.keep_links();
             self.check_nothing_is_lost();
@@ -407,11 +416,12 @@ impl Consensus {
             leader: self.leader_address().cloned(),
             seats: seats.map(|voter| voter.address.clone()).collect(),
             blank: is_blank,
-            found_damage: self.roll_call.found_damage,
+            past: self.past.filter(|_| is_blank),
             last,
             committed: self.committed(),
             seats_saved_at: if self.disk.has_unsaved_seats() { 0 } else { self.applied.index },
-            founding: (self.term() == 1 && lineage.is_some()).then(|| self.configuration.clone()),
+            founding: (self.offers_founding && self.term() == 1 && lineage.is_some())
+                .then(|| self.configuration.clone()),
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_out_of_room: self.is_out_of_room,

@@ -15,7 +15,7 @@
 //!
 //! The caller's log may be from before seats moved. A majority of the seats that it names has saved that
 //! they did, so one of those says so, unless its folder has been released and wiped since. Therefore **an
-//! empty folder answers for no seat**, and it is filled only with a snapshot of the present seats.
+//! empty folder answers for no seat** (`blank.rs`), and it is filled only with a snapshot of the present seats.
 //!
 //! A seat whose disk an operator has declared gone is left out, and stays vacant (`gone.rs`).
 //!
@@ -43,8 +43,6 @@ pub struct RollCall {
     /// Since when every seat has been present and without a leader, and nobody electable.
     possible_since: Option<Time>,
     call: Option<OpenCall>,
-    /// Whether this process has found its log damaged or outdated, and has not been a spare since.
-    pub found_damage: bool,
 }
 
 struct OpenCall {
@@ -72,11 +70,15 @@ impl Consensus {
             self.answers_for(address).is_none() && !self.is_left_out(address, &roll)
         };
         let absent = seats(&|address| is_awaited(address) && self.peers.at(address).is_none());
+        let outdated = seats(&|address| self.peers.at(address).is_some_and(Presence::is_outdated));
+        let lacks_data = self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address));
         if roll.voters.is_empty() {
             Some(Need::Data)
         } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
             Some(Need::RightFolder(address.clone()))
-        } else if self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address)) {
+        } else if outdated.iter().any(|address| lacks_data || is_awaited(address)) {
+            Some(Need::Stop(outdated))
+        } else if lacks_data {
             Some(Need::LostDisks(seats(&is_blank)))
         } else if !absent.is_empty() {
             Some(Need::Replicas(absent))
@@ -84,31 +86,6 @@ impl Consensus {
             let empty = seats(&is_awaited);
             (!empty.is_empty()).then_some(Need::SeatsFolders(empty))
         }
-    }
-
-    /// Says that this process has found its log damaged or outdated, and starts blank for that reason alone.
-    pub fn note_damage(&mut self) {
-        (self.roll_call.found_damage, self.is_dirty, self.is_stirred) = (true, true, true);
-    }
-
-    /// A spare may stay blank for ever, and its disk counts as bad no longer.
-    pub(super) fn review_damage(&mut self) {
-        let is_spare = |leader: &Presence| !leader.seats.contains(&self.config.address);
-        self.roll_call.found_damage &= !self.peers.leader().is_some_and(is_spare);
-    }
-
-    /// The replica at `address`, if it can speak for what the seat there has saved.
-    ///
-    /// A blank one can if its disk is known to be one of the minority that may go bad: it has just found
-    /// its log unusable, or a leader has seen it while the seat was still there. And a bank that has had no
-    /// leader since it was restored has released no folder.
-    fn answers_for(&self, address: &Address) -> Option<&Presence> {
-        let Configuration { roll_call, voters, learners, .. } = &self.configuration;
-        let has_never_run = *roll_call == 0 && !voters.is_empty();
-        self.peers.at(address).filter(|it| {
-            let is_learner = learners.iter().any(|learner| learner.id == it.name.id);
-            !it.blank || it.found_damage || is_learner || has_never_run
-        })
     }
 
     /// The seats that a roll call must hear from.
@@ -178,29 +155,6 @@ impl Consensus {
     pub(super) fn count_present(&mut self, id: Id, term: Term) {
         if let Some(call) = self.roll_call.call.as_mut().filter(|call| call.term == term) {
             call.unanswered.remove(&id);
-        }
-    }
-
-    /// The seats of a new bank that has one for this blank replica, as another replica gives them.
-    pub(super) fn offered_founding(&self) -> Option<&Configuration> {
-        let has_our_seat = |configuration: &&Configuration| {
-            configuration.is_valid()
-                && configuration.all_voters().any(|seat| seat.address == self.config.address)
-        };
-        let offers = self.peers.present().filter_map(|p| p.founding.as_ref());
-        offers.filter(|_| self.last().index == 0 && self.term() <= 1).find(has_our_seat)
-    }
-
-    /// A bank is created on one replica. The others copy its first entry once every seat shows that it
-    /// has never voted, since the offer may come from an old disk.
-    pub(super) fn copy_founding(&mut self) {
-        let is_new = |seat: &Replica| self.peers.at(&seat.address).is_some_and(|it| it.term <= 1);
-        let offered = self.offered_founding().filter(|it| it.all_voters().all(is_new));
-        if let Some(entry) = offered.map(Entry::founding) {
-            self.node.raft.become_follower(1, INVALID_ID);
-            self.node.raft.raft_log.append(&[entry.into()]);
-            self.node.raft.raft_log.commit_to(1);
-            self.drain_raft();
         }
     }
 
@@ -301,7 +255,7 @@ impl Consensus {
 
 impl RollCall {
     pub fn new(promised: Term) -> RollCall {
-        RollCall { promised, possible_since: None, call: None, found_damage: false }
+        RollCall { promised, possible_since: None, call: None }
     }
 
     pub fn promised(&self) -> Term {

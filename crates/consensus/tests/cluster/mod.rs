@@ -11,6 +11,7 @@ use allback_consensus::{
 use allback_protocol::blob::Blob;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::status::Leaving;
+use allback_protocol::wait::Need;
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
 
@@ -43,7 +44,7 @@ pub struct Cluster {
     pub blobs: Vec<Blob>,
     /// The size of the frames so far that carried part of the first blob, whose bytes must be all alike.
     pub sent_blob_bytes: usize,
-    given_up: Vec<usize>,
+    has_operator: bool,
     links: Vec<Link>,
     proposed: u64,
 }
@@ -126,7 +127,7 @@ impl Cluster {
             tamper: None,
             blobs: Vec::new(),
             sent_blob_bytes: 0,
-            given_up: Vec::new(),
+            has_operator: false,
             links: Vec::new(),
             proposed: 0,
         };
@@ -216,9 +217,19 @@ impl Cluster {
         }
     }
 
-    /// From now on an operator keeps declaring the disks gone whose folders are empty, as the command repeats itself.
+    /// From now on an operator declares the empty folders gone that a replica says it waits for.
     pub fn give_up_empty_folders(&mut self) {
-        self.given_up = (0..self.machines.len()).collect();
+        self.has_operator = true;
+    }
+
+    /// The machines whose empty folders some replica waits for.
+    pub fn awaited_folders(&self) -> Vec<usize> {
+        let needs = self.machines.iter().filter_map(|it| it.process.as_ref()?.consensus.need());
+        let empty = Vec::from_iter(needs.flat_map(|need| match need {
+            Need::SeatsFolders(empty) => empty,
+            _ => Vec::new(),
+        }));
+        (0..self.machines.len()).filter(|&n| empty.contains(&address(n))).collect()
     }
 
     pub fn isolate(&mut self, n: usize) {
@@ -296,9 +307,8 @@ impl Cluster {
 
     fn step(&mut self) {
         self.now += ms(1);
-        self.given_up.retain(|&n| self.machines[n].disk.saved.is_blank());
-        if self.now.as_millis().is_multiple_of(200) {
-            self.given_up.clone().into_iter().for_each(|n| self.declare_gone(n, &[]));
+        if self.has_operator && self.now.as_millis().is_multiple_of(200) {
+            self.awaited_folders().into_iter().for_each(|n| self.declare_gone(n, &[]));
         }
         for link in 0..self.links.len() {
             self.deliver(link, 0);

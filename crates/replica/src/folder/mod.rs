@@ -8,6 +8,7 @@ mod blob_file;
 mod blobs;
 mod end;
 mod files;
+mod past;
 mod portable;
 mod recovery;
 mod releases;
@@ -22,7 +23,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
-use allback_consensus::{Append, Saved, Snapshot, Write};
+use allback_consensus::{Append, Entry, Past, Saved, Snapshot, Write};
 use allback_protocol::BankId;
 use allback_protocol::blob::DamagedBlob;
 
@@ -30,6 +31,7 @@ pub(crate) use self::blobs::files_bytes as blob_files_bytes;
 pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
+pub(crate) use self::past::is_copy;
 pub(crate) use self::portable::save as save_portable;
 use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::releases::check_banks;
@@ -60,8 +62,6 @@ pub struct Folder {
     /// A snapshot that is waiting for that.
     unsaved: Option<Snapshot>,
     has_litter: bool,
-    /// Whether the log was damaged when it was opened, and has been set aside.
-    pub(crate) was_damaged: bool,
     scrub: Option<Scrub>,
     _lock: allback_net::FolderLock,
 }
@@ -88,6 +88,7 @@ impl Folder {
             Ok(()) => {}
             Err(ReadError::Failed(error)) => return Err(error),
             Err(ReadError::Damaged(file)) => {
+                past::write(dir, Some(Past::Damaged))?;
                 // The log beside it leads to the same barrier, or else the other replicas have the state.
                 let kept = files::new_place_aside(dir)?.join(files::PORTABLE);
                 fs::rename(&file, &kept).at(&file)?;
@@ -98,12 +99,11 @@ impl Folder {
                 );
             }
         }
-        let found = recovery::read(dir, scrub::bytes_to_check(dir));
-        let was_damaged = matches!(found, Err(ReadError::Damaged(_)));
-        let found = match found {
+        let found = match recovery::read(dir, scrub::bytes_to_check(dir)) {
             Ok(found) => found,
             Err(ReadError::Failed(error)) => return Err(error),
             Err(ReadError::Damaged(file)) => {
+                past::write(dir, Some(Past::Damaged))?;
                 let kept = set_aside(dir)?;
                 tracing::error!(
                     "{} is damaged or missing. The log has been moved to {}, and this replica \
@@ -115,7 +115,8 @@ impl Folder {
             }
         };
         scrub::note_checked(dir)?;
-        let Found { saved, mut segments, end, previous_bytes, unchecked, .. } = found;
+        let Found { mut saved, mut segments, end, previous_bytes, unchecked, .. } = found;
+        saved.past = past::read(dir);
         if let Some(found) = found.bank.filter(|&found| found != bank && !saved.is_blank()) {
             return Err(Error::OtherBank { dir: dir.into(), found, wanted: bank });
         }
@@ -146,7 +147,6 @@ impl Folder {
             chore: None,
             unsaved: None,
             has_litter: true,
-            was_damaged,
             scrub: (!unchecked.is_empty()).then(|| Scrub::start(dir, unchecked)).transpose()?,
             _lock: lock,
         };
@@ -159,9 +159,17 @@ impl Folder {
         Ok((folder, saved))
     }
 
+    /// What a replica can say of a log that needs another release.
+    pub(crate) fn outdated(dir: &Path, bank: BankId) -> Past {
+        Past::Outdated { last_index: recovery::last_index(dir, bank).unwrap_or(0) }
+    }
+
     /// Sets aside a log that needs another release, and opens the folder as a blank one.
     pub(crate) fn open_blank(dir: &Path, bank: BankId) -> Result<Folder, Error> {
-        let kept = lock(dir).and_then(|_lock| set_aside(dir))?;
+        let kept = lock(dir).and_then(|_lock| {
+            past::write(dir, Some(Folder::outdated(dir, bank)))?;
+            set_aside(dir)
+        })?;
         tracing::warn!(
             "this replica has missed a stop, and gets its state from the others. Its old log is in \
              {}, which can be deleted",
@@ -210,14 +218,20 @@ impl Folder {
                     !it.entries.is_empty() || (it.term, it.commit) != (last.term, last.commit)
                 }
                 Write::Install(_) => true,
-                Write::Compact(_) | Write::Blob(_) => false,
+                Write::Compact(_) | Write::Blob(_) | Write::Past(_) => false,
             };
             if let Write::Install(_) | Write::Blob(_) = write {
                 // It may be about to delete a blob that would be taken for written.
                 must_sync |= self.finish_chore()?;
             }
             match write {
-                Write::Append(append) => self.record.append.extend(append),
+                Write::Append(append) => {
+                    if append.entries.first().is_some_and(Entry::is_founding) {
+                        past::note_founding(&self.dir)?;
+                    }
+                    self.record.append.extend(append);
+                }
+                Write::Past(past) => past::write(&self.dir, past)?,
                 Write::Install(snapshot) => self.install(&snapshot)?,
                 Write::Compact(snapshot) => self.line_up(snapshot),
                 Write::Blob(blob) => blobs::write(&self.dir, &blob)?,

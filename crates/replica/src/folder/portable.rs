@@ -149,7 +149,7 @@ fn stage(path: &Path, staging: &Path) -> Result<(), ReadError> {
         (Unfinished::read(&mut source, format, keep), join(converting))
     });
     let (state, blobs) = unfinished.map_err(explain)?.finish(converted?).map_err(explain)?;
-    let Saved { term, commit, snapshot, entries } = barrier.resume(state, blobs);
+    let Saved { term, commit, snapshot, entries, .. } = barrier.resume(state, blobs);
     let append = Write::Append(Append { term, commit, entries });
     Ok(folder.write(snapshot.map(Write::Install).into_iter().chain([append]))?)
 }

@@ -19,7 +19,7 @@ use crate::error::{At, Error};
 /// for damage. Before there was a hash, the number was a version from 2 to 8, and version 1 had none.
 pub const FORMAT: ([u8; 7], u64) = (*b"allback", LOGIC);
 
-/// What one sync adds to the log.
+/// What one sync adds to the log. Later releases read it too, to see [how far a log went](last_index).
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     /// This and the next field come first in every release.
@@ -114,6 +114,19 @@ pub fn peek(dir: &Path) -> Option<(BankId, u64)> {
     let record = records.first()?;
     let start = codec::decode_first::<(([u8; 7], u64), BankId)>(record);
     Some((start.map_or(BankId::FIRST, |((_, bank), _)| bank), logic_of(record)))
+}
+
+/// The highest index in a log that any release has written for `bank`, if it can be read. It changes nothing.
+pub fn last_index(dir: &Path, bank: BankId) -> Option<u64> {
+    let mut last = 0;
+    for number in numbers(dir, LOG).ok()? {
+        for record in segment::read(&file(dir, LOG, number), number).ok()?.0 {
+            let record = codec::decode(&record).ok().filter(|it: &Record| it.bank == bank)?;
+            let indexes = record.append.entries.iter().map(|entry| entry.position.index);
+            last = indexes.fold(last.max(record.snapshot), u64::max);
+        }
+    }
+    Some(last)
 }
 
 fn logic_of(record: &[u8]) -> u64 {
