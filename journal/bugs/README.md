@@ -359,3 +359,6 @@ Each says what happened, what found it, and what fixed it.
 - [Workers of one machine discarded each other's copy of a program](workers-discarded-each-others-copy.md).
 - [A written-off bank that returns while the first is down still answers](written-off-bank-confirms.md).
 - [A restarted worker was turned away as its own twin](restarted-worker-taken-for-a-twin.md).
+- [A file's two paths did not match, and results led into copies that were gone](two-paths-did-not-match.md).
+- [A path that a shipped prover passed on led nowhere](provers-path-led-nowhere.md).
+- [As root in a container, no shipped Python task could map a table](root-could-not-map.md).

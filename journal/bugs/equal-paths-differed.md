@@ -6,6 +6,6 @@
 
 **The cause.** A changed variable's path was led into the copy only if that same variable had it at the import.
 
-**The fix.** It is decided once for each path, over all variables. A path in the job's arguments stays the client's in each changed variable. It still differs from that in an unchanged one, which is a [known issue](../../docs/known-issues.md): to refuse it would stop jobs that only open the path.
+**The fix.** It is decided once for each path, over all variables. A path in the job's arguments stays the client's in each changed variable. That left [a second bug](two-paths-did-not-match.md).
 
 **Regression tests.** `test_a_task_agrees_with_its_script`.

@@ -10,4 +10,4 @@
 
 **Two smaller bugs of the same fixes** are mended with it. A PEM file that ended in a NUL travelled, and sympy's one half was refused as a bound that "would be rounded".
 
-**Tests.** The three scripts that showed them are still in `known/calls`, where they should now miss. They have no test that must pass yet.
+**Tests.** `another_workers_draft_is_no_loss`, `a_key_is_known_anywhere_in_a_text_but_a_mention_of_one_is_not` and `test_a_value_that_a_float_has_is_taken`.

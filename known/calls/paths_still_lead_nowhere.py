@@ -1,4 +1,4 @@
-# Paths made of `__file__` that lead into a copy that is gone, and folders' times.
+# A path in compressed bytes keeps the name of a spare copy, which is gone by the time it is used.
 # Exit 1 while a case shows, 0 if none. CONTROL=1 leaves out each trigger. Arguments choose cases.
 import os
 import subprocess
@@ -8,54 +8,6 @@ from pathlib import Path
 import allback
 
 CASES = {}
-CASES["path in result to next job"] = (
-    r"""
-import allback, os, sys
-from pathlib import Path
-def run(t,*a,**k): return allback.Client(**k).run(t,*a).results
-
-import time
-@allback.task
-def suites(cx): return [*Path(__file__).with_name("problems").iterdir()]
-@allback.task
-def count(cx,fs): return sum(len([*f.glob("*.cnf")]) for f in fs)
-if __name__ == "__main__":
-    [fs]=run(suites); a=run(count,fs); time.sleep(20); print(a, run(count,fs))
-""",
-    {"problems/1/a.cnf": "x"},
-    [["main.py"]],
-    "[1] [1]",
-    ('Path(__file__).with_name("problems")', 'Path("problems")'),
-)
-CASES["retry paths in results"] = (
-    r"""
-import allback, os, sys
-from pathlib import Path
-def run(t,*a,**k): return allback.Client(**k).run(t,*a).results
-
-import time
-FIX=sys.argv[1]=="r"
-@allback.task
-def first(cx):
-    with cx.scope(cont): cx.spawn(ls)
-@allback.task
-def ls(cx): return Path(__file__).with_name("problems")
-@allback.task
-def cont(cx):
-    assert FIX
-    cx.spawn(slow,cx.results()[0])
-@allback.task
-def slow(cx,p): time.sleep(20); return len([*p.glob("*.cnf")])
-if __name__ == "__main__":
-    c=allback.Client()
-    if not FIX: c.submit("rp",first,on_failure="park").wait(60,check=False)
-    else: j=c.job("rp"); j.retry(first); j.wait(); print([*j.results()])
-""",
-    {"problems/a.cnf": ""},
-    [["main.py", "s"], ["main.py", "r"]],
-    "[1]",
-    ('Path(__file__).with_name("problems")', 'Path("problems")'),
-)
 CASES["spare table"] = (
     r"""
 import allback, os, sys
@@ -89,23 +41,6 @@ if __name__ == "__main__": print(run(first))
     [["main.py"]],
     "[(1, 1)]",
     ('open(".env").read()', "1/0"),
-)
-CASES["dir mtime"] = (
-    r"""
-import allback, os, sys
-from pathlib import Path
-def run(t,*a,**k): return allback.Client(**k).run(t,*a).results
-
-@allback.task
-def solve(cx): return [p.name for p in sorted(Path("runs").iterdir(), key=os.path.getmtime)]
-if __name__ == "__main__":
-    for n,t in ("a",3000),("b",1000),("c",2000): os.utime("runs/"+n,(t,t))
-    print(solve(None), run(solve))
-""",
-    {"runs/a/x": "", "runs/b/x": "", "runs/c/x": ""},
-    [["main.py"]],
-    "['b', 'c', 'a'] [['b', 'c', 'a']]",
-    ("key=os.path.getmtime", 'key=lambda p:"bca".index(p.name)'),
 )
 
 bad = 0

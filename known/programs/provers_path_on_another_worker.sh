@@ -1,14 +1,16 @@
-# A shipped prover gives its child a path made of `$PWD`. The child runs after a restart, in another copy.
+# A shipped prover gives its child a table with a path made of `$PWD`. The child runs after a restart, in another copy.
 . "$(dirname "$0")/../clients/rig.sh"
 mkdir problems && touch problems/a.cnf
 cat >run.sh <<'END'
 echo allback 2 first count
 while read -r _ n type rest; do
     if [ "$type" = first ]; then
-        echo "$n spawn count : $PWD/problems"
+        echo "$PWD/problems" >path && echo "$n put file : path" && read -r _ table
+        echo "$n spawn count tables=$table : 0"
     else
         until [ -e "$TOP/go" ]; do sleep 0.1; done
-        echo "$n add problems $(ls "${rest##*: }" | wc -l)"
+        echo "$n map 0" && read -r _ _ _ file
+        echo "$n add problems $(ls "$(cat "$file")" | wc -l)"
     fi
     echo "$n done"
 done

@@ -278,7 +278,9 @@ class Client(Tables):
             paths: set[str | None] = set()
             _pickling.visit((args, kwargs), lambda it: paths.add(_paths.absolute(it)))
             given = sorted(filter(None, paths))
-            program = _shipping.gather(task, named, given, folder, self._data, may_repeat)
+            program = _shipping.gather(
+                task, named, given, len(arguments), folder, self._data, may_repeat
+            )
             type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
             return type, arguments, tables, task._priority, task._key, task._slots
         type = task._type_now()

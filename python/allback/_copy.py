@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAPABILITY_VERSION = 24, 1, 0x20080522
+PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_SYS_PTRACE, CAPABILITY_VERSION = 24, 1, 19, 0x20080522
 READ_ONLY = "a job's files are read-only, so write to an absolute path or a temporary folder"
 # The audit events by which Python opens a file or a folder.
 OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
@@ -28,7 +28,10 @@ def hold_root_to_modes() -> None:
     libc.prctl(PR_CAPBSET_DROP, *map(ctypes.c_ulong, (CAP_DAC_OVERRIDE, 0, 0, 0)))
     header, sets = (ctypes.c_uint32 * 2)(CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
     if libc.capget(header, sets) == 0:
-        sets[:3] = [it & ~(1 << CAP_DAC_OVERRIDE) for it in sets[:3]]
+        effective, permitted, inheritable = (it & ~(1 << CAP_DAC_OVERRIDE) for it in sets[:3])
+        # See `src/rights.rs`.
+        is_needed = not effective & 1 << CAP_SYS_PTRACE
+        sets[:3] = [effective, sets[1] if is_needed else permitted, inheritable]
         libc.capset(header, sets)
 
 
@@ -73,9 +76,13 @@ def files_in(folder: str) -> Iterator[str]:
 
 
 def has(copy: str, name: Path) -> bool:
-    """Whether that has travelled. It goes from the top down, since a path through a link would be a use."""
-    steps = (copy / it for it in [*reversed(name.parents), name])
-    return not any(map(is_wired, steps)) and not is_absent(copy / name)
+    """Whether that has travelled."""
+    return not is_past_a_wire(copy, name) and not is_absent(copy / name)
+
+
+def is_past_a_wire(copy: str, name: Path) -> bool:
+    """It goes from the top down, since a path through such a link would be a use."""
+    return any(is_wired(copy / it) for it in [*reversed(name.parents), name])
 
 
 def is_wired(path: str | Path) -> bool:

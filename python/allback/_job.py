@@ -36,7 +36,7 @@ COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allb
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
-FORMAT, READABLE = 4, (2, 3, 4)
+FORMAT, READABLE = 5, (2, 3, 4, 5)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
@@ -70,6 +70,8 @@ class Plan(NamedTuple):
     late: _importing.LateImports | None = None
     settings: list[_settings.Setting] | None = None
     environment: dict[str, bytes] | None = None
+    # That of the first task's arguments.
+    size: int = -1
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -78,7 +80,6 @@ def runtime(format: int = FORMAT) -> str:
 
 def take_on_settings() -> None:
     """First of all: starts this interpreter anew with the client's hashes of texts, unless that is done."""
-    _copy.hold_root_to_modes()
     if launch := _launch():
         if _hashes.VARIABLE not in os.environ:
             restart([])
@@ -99,6 +100,7 @@ def restart(words: list[str]) -> NoReturn:
 def load(folder: str, *modules: str) -> list[tuple[str, str]]:
     """Gives the types of the job's tasks. Only `submit --program` names `modules`."""
     global failure, may_be_escaped
+    _copy.hold_root_to_modes()
     _modules.is_shipped = True
     _poison.part_from_parent()
     os.chdir(folder)
@@ -151,7 +153,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
-    plan.state.restore(plan.imports, copy, plan.paths)
+    spelling = plan.state.restore(plan.imports, copy, plan.paths)
     sys.argv[:] = plan.argv
     # An import may have left the folder. One that went to the original has the right to stay there.
     if os.getcwd() != plan.folder:
@@ -162,7 +164,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
     _environment.guard(plan.environment or {}, environment)
-    _paths.check_arguments(copy, plan.paths)
+    spelling.apply_to_arguments(plan.size)
     _earlier.guard_unlisted_folders(copy)
     _cloudpickling.send_by_value(plan.imports.script)
 
@@ -172,6 +174,7 @@ def import_in(
 ) -> _modules.Finder:
     """Imports a client's modules from a copy of its files, in a job's process and in a clean import alike."""
     _enter(copy, folder, [it for part in imports.path for it in part])
+    _paths.make_equal()
     imports.run(finder := _modules.Finder(copy, refused=refused))
     return finder
 
@@ -196,6 +199,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:
     os.chdir(copy + folder)
+    _paths.enter(copy)
     _copy.divert_logs(copy, lambda: _modules.is_loading)
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):

@@ -1,14 +1,31 @@
-"""The client's absolute paths to files that travel. On a worker they lead to the originals, or to nothing."""
+"""A file that travels has two absolute paths: the client's, and that in the job's copy.
+
+In a job the two are equal as a `Path`. Texts cannot be made so, and so each has one spelling there. A path that
+leaves its job, or its program, gets the spelling of whoever reads it. See journal/two-paths-of-a-file.md.
+"""
 
 from __future__ import annotations
 
 import functools
 import os
-from collections.abc import Iterable
-from pathlib import Path, PosixPath
+import re
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from pathlib import Path, PosixPath, PurePath
+from typing import Any
 
 from . import _copy
 from .errors import AllbackError
+
+# Each copy's path has this.
+MARK = b"allback-program-"
+IN_A_COPY = re.compile(r"(?:(?! /).)*?/allback-program-[0-9a-f]{24}/files(/.*)")
+
+# In a job's process: its copy, the paths in the first task's arguments that are spelt otherwise here, and the size
+# of those arguments.
+_own = ""
+_respelt: dict[str, str] = {}
+size_to_respell = -1
 
 
 def absolute(it: object) -> str | None:
@@ -18,17 +35,114 @@ def absolute(it: object) -> str | None:
     return text if is_path and type(text) is str else None
 
 
-@functools.cache
-def is_only_in_copy(copy: str, path: str) -> bool:
-    """In a job's process: whether it has travelled, and this machine lacks the original."""
-    name = Path(os.path.normpath(path).lstrip("/"))
-    return bool(name.parts) and _copy.has(copy, name) and not os.path.lexists(path)
+def enter(copy: str) -> None:
+    global _own
+    _own = copy
 
 
-def check_arguments(copy: str, paths: Iterable[str]) -> None:
-    """Tasks pass these on in any form, so they cannot be led into the copy. A `glob` would find nothing there."""
-    for path in (it for it in paths if is_only_in_copy(copy, it)):
-        raise AllbackError(
-            f"the job's arguments have the path {path}, which this worker lacks. Pass "
-            "`os.path.relpath(...)` of it, which leads to the copy that has travelled"
-        )
+def adopt(text: str) -> str:
+    """This process's path to the same file, if the text leads into another copy, which may be gone."""
+    found = absolute(text) and not _copy.is_inside(text) and IN_A_COPY.fullmatch(text)
+    if not found:
+        return text
+    path = found[1]
+    folder = os.path.dirname(path).rstrip("/")
+    if not _own or _copy.is_inside(path):
+        return path if os.path.lexists(path) or os.path.lexists(folder) else text
+    return _own + path if _is_listed(path) or _is_listed(folder) else text
+
+
+def respell(text: str) -> str:
+    return _respelt.get(text, text)
+
+
+class Spelling:
+    """How a job's process spells the paths in the client's variables and arguments."""
+
+    def __init__(
+        self, given: Collection[str], imported: Collection[str], compared: Collection[str]
+    ) -> None:
+        """The arguments have those that are `given`. The others are in the copy after the import, and tasks may
+        find those that are `compared` there, as texts.
+        """
+        self._given, self._imported, self._compared = {*given}, imported, compared
+        self.of = functools.cache(self._of)
+
+    def apply_to_arguments(self, size: int) -> None:
+        global size_to_respell
+        for path in self._given:
+            if self.of(path) != path and size >= 0:
+                _respelt[path], size_to_respell = self.of(path), size
+            elif (_has_travelled(path) or IN_A_COPY.fullmatch(path)) and not os.path.lexists(path):
+                raise AllbackError(
+                    f"the job's arguments have the path {path}, which this worker lacks. Pass "
+                    "`os.path.relpath(...)` of it, which leads to the copy that has travelled"
+                )
+
+    def _of(self, path: str) -> str:
+        if path in self._compared:
+            return _own + path
+        # It may be for output. And tasks pass it on, so it must not depend on what this machine has.
+        if path in self._given:
+            return adopt(path)
+        is_input = path in self._imported and _has_content(path)
+        is_lacking = _has_travelled(path) and not os.path.lexists(path)
+        return _own + path if is_input or is_lacking else adopt(path)
+
+
+def make_equal() -> None:
+    """Before a client's modules are imported: has a `Path` in the copy compare and hash as the client's does."""
+    start, usual_hash = f"{_own}/", PurePath.__hash__
+
+    def clients(it: Any) -> Any:
+        is_inside = isinstance(it, PurePath) and str(it).startswith(start)
+        return PurePath(str(it)[len(_own) :]) if is_inside else it
+
+    def comparing(usual: Callable[..., Any]) -> Callable[..., Any]:
+        return lambda self, other: usual(clients(self), clients(other))
+
+    def relating(usual: Callable[..., Any]) -> Callable[..., Any]:
+        def relate(self: PurePath, other: Any, /, *more: Any, **options: Any) -> Any:
+            base = PurePath(other, *more)
+            if clients(self) is self:
+                base = clients(base)
+            elif base.root and clients(base) is base and clients(self).is_relative_to(base):
+                base = PurePath(f"{_own}{base}")
+            return usual(self, base, **options)
+
+        return relate
+
+    def hashed(self: Any) -> Any:
+        try:
+            return self._hash
+        except AttributeError:
+            self._hash = usual_hash(clients(self))
+            return self._hash
+
+    for name in "__eq__", "__lt__", "__le__", "__gt__", "__ge__", "relative_to", "is_relative_to":
+        wrap = comparing if name.startswith("__") else relating
+        usual = getattr(PurePath, name)
+        setattr(PurePath, name, functools.wraps(usual)(wrap(usual)))
+    PurePath.__hash__ = functools.wraps(usual_hash)(hashed)  # type: ignore[method-assign]
+
+
+def _name(path: str) -> Path:
+    return Path(os.path.normpath(path).lstrip("/"))
+
+
+def _has_travelled(path: str) -> bool:
+    return bool(_name(path).parts) and _copy.has(_own, _name(path))
+
+
+def _is_listed(path: str) -> bool:
+    """Whether the copy has it, or a placeholder for it."""
+    name = _name(path)
+    return bool(name.parts) and (_copy.is_past_a_wire(_own, name) or os.path.lexists(_own / name))
+
+
+def _has_content(path: str) -> bool:
+    """What is missing, or an empty folder, can only be for output."""
+    with suppress(OSError):
+        if _has_travelled(path):
+            return bool(os.listdir(_own + path))
+    return _is_listed(path)

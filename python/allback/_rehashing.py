@@ -1,4 +1,4 @@
-"""Reads a pickle from a process that hashed texts in another way.
+"""Reads a pickle from a process that hashed texts, or spelt paths, in another way.
 
 An object that keeps its hash would be found in no set here. So an equal one is made of its attributes, and it gets
 the hash of that. If none can be made, its hash is poison, and the rest of it can still be read.
@@ -7,8 +7,9 @@ the hash of that. If none can be made, its hash is poison, and the rest of it ca
 import inspect
 import io
 import pickle
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from pathlib import PosixPath, PurePosixPath
 from typing import Any, ClassVar
 
 from . import _pickling
@@ -19,13 +20,15 @@ from ._poison import poison
 from .errors import AllbackError
 
 
-def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
+def loads(data: bytes, tables: Sequence[TableRef], respell: Callable[[str], str] = str) -> Any:
     hashes = KeptHashes(texts_hash_alike=False)
     fast = _UntilAKeptHash(io.BytesIO(data))
     fast.tables, fast.main, fast.hashes = tables, None, hashes
     with suppress(_MayKeepAHash):
-        return fast.load()
+        if respell is str:
+            return fast.load()
     slow = _Mender(io.BytesIO(data))
+    slow.respell = respell
     slow.hashes, slow.find_class = hashes, super(_UntilAKeptHash, fast).find_class
     try:
         return slow.load()
@@ -66,7 +69,19 @@ class _Mender(_Slow):  # type: ignore[misc]
                     self.why_lost = _why_lost(it, name)
                 assign(it, {name: fresh[name] if name in fresh else poison(self.why_lost)})
 
-    dispatch: ClassVar = {**_Slow.dispatch, pickle.BUILD[0]: load_build}
+    def load_memoize(self) -> None:
+        """This follows each text and each `Path`."""
+        it = self.stack[-1]
+        is_path = any(type(it) is cls for cls in (str, PosixPath, PurePosixPath))
+        if is_path and (text := self.respell(str(it))) != str(it):
+            self.stack[-1] = type(it)(text)
+        super().load_memoize()
+
+    dispatch: ClassVar = {
+        **_Slow.dispatch,
+        pickle.BUILD[0]: load_build,
+        pickle.MEMOIZE[0]: load_memoize,
+    }
 
 
 def _attributes_anew(it: object) -> dict[str, Any]:

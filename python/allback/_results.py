@@ -1,11 +1,11 @@
-"""Pickled results. They outlast the process that has made them, and its hashes of texts."""
+"""Pickled results. They outlast the process that has made them, its hashes of texts, and its copy."""
 
 import os
 import pickle
 from collections.abc import Sequence
 from typing import Any
 
-from . import _modules, _pickling, _rehashing
+from . import _modules, _paths, _pickling, _rehashing
 from ._native import TableRef
 
 # This follows the pickle of a result that has objects, and tells how its maker hashed texts.
@@ -18,6 +18,8 @@ def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
+    if _paths.MARK in data:
+        return _rehashing.loads(data, tables, _paths.adopt)
     if data.endswith(pickle.STOP):
         # An earlier release has made it, or a prover, or it has no objects.
         is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"

@@ -20,6 +20,7 @@ from . import (
     _modules,
     _native,
     _output,
+    _paths,
     _pickling,
     _poison,
     _rehashing,
@@ -83,6 +84,8 @@ def run(
                 args, kwargs = from_json(arguments)
             elif arguments[1] != _pickling.PROTOCOL and arguments.startswith(OTHER_HASHES):
                 args, kwargs = _rehashing.loads(arguments, tables)[:2]
+            elif len(arguments) == _paths.size_to_respell:
+                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell)[:2]
             elif tables or script:
                 args, kwargs = _pickling.loads(arguments, tables, script)[:2]
             else:

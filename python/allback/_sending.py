@@ -10,7 +10,7 @@ import pickle
 import random
 import sys
 import weakref
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from pathlib import PosixPath
@@ -60,9 +60,11 @@ class State:
     unnamed: list[tuple[str, str]]
     # What a notebook's code names of the packages that it has imported, such as `scipy.linalg`.
     submodules: list[str]
+    # Those that are not sent, and that the job's code may lead to. Earlier formats lack it.
+    reached: Sequence[str] = ()
 
     @staticmethod
-    def of(variables: Variables, clean: dict[str, bytes]) -> State:
+    def of(variables: Variables, clean: dict[str, bytes], reached: Iterable[str]) -> State:
         digests = variables.digests
         changed = (it for it in digests if digests[it] != clean.get(it) or it in variables.opaque)
         sent, unfit = spread(changed, variables.needs), dict[str, str]()
@@ -99,17 +101,29 @@ class State:
             if top in sender.packages and rest[-1] in variables.words
         ]
         data, keys = file.getvalue(), {*variables.all}
-        return State(clean, variables.needs, keys, data, references, unnamed, submodules)
+        kept = [key for key in reached if key not in sent]
+        return State(clean, variables.needs, keys, data, references, unnamed, submodules, kept)
 
-    def restore(self, imports: _modules.Imports, copy: str, paths: Iterable[str]) -> None:
+    def restore(
+        self, imports: _modules.Imports, copy: str, paths: Collection[str]
+    ) -> _paths.Spelling:
         """The job's arguments have these `paths`."""
-        _order_subclasses(self._assign(Variables(imports, copy), paths))
+        spelling, families = self._assign(Variables(imports, copy), paths)
+        _order_subclasses(families)
+        return spelling
 
-    def _assign(self, here: Variables, paths: Iterable[str]) -> list[Variable]:
+    def _assign(
+        self, here: Variables, paths: Collection[str]
+    ) -> tuple[_paths.Spelling, list[Variable]]:
         here.digest(self.clean)
         differing = (key for key, it in self.clean.items() if here.digests.get(key) != it)
         unsteady = spread((key for key in differing if key in self.keys), self.needs)
-        receiver = _Receiver(self.data, here, unsteady, paths)
+        texts = here.digester.texts_in_copy
+        # Such a folder is given to a task for its output more often than it is compared.
+        beside_code = {str(it) for file in here.files() for it in PosixPath(file).parents}
+        compared = texts(self.reached) - beside_code.intersection(paths)
+        spelling = _paths.Spelling(paths, texts([*self.clean]) | here.paths_in_copy, compared)
+        receiver = _Receiver(self.data, here, unsteady, spelling)
         for name in self.submodules:
             importlib.import_module(name)
         for key in here.all.keys() - self.keys:
@@ -132,7 +146,7 @@ class State:
                 # One for each object, so that `is` holds.
                 value = poisons.setdefault(id(now[key].value), poison(receiver.why(key)))
             _set(now[key], value)
-        return [it for it in sent if it.kind == "subclasses"]
+        return spelling, [it for it in sent if it.kind == "subclasses"]
 
 
 class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
@@ -241,13 +255,10 @@ class _Receiver(pickle.Unpickler):
     key = ""
 
     def __init__(
-        self, data: bytes, here: Variables, unsteady: dict[str, str], paths: Iterable[str]
+        self, data: bytes, here: Variables, unsteady: dict[str, str], spelling: _paths.Spelling
     ) -> None:
         super().__init__(io.BytesIO(data))
-        self._here, self._unsteady = here, unsteady
-        self._data = [key for key in here.digests if here.all[key].rank[0] == 2]
-        # Those in the job's arguments stay the client's.
-        self._in_copy = dict.fromkeys(paths, False)
+        self._here, self._unsteady, self._spelling = here, unsteady, spelling
 
     def variables(self) -> list[Variable]:
         try:
@@ -261,18 +272,10 @@ class _Receiver(pickle.Unpickler):
             return f"`{cause}` is made by the client's import, but not by this worker's"
         return f"`{cause}` has another value at each import. {self._here.cure(cause)}"
 
-    def _leads_into_copy(self, path: str) -> bool:
-        """It does if the import has it there, or this worker lacks it. Equal paths must stay equal."""
-        if path not in self._in_copy:
-            has = self._here.digester.has_in_copy
-            is_imports = any(has(key, path) for key in [self.key, *self._data])
-            self._in_copy[path] = is_imports or _paths.is_only_in_copy(self._here.copy, path)
-        return self._in_copy[path]
-
     def persistent_load(self, name: str) -> Any:
         kind, rest = name.split(" ", 1)
         if kind == "path":
-            return self._here.copy + rest if self._leads_into_copy(rest) else rest
+            return self._spelling.of(rest)
         if kind in ("kept", "constant"):
             number, key = rest.split(" ", 1) if kind == "kept" else ("", rest)
             if key in self._unsteady:

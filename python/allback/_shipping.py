@@ -46,12 +46,13 @@ def gather(
     task: Task[...],
     named: list[object],
     paths: list[str],
+    size: int,
     folder: StrPath | None,
     data: Sequence[StrPath],
     may_repeat: bool,
 ) -> tuple[_native.Program, bytes]:
-    """The program, and a digest by which a repeated `submit` is known. The arguments have what is `named`, and
-    these absolute `paths`.
+    """The program, and a digest by which a repeated `submit` is known. The arguments have what is `named`,
+    these absolute `paths`, and this `size`.
     """
     for library in _packages.own_libraries():
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
@@ -83,7 +84,8 @@ def gather(
     # A task may be the first to import a module, and what that imports.
     texts = _unshipped.closure(sorted(variables.imported - sys.modules.keys()))
     codes = [it for name, text in texts.items() if name not in sys.modules for it in _code.of(text)]
-    words = variables.words_of(roots).union(*map(_code.words_of, codes))
+    reached = variables.reach(roots)
+    words = set[str]().union(*(it.words for it in reached.values()), *map(_code.words_of, codes))
     imported = variables.imported.union(*(_code.imports_of(it, "") for it in codes))
     words |= {f"import {it}" for it in imported - variables.imported}
     late = _importing.LateImports.here(imports, imported)
@@ -114,7 +116,7 @@ def gather(
     )
     # Those that no code names must not make it another job.
     variables.digest_flags()
-    state = State.of(variables, clean)
+    state = State.of(variables, clean, reached)
     versions = _packages.versions()
     plan = _job.Plan(
         imports,
@@ -128,6 +130,7 @@ def gather(
         late,
         settings,
         _environment.changes(imports, words),
+        size,
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

@@ -15,6 +15,7 @@ import typing
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
 
@@ -118,6 +119,8 @@ class Variables:
         self.needs: dict[str, list[str]] = {}
         # Those with an object that shows nothing of what it holds.
         self.opaque: set[str] = set()
+        # The client's path for each `Path` that has been met, and leads into the copy.
+        self.paths_in_copy: set[str] = set()
         self._mentions: dict[str, Mentions] = {}
         # Those of the variable that is being digested.
         self._now = Mentions()
@@ -150,8 +153,12 @@ class Variables:
         flags = (it for it in plain if it.value is None or type(it.value) is bool)
         self.digest(it.key for it in flags if not it.path.startswith("__"))
 
-    def words_of(self, roots: Iterable[str]) -> set[str]:
-        """Those of all code that these may lead to."""
+    def files(self) -> list[str]:
+        """Those of the user's modules."""
+        return [it for it in self.imports.files.values() if isinstance(it, str)]
+
+    def reach(self, roots: Iterable[str]) -> dict[str, Mentions]:
+        """All variables that these may lead to."""
         by_name: dict[str, list[str]] = {}
         for key in self.digests:
             by_name.setdefault(self.all[key].path, []).append(key)
@@ -159,16 +166,18 @@ class Variables:
         def named(it: Mentions) -> list[str]:
             return [*it.parts, *(key for word in it.words for key in by_name.get(word, ()))]
 
-        return {word for it in self._follow(roots, named) for word in it.words}
+        return self._follow(roots, named)
 
-    def _follow(self, keys: Iterable[str], step: Callable[[Mentions], list[str]]) -> list[Mentions]:
+    def _follow(
+        self, keys: Iterable[str], step: Callable[[Mentions], list[str]]
+    ) -> dict[str, Mentions]:
         found: dict[str, Mentions] = {}
         for key in (wanted := [*keys]):
             if key in self.all and key not in found:
                 self._digest(key)
                 found[key] = self._mentions[key]
                 wanted += step(found[key])
-        return [*found.values()]
+        return found
 
     def keys_of(self, it: Any) -> list[str]:
         """The variable through which a pickle finds a function, a class or a task."""
@@ -205,6 +214,9 @@ class Variables:
         if describe := self._descriptions[id(cls)]:
             with suppress(Exception):
                 description = describe(it)
+                if self.copy and issubclass(cls, PurePath) and str(it).startswith(self.copy):
+                    description = (str(it).removeprefix(self.copy),)
+                    self.paths_in_copy.update(description)
                 return type(description)([cls.__name__, *description])
         parts = self.parts.of(it)
         if isinstance(parts, str):

@@ -57,10 +57,10 @@ impl Digester {
         Some(objects.get(number)?.clone_ref(py))
     }
 
-    /// Whether a variable has had this path, but leading into the copy.
-    fn has_in_copy(&self, variable: &str, path: &Bound<PyString>) -> bool {
-        let path = path.to_string_lossy().into_owned();
-        self.numbers.get(variable).is_some_and(|&it| self.paths.contains(&(it, path)))
+    /// The texts of these variables that have had the copy's folder, without that.
+    fn texts_in_copy(&self, variables: Vec<String>) -> BTreeSet<&str> {
+        let numbers = FxHashSet::from_iter(variables.iter().filter_map(|it| self.numbers.get(it)));
+        self.paths.iter().filter(|it| numbers.contains(&it.0)).map(|it| &*it.1).collect()
     }
 
     fn take_met(&mut self) -> Vec<usize> {

@@ -9,6 +9,7 @@ mod exit;
 mod link;
 mod output;
 mod program;
+mod rights;
 mod table;
 mod task;
 mod view;

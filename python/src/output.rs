@@ -126,6 +126,9 @@ fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
         Value::Bool(truth) => truth.into_bound_py_any(py),
         Value::Integer(int) => i128::from(int).into_bound_py_any(py),
         Value::Float(float) => float.into_bound_py_any(py),
+        Value::Text(text) if text.contains(allback_prover::FOLDER_PREFIX) => {
+            py.import("allback._paths")?.call_method1("adopt", (text,))
+        }
         Value::Text(text) => text.into_bound_py_any(py),
         Value::Bytes(bytes) => bytes.into_bound_py_any(py),
         Value::Tag(BIG_POSITIVE, _) if let Ok(int) = value.deserialized::<u128>() => {

@@ -16,6 +16,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from fractions import Fraction
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
@@ -795,3 +796,12 @@ def use_a_table_in_a_dead_cycle(cx):
     del holder
     gc.collect()
     cx.put(b"")
+
+
+class Structural(Fraction):
+    """As with sympy's numbers, none is equal to a float."""
+
+    def __eq__(self, other):
+        return type(other) is Structural and super().__eq__(other)
+
+    __hash__ = Fraction.__hash__

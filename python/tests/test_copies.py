@@ -5,9 +5,12 @@
 import os
 import shutil
 import signal
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from support import copies_of, pids, within
 from test_contract import ask
 from test_right_code import bare, client, output, put  # noqa: F401
@@ -42,12 +45,13 @@ def count_despite(fault, outside):
         return cluster.job("job").wait(120).counters["problems"]
 
 
-def test_a_path_that_tasks_pass_on_outlasts_its_worker(tmp_path_factory):
-    def lose_the_machine(worker):
-        copies = copies_of(worker)
-        os.kill(worker, signal.SIGKILL)
-        remove(copies)
+def lose_the_machine(worker):
+    copies = copies_of(worker)
+    os.kill(worker, signal.SIGKILL)
+    remove(copies)
 
+
+def test_a_path_that_tasks_pass_on_outlasts_its_worker(tmp_path_factory):
     assert count_despite(lose_the_machine, tmp_path_factory.mktemp("outside")) == 4
 
 
@@ -113,3 +117,48 @@ def test_submit_leaves_the_clients_log_alone(bare):
     put({"main.py": script})
     output("main.py", env=join_env(bare))
     assert Path("results.log").read_text().split() == ["[0]", "[1]", "[4]"]
+
+
+PROVER = """
+    echo allback 2 first count
+    while read -r _ n type _ _ path; do
+        if [ $type = first ]; then
+            echo "$n spawn count : $PWD/problems"
+        else
+            touch $1/begun
+            until [ -e $1/go ]; do sleep 0.05; done
+            echo "$n add problems $(ls $path | wc -l)"
+        fi
+        echo $n done
+    done
+"""
+
+
+def test_a_path_that_a_prover_passes_on_outlasts_its_worker(tmp_path_factory):
+    put({"run.sh": PROVER, "problems/a.cnf": ""})
+    outside = tmp_path_factory.mktemp("outside")
+    with allback.LocalCluster(1) as cluster:
+        words = f"-m allback submit job first --program . -- sh run.sh {outside}".split()
+        output(*words, env=join_env(cluster))
+        within(60, lambda: (outside / "begun").exists() and cluster.job("job").status().tasks)
+        lose_the_machine(*pids(cluster.dir, "worker"))
+        (outside / "go").touch()
+        assert cluster.job("job").wait(120).counters["problems"] == 1
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root has capabilities")
+def test_root_that_may_not_trace_maps_tables_and_still_cannot_write():
+    script = """
+        import subprocess, allback
+        @allback.task
+        def look(cx, table):
+            cx.emit(len(cx.map(table)))
+            try: open("new", "w")
+            except PermissionError: cx.emit(subprocess.call(["touch", "new"]))
+        if __name__ == "__main__":
+            with allback.LocalCluster(1) as cluster:
+                print(cluster.run(look, cluster.put(bytes(1 << 20))).results)
+    """
+    put({"main.py": script})
+    words = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-all", sys.executable, "main.py"]
+    assert subprocess.check_output(words, text=True) == f"{[1 << 20, 1]}\n"

@@ -5,7 +5,7 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
-from tasks import call
+from tasks import Structural, call
 
 import allback
 
@@ -16,7 +16,9 @@ def test_a_value_that_no_float_has_is_refused(cluster, value):
         cluster.run(call, allback.Context.offer_min, "cost", value, "tour")
 
 
-@pytest.mark.parametrize("value", [Fraction(1, 4), Decimal("0.25"), np.float32(0.25)])
+@pytest.mark.parametrize(
+    "value", [Fraction(1, 4), Decimal("0.25"), np.float32(0.25), Structural(1, 4)]
+)
 def test_a_value_that_a_float_has_is_taken(cluster, value):
     job = cluster.submit(f"exact-{value!r}", call, allback.Context.offer_min, "cost", value, "tour")
     job.wait()

@@ -192,10 +192,32 @@ impl Program {
             }
             file.modified.map_or(Ok(()), |time| made.set_modified(time))?;
         }
+        for (name, time) in
+            folders.iter().filter_map(|it| Some((it, self.files.get(*it)?.modified?)))
+        {
+            fs::File::open(top.join(name))?.set_modified(time)?;
+        }
         set_modes(top, &|path| {
             let file = self.files.get(path.strip_prefix(top).unwrap_or(path));
             let has_stayed = file.is_some_and(|it| it.kind == Kind::FolderLeftBehind);
             0o500 | write | if has_stayed { SIGN } else { 0 }
         })
     }
+}
+
+#[test]
+fn another_workers_draft_is_no_loss() {
+    let place = tempfile::tempdir().unwrap();
+    let folder = place.path().join(Name::random());
+    let program = Program::new(crate::Start::Python(Vec::new()));
+    let copy = Copy::of(&program, Scratch::shared(&folder).unwrap()).unwrap();
+    let has_loss = || {
+        copy.placeholders.catch_up();
+        copy.placeholders.has_loss()
+    };
+    let draft = folder.join(Name::random());
+    program.write_files(&folder, &draft, 0).and_then(|()| remove_all(&draft)).unwrap();
+    assert!(!has_loss());
+    fs::rename(folder.join(FILES), draft).unwrap();
+    assert!(has_loss());
 }

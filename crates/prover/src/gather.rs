@@ -73,7 +73,7 @@ impl Program {
         }
         self.links.folders.push((real, name.into()));
         let entries = entries(folder).map_err(unreadable(folder))?;
-        self.note_folder(name);
+        self.note_folder(folder, name);
         for path in entries {
             let name = name.join(path.file_name().unwrap_or_default());
             if !may_travel(&path) {
@@ -120,7 +120,7 @@ impl Program {
     fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
         let added = if path.is_dir() {
             entries(path).map_err(unreadable(path)).and_then(|mut entries| {
-                self.note_folder(name);
+                self.note_folder(path, name);
                 // So that every `submit` makes the same of its links.
                 entries.sort();
                 let inner = |it: &PathBuf| name.join(it.file_name().unwrap_or_default());
@@ -173,14 +173,20 @@ impl Program {
         Ok(())
     }
 
-    fn note_folder(&mut self, name: &Path) {
+    fn note_folder(&mut self, folder: &Path, name: &Path) {
         if name == Path::new("") {
             self.has_top = true;
         } else if !self.has(name) {
             // The folder above it may have left it behind, under a name without the slash.
             self.files.remove(name);
             self.add_file(name.join(""), Vec::new());
+            self.note_time(folder, name);
         }
+    }
+
+    pub(crate) fn note_time(&mut self, folder: &Path, name: &Path) {
+        let time = folder.metadata().and_then(|it| it.modified()).ok();
+        self.files.entry(name.into()).and_modify(|it| it.modified = time);
     }
 
     /// Has only its name travel, unless the program has that already.

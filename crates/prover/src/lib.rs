@@ -42,6 +42,7 @@ mod mending;
 mod message;
 mod outline;
 mod output;
+mod own_folder;
 mod pem;
 mod pipeline;
 mod placeholders;

@@ -152,6 +152,7 @@ impl Program {
         let Ok::<Vec<_>, _>(entries) = entries else { return 0 };
         if entries.len() <= most {
             self.describe(name, Kind::FolderLeftBehind);
+            self.note_time(folder, name);
             for path in &entries {
                 self.leave_behind(path, &name.join(path.file_name().unwrap_or_default()));
             }

@@ -43,6 +43,7 @@ fn a_key_is_known_anywhere_in_a_text_but_a_mention_of_one_is_not() {
         |body| format!("-----BEGIN EC PRIVATE KEY-----\n{body}\n-----END EC PRIVATE KEY-----");
     let keys = [
         format!("Bag Attributes\n  localKeyID: 01\n{}", key("MIIEvQIBADAN")),
+        key("MIIEvQIBADAN") + "\n\0",
         serde_json::json!({ "private_key": key("MIIEvQIBADAN") }).to_string(),
         format!(
             "{}{}",
@@ -50,7 +51,7 @@ fn a_key_is_known_anywhere_in_a_text_but_a_mention_of_one_is_not() {
             key("Proc-Type: 4,ENCRYPTED\n\nMIIEvQIBADAN")
         ),
     ];
-    assert_eq!(keys.map(|it| is_private_key(it.as_bytes())), [true; 3]);
+    assert_eq!(keys.map(|it| is_private_key(it.as_bytes())), [true; 4]);
     let others = [
         format!("It looks like this:\n{}", key("...")),
         "grep -e '-----BEGIN PRIVATE KEY-----' -e '-----END PRIVATE KEY-----'".into(),

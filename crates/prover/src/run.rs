@@ -17,7 +17,7 @@ use crate::output::{Body, Output};
 use crate::process::{Process, breach};
 use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
-use crate::{Error, mending, program};
+use crate::{Error, mending, own_folder, program};
 
 /// Runs a task in an idle prover, or else in one that it starts. `program` is the table that it came in, if any.
 ///
@@ -94,7 +94,8 @@ fn converse(
         return Err(Error::Arguments);
     }
     let words = format!("{} {} : ", task.name, task.tables.len());
-    process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
+    let arguments = own_folder::put_in(&process.folder, &task.arguments);
+    process.give_task(&[words.as_bytes(), &arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
     let mut talk = Conversation { process, program, tables, mapped: HashMap::new(), copies: None };
     let result = talk.obey(cx, 0);
@@ -118,7 +119,10 @@ impl Conversation<'_> {
     /// Until the end of the innermost of `nesting` open scopes, or else of the task.
     fn obey(&mut self, cx: &mut Context, nesting: u32) -> Result<(), Error> {
         loop {
-            let line = self.process.hear(&|| cx.is_cancelled())?;
+            let mut line = self.process.hear(&|| cx.is_cancelled())?;
+            if self.program.is_some() {
+                line = own_folder::take_out(&self.process.folder, line);
+            }
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
@@ -181,6 +185,7 @@ impl Conversation<'_> {
                     self.put(cx, writer.into(), &self.choose(&line, &inner)?)?;
                 }
                 Message::PutFile(path, inner) => {
+                    let path = &own_folder::put_in(&self.process.folder, path);
                     match TableBytes::file(self.process.folder.join(OsStr::from_bytes(path))) {
                         Ok(bytes) => self.put(cx, bytes, &self.choose(&line, &inner)?)?,
                         Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
@@ -302,7 +307,7 @@ impl Conversation<'_> {
             };
             let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
             self.tables.extend(tables.into_iter().map(Some));
-            self.answer(cx, &[words.as_bytes(), &text])
+            self.answer(cx, &[words.as_bytes(), &own_folder::put_in(&self.process.folder, &text)])
         })
     }
 

@@ -1,0 +1,38 @@
+//! A shipped prover's folder has another path on each worker, and does not outlast that. So in what the prover passes
+//! on, one text stands for it, and whichever prover gets that finds its own folder there.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use memchr::memmem;
+
+use crate::FOLDER_PREFIX;
+
+/// Waiting tasks have it, so it must stay.
+const STAND_IN: &[u8] = b"/.allback-own-folder";
+
+/// For a line that the prover in `folder` has said.
+pub(crate) fn take_out(folder: &Path, line: Vec<u8>) -> Vec<u8> {
+    if memmem::find(&line, FOLDER_PREFIX.as_bytes()).is_none() {
+        return line;
+    }
+    let mut paths = [folder.into(), folder.canonicalize().unwrap_or(folder.into())];
+    // One may be the end of the other.
+    paths.sort_by_key(|it| it.as_os_str().len());
+    paths.iter().rfold(line, |line, it| replace(&line, it.as_os_str().as_bytes(), STAND_IN))
+}
+
+/// For a text that the prover in `folder` is to get.
+pub(crate) fn put_in(folder: &Path, text: &[u8]) -> Vec<u8> {
+    replace(text, STAND_IN, folder.as_os_str().as_bytes())
+}
+
+fn replace(text: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
+    let (mut done, mut rest) = (Vec::new(), text);
+    while let Some(at) = memmem::find(rest, old) {
+        done.extend([&rest[..at], new].concat());
+        rest = &rest[at + old.len()..];
+    }
+    done.extend(rest);
+    done
+}
