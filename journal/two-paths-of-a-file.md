@@ -14,7 +14,7 @@ Whoever reads a result gets its paths in their own spelling.
 
 | option | outcome |
 |---|---|
-| **Equal as a `Path`, and one spelling for each text** | All 16 cases of `test_paths.py`. The earlier rules passed 4. |
+| **Equal as a `Path`, and one spelling for each text** | All cases of `test_paths.py`. The earlier rules passed 4 of its first 16. |
 | Lead every argument into the copy | `run(solve, HERE / "out")` could no longer write. Not built. |
 | Refuse an argument that a variable has in the copy | It stops the same sound jobs. Not built. |
 | Send writes from the copy to the original | A task would not find what it had written. Not built. |

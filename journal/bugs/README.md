@@ -362,3 +362,6 @@ Each says what happened, what found it, and what fixed it.
 - [A file's two paths did not match, and results led into copies that were gone](two-paths-did-not-match.md).
 - [A path that a shipped prover passed on led nowhere](provers-path-led-nowhere.md).
 - [As root in a container, no shipped Python task could map a table](root-could-not-map.md).
+- [State that a call had set inside a package stayed behind](state-inside-a-package.md).
+- [A lookup by name shipped a script's passwords](lookup-shipped-passwords.md).
+- [`find` passed over a placeholder that was a link](find-passed-over-a-link.md).

@@ -1,6 +1,7 @@
-# A script's main block changes a package's state by a call, and its task finds the package as the import has left it.
+# A script's main block changes a package's state by a call that is not named like a setter, and its task finds the package as the import has left it.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
+echo 'text/lemma lemma' >types
 cat >main.py <<'END'
 import allback, mimetypes
 
@@ -9,7 +10,7 @@ def look(cx):
     return mimetypes.guess_type("a.lemma")[0] or "unknown"
 
 if __name__ == "__main__":
-    mimetypes.add_type("text/lemma", ".lemma")
+    mimetypes.init(["types"])
     with allback.LocalCluster(1) as cluster:
         try:
             print(*cluster.run(look).results)

@@ -30,6 +30,11 @@ class Target(NamedTuple):
     # Of a call: the names of its arguments, and the texts that stand where such names may.
     keys: tuple[str, ...] | None
 
+    @property
+    def called(self) -> object:
+        """The last of its names."""
+        return self.steps[-1][1] if self.steps else self.name
+
 
 def texts(imports: Imports) -> Iterator[tuple[str, str | bytes]]:
     """Those of the user's modules, script and cells, each with its module."""

@@ -19,7 +19,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
-from . import _modules, _native, _paths, _pickling, _shipping, _unshipped
+from . import _modules, _native, _pickling, _shipping, _unshipped
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
@@ -275,12 +275,8 @@ class Client(Tables):
         # One that only stands for a task of the workers has no code here.
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
-            paths: set[str | None] = set()
-            _pickling.visit((args, kwargs), lambda it: paths.add(_paths.absolute(it)))
-            given = sorted(filter(None, paths))
-            program = _shipping.gather(
-                task, named, given, len(arguments), folder, self._data, may_repeat
-            )
+            given = _shipping.Arguments.of((args, kwargs), named, len(arguments))
+            program = _shipping.gather(task, given, folder, self._data, may_repeat)
             type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
             return type, arguments, tables, task._priority, task._key, task._slots
         type = task._type_now()

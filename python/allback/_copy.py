@@ -8,7 +8,9 @@ import ctypes
 import functools
 import logging
 import os
+import re
 import stat
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +20,8 @@ PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_SYS_PTRACE, CAPABILITY_VERSION = 24, 1, 1
 READ_ONLY = "a job's files are read-only, so write to an absolute path or a temporary folder"
 # The audit events by which Python opens a file or a folder.
 OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
+# One of a shell's.
+WORD = re.compile(r"""[^\s;|&<>()'"`=]+""")
 
 _copy = ""
 
@@ -59,6 +63,33 @@ def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
 
     logging.Handler.__init__ = start  # type: ignore[method-assign, assignment]
     logging.FileHandler._open = open_log  # type: ignore[method-assign, assignment]
+
+
+def follow_links_in_commands() -> None:
+    """Has it count as a use if a command names a placeholder that is a link. `find` would pass over that unnoticed."""
+
+    def follow(command: Any, folder: Any) -> None:
+        parts = command if isinstance(command, list | tuple) else [command]
+        with suppress(TypeError, ValueError):
+            for part in map(os.fsdecode, parts):
+                for word in {part, *WORD.findall(part)}:
+                    path = os.path.join(os.fsdecode(folder or ""), word)
+                    if "/" in path and is_inside(path):
+                        os.path.exists(path)
+
+    usual_start, usual_system = subprocess.Popen.__init__, os.system
+
+    @functools.wraps(usual_start)
+    def start(self: Any, args: Any, *rest: Any, **options: Any) -> None:
+        follow(args, options.get("cwd"))
+        usual_start(self, args, *rest, **options)
+
+    @functools.wraps(usual_system)
+    def system(command: Any) -> int:
+        follow(command, None)
+        return usual_system(command)
+
+    subprocess.Popen.__init__, os.system = start, system  # type: ignore[method-assign]
 
 
 def explain(error: BaseException) -> None:

@@ -165,6 +165,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     _settings.restore(plan.settings or [])
     _environment.guard(plan.environment or {}, environment)
     spelling.apply_to_arguments(plan.size)
+    _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
     _cloudpickling.send_by_value(plan.imports.script)
 

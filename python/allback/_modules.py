@@ -32,6 +32,8 @@ is_shipped = False
 texts: dict[str, bytes] = {}
 # The module that was last seen to run as a script, and its file.
 _script: tuple[ModuleType, str] | None = None
+# The name of a script in a child that `multiprocessing` has started anew. It travels as a notebook does.
+SPAWNED_MAIN = "__mp_main__"
 # The modules through which code imports, or reads the environment.
 GO_BETWEENS = "importlib", "_frozen_importlib", "os", "collections", "allback"
 # What Python and its prompts keep in `builtins`, besides functions and classes.
@@ -85,6 +87,8 @@ class Imports:
                 imports.files[name] = _real(file) if file else [*map(_real, space["__path__"])]
             if names := space.get("__stays_behind__"):
                 imports.stays_behind[name] = [names] if isinstance(names, str) else sorted(names)
+        if (main := variables(sys.modules["__main__"])).get("__name__") == SPAWNED_MAIN:
+            imports.typed_in[SPAWNED_MAIN] = main.get("__file__")
         own = {"__main__", *imports.files, *imports.typed_in}
         imports.libraries = sorted(it for it in with_tasks if it not in own and it in sys.modules)
         places = [os.path.realpath(it) for it in sys.path if isinstance(it, str)]
@@ -111,6 +115,8 @@ class Imports:
             module = sys.modules[name] = ModuleType(name)
             vars(module).update({"__file__": finder.copy + _real(file)} if file else {})
             vars(module)["__builtins__"] = vars(sys.modules["builtins"])
+            if name == SPAWNED_MAIN:
+                sys.modules["__main__"] = module
         for name in self.files:
             # It may be named like one of Python's that this package has imported.
             sys.modules.pop(name, None)

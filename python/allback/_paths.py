@@ -62,8 +62,8 @@ class Spelling:
     def __init__(
         self, given: Collection[str], imported: Collection[str], compared: Collection[str]
     ) -> None:
-        """The arguments have those that are `given`. The others are in the copy after the import, and tasks may
-        find those that are `compared` there, as texts.
+        """The arguments have those that are `given`. The variables that are sent had those that are `imported` in
+        the copy, and tasks may find those that are `compared` there, as texts in other variables.
         """
         self._given, self._imported, self._compared = {*given}, imported, compared
         self.of = functools.cache(self._of)

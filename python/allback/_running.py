@@ -16,6 +16,7 @@ from . import (
     _context,
     _copy,
     _earlier,
+    _effects,
     _job,
     _modules,
     _native,
@@ -96,6 +97,8 @@ def run(
                 end_child(SystemExit())
             if cx._has_had_scopes:
                 cx._check_scopes()
+            if _effects.unseeded:
+                _effects.check_draws()
             if proof:
                 _unshipped.check_after(name, proof)
             if result is not None:

@@ -60,8 +60,9 @@ class State:
     unnamed: list[tuple[str, str]]
     # What a notebook's code names of the packages that it has imported, such as `scipy.linalg`.
     submodules: list[str]
-    # Those that are not sent, and that the job's code may lead to. Earlier formats lack it.
+    # Those that are not sent, and that the job's code may lead to. Earlier formats lack these two.
     reached: Sequence[str] = ()
+    sent: Sequence[str] | None = None
 
     @staticmethod
     def of(variables: Variables, clean: dict[str, bytes], reached: Iterable[str]) -> State:
@@ -102,7 +103,9 @@ class State:
         ]
         data, keys = file.getvalue(), {*variables.all}
         kept = [key for key in reached if key not in sent]
-        return State(clean, variables.needs, keys, data, references, unnamed, submodules, kept)
+        return State(
+            clean, variables.needs, keys, data, references, unnamed, submodules, kept, [*sent]
+        )
 
     def restore(
         self, imports: _modules.Imports, copy: str, paths: Collection[str]
@@ -121,8 +124,9 @@ class State:
         texts = here.digester.texts_in_copy
         # Such a folder is given to a task for its output more often than it is compared.
         beside_code = {str(it) for file in here.files() for it in PosixPath(file).parents}
-        compared = texts(self.reached) - beside_code.intersection(paths)
-        spelling = _paths.Spelling(paths, texts([*self.clean]) | here.paths_in_copy, compared)
+        changed = [*self.clean] if self.sent is None else self.sent
+        imported = texts(changed).union(*(here.paths_in_copy(key) for key in changed))
+        spelling = _paths.Spelling(paths, imported, texts(self.reached) - beside_code)
         receiver = _Receiver(self.data, here, unsteady, spelling)
         for name in self.submodules:
             importlib.import_module(name)

@@ -1,7 +1,8 @@
 """What a client has set inside packages, such as `mp.dps = 40`. A job's processes get the same values.
 
 Packages change their own state all the time, so a comparison cannot tell a setting from a cache. A setting is
-what the user's code assigns, or what a well-known package gives to a getter.
+what the user's code assigns, or what a well-known package gives to a getter. The `_effects` of other
+calls are only compared.
 """
 
 from __future__ import annotations
@@ -19,13 +20,15 @@ from functools import partial, reduce
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from . import _assignments, _contents, _modules, _parts
+from . import _assignments, _contents, _effects, _modules, _parts
 from ._assignments import Step
 from ._parts import ABSENT, ATOMS
 from ._variables import Variables
 from .errors import AllbackError
 
 SETTER = re.compile("set|use|enable|disable|config")
+# The steps to a digest, which cannot be put in place.
+COMPARED = "effect", "seed"
 
 
 class Setting(NamedTuple):
@@ -46,7 +49,7 @@ class Setting(NamedTuple):
             if repr(now) != repr(self.value):
                 _put(holder, last, self.value)
         except Exception as error:
-            name = _assignments.shown(self.module, self.steps)
+            name = _assignments.shown(self.module, way if last[0] in COMPARED else self.steps)
             raise AllbackError(f"`{name}` cannot be given the client's value: {error}") from error
 
 
@@ -61,8 +64,30 @@ def _set_decimals(decimal: Any, values: dict[str, Any]) -> None:
     _parts.assign(decimal.getcontext(), values | {"traps": traps})
 
 
-# How to get and how to set what no assignment shows.
+def _of_warnings(warnings: Any) -> list[tuple[Any, ...]] | None:
+    """Its filters for Python's own warnings, if any makes an error. Others change only what is printed."""
+    filters = [it for it in warnings.filters if it[2].__module__ == "builtins"]
+    return filters if any(it[0] == "error" for it in filters) else None
+
+
+def _set_warnings(warnings: Any, filters: list[tuple[Any, ...]]) -> None:
+    of_packages = [it for it in warnings.filters if it[2].__module__ != "builtins"]
+    warnings.resetwarnings()
+    warnings.filters[:] = [*of_packages, *filters]
+
+
+def _of_locale(locale: Any) -> dict[int, str] | None:
+    """Python sets only `LC_CTYPE` by itself."""
+    kinds = locale.LC_COLLATE, locale.LC_MONETARY, locale.LC_NUMERIC, locale.LC_TIME
+    return {it: name for it in kinds if (name := locale.setlocale(it)) != "C"} or None
+
+
+# How to get and how to set what no assignment shows. None stands for what need not travel.
 KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
+    "_locale.names": (_of_locale, lambda it, names: [*map(it.setlocale, names, names.values())]),
+    "csv.limit": (lambda it: it.field_size_limit(), lambda it, n: it.field_size_limit(n)),
+    "socket.timeout": (lambda it: it.getdefaulttimeout(), lambda it, n: it.setdefaulttimeout(n)),
+    "warnings.errors": (_of_warnings, _set_warnings),
     "decimal.context": (_of_decimals, _set_decimals),
     "mpmath.precision": (lambda it: it.mp.prec, lambda it, n: setattr(it.mp, "prec", n)),
     "numpy.errors": (lambda it: it.geterr(), lambda it, how: it.seterr(**how)),
@@ -79,6 +104,7 @@ KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
         lambda it, n: it.setrecursionlimit(max(n, it.getrecursionlimit())),
     ),
 }
+NOT_COMPARED = _effects.OF_THE_PROCESS | {name.partition(".")[0] for name in KNOWN}
 # Each thread has its own of these.
 OF_THREADS = "decimal", "numpy"
 
@@ -87,7 +113,8 @@ def here(variables: Variables, words: set[str]) -> list[Setting]:
     """Those of this client, for a job whose code has these `words`."""
     assigned = sorted(_assigned(variables, words), key=lambda it: not it.is_imports)
     found = {(it.module, it.steps): it for it in assigned}
-    return [*found.values(), *_compiled(variables), *_known()]
+    settings = [*found.values(), *_compiled(variables), *_known()]
+    return sorted(settings, key=lambda it: it.steps[-1][0] in COMPARED)
 
 
 def chosen(settings: list[Setting]) -> list[str]:
@@ -97,7 +124,7 @@ def chosen(settings: list[Setting]) -> list[str]:
         ("known", "mpmath.precision"): 53,
     }
     # What an import sets may be the time, and the files already count.
-    later = (it for it in settings if not it.is_imports)
+    later = (it for it in settings if not it.is_imports and it.steps[-1][0] not in COMPARED)
     return sorted(
         repr(it)
         for it in later
@@ -129,6 +156,9 @@ def _assigned(variables: Variables, words: set[str]) -> Iterator[Setting]:
             with suppress(Exception):
                 for it in _resolve(target, space, variables):
                     is_imports = is_imported and target.is_at_top
+                    if it.steps[-1][0] in COMPARED and (is_imports or target.called in words):
+                        # The job makes that call itself.
+                        continue
                     # A worker's own import knows its own paths better.
                     if _may_travel(it, words) and not (is_imports and "/" in repr(it.value)):
                         yield it._replace(is_imports=is_imports)
@@ -157,12 +187,24 @@ def _resolve(
         for key in target.keys if it.__name__ in ("set_param", "set_option") else ():
             with suppress(Exception):
                 yield _of_z3(key)
-    elif type(it) is FunctionType and SETTER.match(it.__name__):
-        stores = (step for step in dis.get_instructions(it) if step.opname == "STORE_GLOBAL")
-        values = {step.argval: it.__globals__[step.argval] for step in stores}
-        # Half of its effect would be worse than none.
-        for name, value in values.items() if _is_plain([*values.values()]) else ():
+    elif target.called == "seed" and module in _effects.GENERATORS:
+        # One that the client has drawn from may well be only for its own use.
+        if seed := _effects.unused_seed(module):
+            yield Setting(module, (("seed", module),), seed)
+    elif values := _stored_by(it):
+        for name, value in values.items():
             yield Setting(it.__globals__["__name__"], ((".", name),), value)
+    elif _effects.may_change_state(it) and module.partition(".")[0] not in NOT_COMPARED:
+        yield Setting(module, (*way, ("effect", None)), _effects.digest(it))
+
+
+def _stored_by(setter: Any) -> dict[str, Any]:
+    if type(setter) is not FunctionType or not SETTER.match(setter.__name__):
+        return {}
+    stores = (step for step in dis.get_instructions(setter) if step.opname == "STORE_GLOBAL")
+    values = {step.argval: setter.__globals__[step.argval] for step in stores}
+    # Half of its effect would be worse than none.
+    return values if _is_plain([*values.values()]) else {}
 
 
 def _of_z3(key: str) -> Setting:
@@ -212,6 +254,8 @@ def _known() -> Iterator[Setting]:
         # It may be a module of the user's, or another version.
         with suppress(Exception):
             value = (ask := partial(get, sys.modules[module]))()
+            if value is None:
+                continue
             # Another thread that has set nothing must not undo what a module's top has set.
             if is_main or module not in OF_THREADS or value != contextvars.Context().run(ask):
                 yield Setting(module, (("known", name),), value)
@@ -225,6 +269,10 @@ def _take(holder: Any, step: Step) -> Any:
             return KNOWN[name][0](holder)
         case "z3", name:
             return holder.get_param(name)
+        case "effect", _:
+            return _effects.digest(holder)
+        case "seed", module:
+            return _effects.unused_seed(module)
     return holder[step[1]]
 
 
@@ -236,6 +284,10 @@ def _put(holder: Any, step: Step, value: Any) -> None:
             KNOWN[name][1](holder, value)
         case "z3", name:
             holder.set_param(name, value)
+        case "effect", _:
+            raise AllbackError("make that call at the top of a module, or in the task")
+        case "seed", module:
+            _effects.forbid_draws(module)
         case _, key:
             holder[key] = value
 

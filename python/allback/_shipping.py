@@ -13,7 +13,7 @@ import zipfile
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import (
     _clean,
@@ -24,6 +24,8 @@ from . import (
     _job,
     _native,
     _packages,
+    _paths,
+    _pickling,
     _settings,
     _unshipped,
 )
@@ -42,18 +44,36 @@ ENCRYPTED = 1
 READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
 
+class Arguments(NamedTuple):
+    """What those of a first task have."""
+
+    # Functions and classes.
+    named: list[object]
+    texts: set[str]
+    absolute_paths: set[str]
+    size: int
+
+    @staticmethod
+    def of(value: object, named: list[object], size: int) -> Arguments:
+        def see(it: object) -> None:
+            if type(it) is str:
+                found.texts.add(it)
+            if path := _paths.absolute(it):
+                found.absolute_paths.add(path)
+
+        found = Arguments(named, set(), set(), size)
+        _pickling.visit(value, see)
+        return found
+
+
 def gather(
     task: Task[...],
-    named: list[object],
-    paths: list[str],
-    size: int,
+    arguments: Arguments,
     folder: StrPath | None,
     data: Sequence[StrPath],
     may_repeat: bool,
 ) -> tuple[_native.Program, bytes]:
-    """The program, and a digest by which a repeated `submit` is known. The arguments have what is `named`,
-    these absolute `paths`, and this `size`.
-    """
+    """The program, and a digest by which a repeated `submit` is known."""
     for library in _packages.own_libraries():
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
             raise AllbackError(f"{path} has been rebuilt since it was loaded: restart this program")
@@ -79,8 +99,8 @@ def gather(
     whole = {*imports.files, *imports.hand_made} - {imports.script}
     taken = [key for key, it in variables.all.items() if it.module in whole or it.kind == "module"]
     variables.digest(taken)
-    roots = [key for it in [task, *named] for key in variables.keys_of(it)]
-    variables.digest_what_is_named([*taken, *roots])
+    roots = [key for it in [task, *arguments.named] for key in variables.keys_of(it)]
+    variables.digest_what_is_named([*taken, *roots], arguments.texts)
     # A task may be the first to import a module, and what that imports.
     texts = _unshipped.closure(sorted(variables.imported - sys.modules.keys()))
     codes = [it for name, text in texts.items() if name not in sys.modules for it in _code.of(text)]
@@ -126,11 +146,11 @@ def gather(
         versions,
         libraries,
         found,
-        paths,
+        sorted(arguments.absolute_paths),
         late,
         settings,
         _environment.changes(imports, words),
-        size,
+        arguments.size,
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

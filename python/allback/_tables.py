@@ -41,6 +41,9 @@ class TableWriter(io.RawIOBase):
         if os.getpid() != self._pid:
             raise AllbackError("a forked child cannot write to its parent's writer")
         view = memoryview(data)
+        # The names of a structure's fields stand between colons.
+        if "O" in "".join(view.format.split(":")[::2]):
+            raise TypeError("an array of objects has only their addresses: put its pickle")
         if not view.nbytes:
             return 0
         view = view.cast("B") if view.c_contiguous else memoryview(view.tobytes())

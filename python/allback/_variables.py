@@ -7,6 +7,7 @@ what the client has changed, and the last two what is other at each import.
 from __future__ import annotations
 
 import abc
+import functools
 import gc
 import hashlib
 import pickle
@@ -19,7 +20,7 @@ from pathlib import PurePath
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
 
-from . import _code, _contents, _modules, _native, _parts
+from . import _code, _contents, _lookups, _modules, _native, _parts
 from ._parts import ABSENT, ATOMS, Parts, entries, is_code
 from ._task import TASKS, Task
 
@@ -83,6 +84,8 @@ class Mentions:
     names: list[str] = field(default_factory=list)
     # All names and texts in its code, and `import NAME` for each package that it has or imports.
     words: set[str] = field(default_factory=set)
+    # The client's path for each `Path` in it that leads into the copy.
+    paths: set[str] = field(default_factory=set)
     has_function: bool = False
 
 
@@ -119,8 +122,6 @@ class Variables:
         self.needs: dict[str, list[str]] = {}
         # Those with an object that shows nothing of what it holds.
         self.opaque: set[str] = set()
-        # The client's path for each `Path` that has been met, and leads into the copy.
-        self.paths_in_copy: set[str] = set()
         self._mentions: dict[str, Mentions] = {}
         # Those of the variable that is being digested.
         self._now = Mentions()
@@ -135,17 +136,39 @@ class Variables:
         for key in [*keys]:
             self._digest(key)
 
-    def digest_what_is_named(self, roots: Iterable[str]) -> None:
-        """Digests these and all that their code names. What only other code names may be a secret."""
+    def digest_what_is_named(self, roots: Iterable[str], texts: set[str]) -> None:
+        """Digests these and all that their code names. What only other code names may be a secret.
+
+        The job's arguments have these `texts`.
+        """
         script = self.imports.script
-        of_script = [key for key in self.digests if self.all[key].module == script]
-
-        def named(it: Mentions) -> list[str]:
-            may_name_any = not it.words.isdisjoint([f"import {script}", "import __main__"])
-            return [*it.parts, *it.names, *(of_script if may_name_any else ())]
-
-        self._follow(roots, named)
+        of_script = {
+            key: self.all[key].path for key in self.digests if self.all[key].module == script
+        }
+        found = self._follow(roots, lambda it: [*it.parts, *it.names])
+        if any(it.words & {f"import {script}", "import __main__"} for it in found.values()):
+            self._digest_what_is_looked_up(of_script, found, texts)
         self._follow([*self.digests], lambda it: it.parts)
+
+    def _digest_what_is_looked_up(
+        self, paths: dict[str, str], found: dict[str, Mentions], texts: set[str]
+    ) -> None:
+        """The code that was `found` may get any of these. One whose name the job cannot spell brings no text along."""
+        new = found
+        while new:
+            texts = texts.union(*(it.words for it in new.values()))
+            texts.update(_lookups.texts_in(self.all[key].value for key in new))
+            spelt = _lookups.spelt_by(texts, paths.values())
+            keys = (key for key, path in paths.items() if path in spelt)
+            more = self._follow(keys, lambda it: [*it.parts, *it.names])
+            new, texts = {key: it for key, it in more.items() if key not in found}, set()
+            found = found | new
+
+        @functools.cache
+        def is_harmless(key: str) -> bool:
+            return key in self.all and next(_lookups.texts_in([self.all[key].value]), None) is None
+
+        self._follow(paths, lambda it: [*it.parts, *filter(is_harmless, it.names)])
 
     def digest_flags(self) -> None:
         """Digests each that is `None`, `True` or `False`. It is no secret, and no poison could catch an `is`."""
@@ -156,6 +179,9 @@ class Variables:
     def files(self) -> list[str]:
         """Those of the user's modules."""
         return [it for it in self.imports.files.values() if isinstance(it, str)]
+
+    def paths_in_copy(self, key: str) -> set[str]:
+        return self._mentions.get(key, Mentions()).paths
 
     def reach(self, roots: Iterable[str]) -> dict[str, Mentions]:
         """All variables that these may lead to."""
@@ -216,7 +242,7 @@ class Variables:
                 description = describe(it)
                 if self.copy and issubclass(cls, PurePath) and str(it).startswith(self.copy):
                     description = (str(it).removeprefix(self.copy),)
-                    self.paths_in_copy.update(description)
+                    self._now.paths.update(description)
                 return type(description)([cls.__name__, *description])
         parts = self.parts.of(it)
         if isinstance(parts, str):

@@ -106,3 +106,16 @@ def test_folders_keep_their_times(bare):
     os.utime("runs/a", (2000, 2000))
     os.utime("runs/.b", (1000, 1000))
     assert ask(bare, "[*map(os.path.getmtime, ['runs/a', 'runs/.b'])]") == "[2000.0, 1000.0]"
+
+
+@KINDS
+def test_another_variable_does_not_lead_a_path_for_output_into_the_copy(bare, kind):
+    script = f"""
+TOP, DEFAULT = {kind}(HERE), {kind}(HERE / "problems")
+@allback.task
+def save(cx): return TOP and [Path(it, "proof").write_text("qed") for it in OUT]
+if __name__ == "__main__":
+    OUT = {kind}(os.getcwd()), {kind}(os.path.abspath("problems"))
+    print(run(save))
+"""
+    assert said(bare, script) == "[3, 3]"

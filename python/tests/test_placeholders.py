@@ -123,3 +123,15 @@ def test_a_task_can_submit_a_job_from_among_placeholders(tmp_path):
         assert (
             ask(cluster, f"{connect}.run(inner.seven).results", "import inner", cwd="src") == "[7]"
         )
+
+
+@pytest.mark.parametrize(
+    "look",
+    [
+        "sh('find data/many|wc -l')",
+        "subprocess.call(['du', 'many'], cwd='data')",
+        "os.system('stat data/many')",
+    ],
+)
+def test_a_command_that_would_pass_over_a_link_fails_the_task(bare, tmp_path, look):
+    assert f"{tmp_path}/src/data/many has not travelled" in ask(bare, look, SHELL, cwd="src")

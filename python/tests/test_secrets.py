@@ -16,11 +16,18 @@ def look(cx, backwards):
     plan = os.getcwd().partition("/files/")[0] + "/files/.allback-plan"
     return backwards[::-1].encode() in open(plan, "rb").read()
 """
+LOOK_UP = LOOK.replace("    plan =", "    globals()['deep']().upper()\n    plan =")
 SCRIPTS = {
     "a function that no task leads to": f"""{LOOK}
 def upload(): return PASSWORD
 if __name__ == "__main__":
     PASSWORD = input()
+""",
+    "the same in a job that looks a function up": f"""{LOOK_UP}
+def deep(): return MODE
+def upload(): return PASSWORD
+if __name__ == "__main__":
+    MODE, PASSWORD = "fast", input()
 """,
     "the cell that defines the task": f"""
 import linecache
@@ -65,7 +72,7 @@ def test_a_function_that_a_task_looks_up_has_the_main_blocks_variables(bare, loo
         @allback.task
         def solve(cx, strategy): return {lookup}()
         if __name__ == "__main__":
-            DEPTH = 9
+            DEPTH = "9"
             print(*allback.Client().run(solve, "deep").results)
     """
     helper = "import sys\ndef find(name): return getattr(sys.modules['__main__'], name)"

@@ -363,3 +363,25 @@ def test_a_run_whose_submission_raises_leaves_no_job(bare):
         except allback.Unreachable: print(len(client.jobs()) - before)
     """
     assert client(bare, code) == "0"
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_child_of_multiprocessing_can_be_a_client(bare, method):
+    script = f"""
+        import dataclasses, multiprocessing, allback
+        POWER = 1
+        @dataclasses.dataclass
+        class Number: value: int
+        @allback.task
+        def first(cx, n): cx.spawn(raised, n)
+        @allback.task
+        def raised(cx, n): return Number(n.value ** POWER)
+        def ask(n):
+            global POWER
+            POWER = 2
+            return allback.Client().run(first, Number(n)).results == [Number(n * n)]
+        if __name__ == "__main__":
+            with multiprocessing.get_context({method!r}).Pool(1) as pool: print(pool.map(ask, [2, 3]))
+    """
+    put({"main.py": script})
+    assert output("main.py", env=join_env(bare)) == "[True, True]"

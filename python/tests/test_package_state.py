@@ -1,0 +1,48 @@
+"""What a call has set inside a package reaches the task, or else the job fails and names the call."""
+
+# ruff: noqa: F811
+
+import pytest
+from test_right_code import bare, output, put  # noqa: F401
+from test_same_when_shipped import join_env
+
+SCRIPT = """
+import {imports}, allback
+def caught(use):
+    try: return use()
+    except Warning: return "raised"
+@allback.task
+def look(cx): return {answer}
+if __name__ == "__main__":
+    {call}
+    try: print(allback.Client().run(look).results == [look(None)])
+    except allback.JobFailed as error: print(error)
+"""
+# What is imported, what the main block then does, what the task asks, and the error if there must be one.
+CASES = [
+    ("decimal", "decimal.setcontext(decimal.Context(50))", "decimal.Decimal(1) / 3"),
+    ("sys", "sys.setrecursionlimit(9999)", "sys.getrecursionlimit()"),
+    ("sys", "sys.set_int_max_str_digits(0)", "len(str(10**5000))"),
+    ("csv", "csv.field_size_limit(9)", "csv.field_size_limit()"),
+    ("socket", "socket.setdefaulttimeout(90)", "socket.getdefaulttimeout()"),
+    ("locale", "locale.setlocale(locale.LC_ALL, 'C.UTF-8')", "locale.getlocale(locale.LC_TIME)"),
+    ("warnings", "warnings.simplefilter('error')", "[caught(lambda: warnings.warn(''))]"),
+    ("mimetypes", "mimetypes.add_type('a/b', '.ab')", "mimetypes.guess_type('x.ab')", "add_type`"),
+    ("keyword", "keyword.kwlist.append('qed')", "len(keyword.kwlist)", "kwlist.append`"),
+    ("random", "random.seed(1)", "random.random()", "`random.seed`"),
+    ("numpy", "numpy.random.seed(1)", "numpy.random.rand()", "`numpy.random.seed`"),
+    # These are sound.
+    ("random", "random.seed(1)", "random.seed(2), random.random()"),
+    ("random", "random.seed(1)", "random.Random(2).random()"),
+    ("random", "random.seed(1); N = random.randrange(9)", "random.choice([N])"),
+    ("mimetypes", "mimetypes.add_type('a/b', '.ab')", "1"),
+    ("mimetypes, sys", "if sys.argv[1:]: mimetypes.add_type('a/b', '.ab')", "mimetypes.inited"),
+    ("logging", "logging.disable(); logging.root.setLevel(1)", "[logging.info('')]"),
+]
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda it: " ".join(it[1:3]))
+def test_a_task_agrees_with_its_script_or_names_the_call(bare, case):
+    imports, call, answer, wanted = (*case, "True")[:4]
+    put({"main.py": SCRIPT.format(imports=imports, call=call, answer=answer)})
+    assert wanted in output("main.py", env=join_env(bare))
