@@ -365,3 +365,4 @@ Each says what happened, what found it, and what fixed it.
 - [State that a call had set inside a package stayed behind](state-inside-a-package.md).
 - [A lookup by name shipped a script's passwords](lookup-shipped-passwords.md).
 - [`find` passed over a placeholder that was a link](find-passed-over-a-link.md).
+- [A client in a child of `multiprocessing` was refused](client-in-a-spawned-child.md).
