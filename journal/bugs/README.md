@@ -342,6 +342,8 @@ Each says what happened, what found it, and what fixed it.
 - [After an upgrade, a released folder answered for its former seat](outdated-log-answered-for-a-seat.md).
 - [A damaged log needed an operator after one more restart](damaged-log-needed-an-operator.md).
 - [A copy from before a bank's first election founded it again](early-copy-founded-a-bank-again.md).
+- [No link was made while the first name server was down](slow-name-server-stopped-every-dial.md).
+- [A worker stayed out once the leader's name had led to a follower](stale-name-kept-a-worker-out.md).
 - [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
 - [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
 - [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).

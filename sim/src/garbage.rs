@@ -315,8 +315,9 @@ impl Desk {
             self.server.handle_confirmed(self.now);
         }
         while let Some(command) = self.server.poll_link() {
-            use LinkCommand::{Close, Dial, Probe, Send, SendBulk};
-            let (Dial(to, _) | Send(to, _) | SendBulk(to, _) | Probe(to) | Close(to)) = command;
+            use LinkCommand::{Close, Dial, Probe, Send, SendBulk, Verify};
+            let (Dial(to, _) | Send(to, _) | SendBulk(to, _) | Probe(to) | Verify(to) | Close(to)) =
+                command;
             for line in
                 self.lines.iter_mut().filter(|line| line.is_some_and(|(link, _)| link == to))
             {

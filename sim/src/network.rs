@@ -152,6 +152,7 @@ impl Network {
                     self.ends[end ^ 1].bulk = bulk + 1;
                 }
             }
+            LinkCommand::Verify(_) => {}
             LinkCommand::Probe(id) => {
                 if let Some(&end) = self.hosts[machine].ends.get(&(port, id))
                     && self.is_sound(end)

@@ -465,7 +465,10 @@ mod tests {
             peers.tick(now);
             while let Some(command) = peers.poll_link() {
                 match command {
-                    LinkCommand::Dial(..) | LinkCommand::SendBulk(..) | LinkCommand::Probe(_) => {}
+                    LinkCommand::Dial(..)
+                    | LinkCommand::SendBulk(..)
+                    | LinkCommand::Probe(_)
+                    | LinkCommand::Verify(_) => {}
                     LinkCommand::Send(link, hello) => unread.push_back((link, hello)),
                     LinkCommand::Close(_) => return Some(now),
                 }

@@ -1,6 +1,7 @@
 //! One connection, and how to dial it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use allback_protocol::credential::Credential;
@@ -8,6 +9,7 @@ use allback_protocol::link::Address;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::{FrameReader, FrameWriter, NetError, Security, Service, handshake};
@@ -47,8 +49,7 @@ pub(crate) async fn connect_in_steps(
     let late = |_| NetError::Io(io::ErrorKind::TimedOut.into());
     let attempt = async {
         let found = security.resolve(address).await?;
-        let stream =
-            timeout(CONNECT_TIMEOUT, TcpStream::connect(&found[..])).await.map_err(late)??;
+        let stream = timeout(CONNECT_TIMEOUT, reach_any(&found)).await.map_err(late)??;
         // Dialing a free port of one's own machine now and then connects the socket to itself.
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(NetError::Io(io::ErrorKind::ConnectionRefused.into()));
@@ -61,6 +62,26 @@ pub(crate) async fn connect_in_steps(
         NetError::Io(cause) => NetError::Unreachable { address: address.into(), cause },
         error => error,
     })
+}
+
+/// Tries each address as soon as the one before has failed, or has been silent for a moment.
+async fn reach_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    if let [only] = addresses {
+        return TcpStream::connect(only).await;
+    }
+    let (mut untried, mut attempts) = (addresses.iter().copied(), JoinSet::new());
+    let head_start = CONNECT_TIMEOUT / (2 * addresses.len() as u32 + 2);
+    loop {
+        if let Some(address) = untried.next() {
+            attempts.spawn(TcpStream::connect(address));
+        }
+        if let Ok(attempt) = timeout(head_start, attempts.join_next()).await {
+            let outcome = attempt.ok_or(io::ErrorKind::AddrNotAvailable)??;
+            if outcome.is_ok() || untried.len() + attempts.len() == 0 {
+                return outcome;
+            }
+        }
+    }
 }
 
 impl Connection {

@@ -1,6 +1,7 @@
 //! Many links, served by one thread.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::credential::{Credential, Role};
 use allback_protocol::limits::{LINK_BYTES, MAX_CALLER_BYTES, MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
-use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -54,10 +55,10 @@ impl Hub {
                         let _ = reports.send(LinkReport::Progress(id, 0));
                     }
                 };
-                let probe = (service == Service::Bank).then(Probe::default);
+                let probe = (service == Service::Bank).then(|| (Probe::default(), address.clone()));
                 let unattached = probe.clone();
                 let on_socket =
-                    move |stream: &_| unattached.into_iter().for_each(|it| it.attach(stream));
+                    move |stream: &_| unattached.into_iter().for_each(|it| it.0.attach(stream));
                 // Boxed, so that the handshake's memory goes once it is over.
                 self.start(
                     id,
@@ -74,15 +75,28 @@ impl Hub {
                     .links
                     .get(&id)
                     .and_then(|link| link.probe.as_ref())
-                    .is_some_and(Probe::is_sound)
+                    .is_some_and(|(probe, _)| probe.is_sound())
                 {
                     let _ = self.inbox.reports.send(LinkReport::Sound(id));
                 }
             }
+            LinkCommand::Verify(id) => _ = self.verify(id),
             LinkCommand::Send(id, frame) => self.send(id, Queued::Plain(frame)),
             LinkCommand::SendBulk(id, frame) => self.send(id, Queued::Bulk(frame)),
             LinkCommand::Close(id) => drop(self.links.remove(&id)),
         }
+    }
+
+    fn verify(&self, id: LinkId) -> Option<()> {
+        let (probe, address) = self.links.get(&id)?.probe.clone()?;
+        let peer = probe.peer().filter(|_| address.parse::<SocketAddr>().is_err())?;
+        let (security, reports) = (self.security.clone(), self.inbox.reports.clone());
+        tokio::spawn(async move {
+            if security.resolve(&address).await.is_ok_and(|found| !found.contains(&peer)) {
+                _ = reports.send(LinkReport::Closed(id, None));
+            }
+        });
+        Some(())
     }
 
     fn send(&mut self, id: LinkId, queued: Queued) {
@@ -282,7 +296,8 @@ struct HubLink {
     /// Whether the core has heard of it.
     known: bool,
     peer: Credential,
-    probe: Option<Probe>,
+    /// For a link that was dialed to a bank, with the address as it was given.
+    probe: Option<(Probe, Address)>,
     task: AbortHandle,
     _open: oneshot::Sender<()>,
 }

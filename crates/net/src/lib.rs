@@ -13,6 +13,7 @@ mod handshake;
 mod host;
 mod hub;
 mod listener;
+mod names;
 mod private;
 mod probe;
 mod revocation;

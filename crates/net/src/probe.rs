@@ -1,5 +1,6 @@
 //! Tells a peer that is only slow from a link that is cut: its kernel acknowledges bytes even while it has no core.
 
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 
@@ -13,6 +14,11 @@ impl Probe {
     /// If no descriptor is left, the link is just never known to be sound.
     pub fn attach(&self, stream: &TcpStream) {
         _ = stream.as_fd().try_clone_to_owned().map(|socket| self.0.set(socket));
+    }
+
+    /// Where the link leads, once it does.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        socket2::SockRef::from(self.0.get()?).peer_addr().ok()?.as_socket()
     }
 
     /// Whether the peer's machine has acknowledged all that it has room for.

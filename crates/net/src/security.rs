@@ -17,6 +17,7 @@ use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, unusable};
+use crate::names::Names;
 use crate::revocation::Revoked;
 use crate::{NetError, read_credential};
 
@@ -27,6 +28,7 @@ pub(crate) const LIST: char = '@';
 #[derive(Clone, Default)]
 pub struct Security {
     pub(crate) tls: Option<Tls>,
+    pub(crate) names: Arc<Names>,
 }
 
 impl Security {
@@ -45,7 +47,8 @@ impl Security {
         }
         let certificate = read_pem(&dir.join(CERTIFICATE_FILE))?;
         let tls = Tls::new(own, authority, certificate, read_pem(&dir.join(KEY_FILE))?);
-        Ok(Security { tls: Some(tls.map_err(|error| unusable(dir, error))?) })
+        let tls = tls.map_err(|error| unusable(dir, error))?;
+        Ok(Security { tls: Some(tls), ..Security::default() })
     }
 
     /// What this node shows its peers.
@@ -90,12 +93,14 @@ impl Security {
         if let Some(file) = address.strip_prefix(LIST) {
             return Err(NetError::NoList(file.into()));
         }
-        let found = tokio::net::lookup_host(address).await.map_err(|cause| match cause.kind() {
+        let found = self.names.resolve(address).await.map_err(|cause| match cause.kind() {
             io::ErrorKind::InvalidInput => NetError::BadAddress(address.into()),
             _ => NetError::UnknownHost { address: address.into(), cause },
         })?;
-        let mut allowed: Vec<_> =
-            found.filter(|found| self.has_credentials() || found.ip().is_loopback()).collect();
+        let mut allowed: Vec<_> = found
+            .into_iter()
+            .filter(|found| self.has_credentials() || found.ip().is_loopback())
+            .collect();
         if allowed.is_empty() {
             return Err(NetError::NeedsCredentials(address.into()));
         }

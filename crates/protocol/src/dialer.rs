@@ -22,6 +22,8 @@ pub const GIVE_UP: Duration = Duration::from_millis(1500);
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// When a leader that was doubted speaks after all, the links to the others are kept for this long.
 const STAND_BY: Duration = Duration::from_secs(10);
+/// While no leader is found, each link's name is looked up this often. The leader's may have led to a follower.
+const VERIFY: Duration = Duration::from_secs(2);
 /// The wait before a broken link is dialed again.
 const REDIAL: Duration = Duration::from_millis(200);
 
@@ -61,6 +63,7 @@ struct Line {
     sound_for: Duration,
     sent_at: Time,
     pinged_at: Time,
+    verified_at: Time,
     /// The leader has spoken since this link's hello, which is therefore out of date. It is closed at this time,
     /// unless a new hello is called for.
     stands_by_until: Option<Time>,
@@ -244,6 +247,10 @@ impl Dialer {
                     self.commands.push_back(hello(line.link));
                 }
                 DialState::Open(line) => {
+                    if doubts && now >= line.verified_at + VERIFY {
+                        line.verified_at = now;
+                        self.commands.push_back(LinkCommand::Verify(line.link));
+                    }
                     let is_unanswered = line.pinged_at > line.heard_at;
                     (line.sent_at, line.pinged_at) = (now, now);
                     self.commands.extend(is_unanswered.then_some(LinkCommand::Probe(line.link)));
@@ -319,8 +326,18 @@ impl Candidate {
 
 impl Line {
     fn new(link: LinkId, now: Time) -> Line {
-        let ([heard_at, silent_since, sent_at, pinged_at], sound_for) = ([now; 4], Duration::ZERO);
-        Line { link, heard_at, silent_since, sound_for, sent_at, pinged_at, stands_by_until: None }
+        let ([heard_at, silent_since, sent_at, pinged_at, verified_at], sound_for) =
+            ([now; 5], Duration::ZERO);
+        Line {
+            link,
+            heard_at,
+            silent_since,
+            sound_for,
+            sent_at,
+            pinged_at,
+            verified_at,
+            stands_by_until: None,
+        }
     }
 
     fn hear(&mut self, now: Time) {
@@ -336,4 +353,17 @@ impl Line {
         let given_up_at = self.silent_since + (self.sound_for + GIVE_UP).min(LONGEST_SILENCE);
         given_up_at.min(self.stands_by_until.unwrap_or(Time::MAX))
     }
+}
+
+#[test]
+fn a_name_whose_replica_answers_and_never_leads_is_looked_up_again() {
+    let (mut dialer, mut lookups) = (Dialer::new(&["a:1".into()], 0), 0);
+    let (bank, caller) = (crate::BankId::FIRST, || crate::message::Caller::Reader);
+    for now in (0..50).map(|tick| Duration::from_millis(100 * tick)) {
+        dialer.handle_timeout(now, || Hello { cluster: None, bank, position: 0, caller: caller() });
+        dialer.handle_link(&LinkEvent::Progress(LinkId::Dialed(0)), now);
+        let commands = std::iter::from_fn(|| dialer.poll_link());
+        lookups += commands.filter(|it| matches!(it, LinkCommand::Verify(_))).count();
+    }
+    assert_eq!(lookups, 2);
 }

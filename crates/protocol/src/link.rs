@@ -58,6 +58,8 @@ pub enum LinkCommand {
     SendBulk(LinkId, Bytes),
     /// Asks whether a link that was dialed to a bank is [sound](LinkEvent::Sound). If it is not, no answer comes.
     Probe(LinkId),
+    /// Has a link to a bank [break](LinkEvent::Closed) if the name that was dialed leads elsewhere by now.
+    Verify(LinkId),
     /// Closes a link, after a brief attempt to send what is queued on it.
     Close(LinkId),
 }

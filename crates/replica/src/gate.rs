@@ -23,7 +23,11 @@ impl Gate {
     /// Takes what the server has said after so many `entries`. Gives it back if it may overtake the rest.
     pub fn hold(&mut self, entries: u64, command: LinkCommand) -> Option<LinkCommand> {
         let command = match frame(&command) {
-            None if matches!(command, LinkCommand::Dial(..) | LinkCommand::Probe(_)) => {
+            None if matches!(
+                command,
+                LinkCommand::Dial(..) | LinkCommand::Probe(_) | LinkCommand::Verify(_)
+            ) =>
+            {
                 return Some(command);
             }
             Some((link, frame)) if only_keeps_in_touch(link, frame) => return Some(command),
@@ -55,7 +59,10 @@ impl Gate {
 fn frame(command: &LinkCommand) -> Option<(LinkId, &[u8])> {
     match command {
         LinkCommand::Send(link, frame) | LinkCommand::SendBulk(link, frame) => Some((*link, frame)),
-        LinkCommand::Dial(..) | LinkCommand::Probe(_) | LinkCommand::Close(_) => None,
+        LinkCommand::Dial(..)
+        | LinkCommand::Probe(_)
+        | LinkCommand::Verify(_)
+        | LinkCommand::Close(_) => None,
     }
 }
 

@@ -445,8 +445,9 @@ impl Cluster {
                 false => BTreeMap::new(),
             };
         for command in commands {
-            use LinkCommand::{Close, Dial, Probe, Send, SendBulk};
-            let (Dial(id, _) | Send(id, _) | SendBulk(id, _) | Probe(id) | Close(id)) = command;
+            use LinkCommand::{Close, Dial, Probe, Send, SendBulk, Verify};
+            let (Dial(id, _) | Send(id, _) | SendBulk(id, _) | Probe(id) | Verify(id) | Close(id)) =
+                command;
             let is_it =
                 |end: &End| (end.machine, end.start, end.id) == (n, start, id) && !end.closed;
             let found =
