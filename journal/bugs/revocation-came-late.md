@@ -20,5 +20,5 @@ Feeds have a new fact, and snapshots a count for each identity.
 a replica now asks the other seats who is revoked, and waits until half have answered. They tell it even if its own credential is among those. The test is `a_replica_that_was_down_during_a_revocation_lets_no_thief_in_…` in `roles.rs`.
 That costs a new kind of connection, and with credentials up to 1 s at a start while most of the other seats are silent.
 
-**What is left.** One that [reaches none of them](../../known/security/thief_reaches_a_lone_replica.sh), or knows of none, or was cut off without a restart, still cannot know. To wait for them would not cure that: a certificate names no seat, so a thief who can keep a replica from its
+**What is left.** One that [reaches none of them](replicas-missed-revocations.md) now waits. One that knows of none, or was cut off without a restart, still cannot know. And a certificate names no seat, so a thief who can keep a replica from its
 peers can also answer in their place.

@@ -90,6 +90,12 @@ pub enum NetError {
     /// An operator has revoked this node's credential.
     #[error("these credentials have been revoked: ask the cluster's operator for new ones")]
     Revoked,
+    /// The peer may have missed a revocation.
+    #[error(
+        "a replica cannot tell whether these credentials are revoked, until it has reached more of \
+         its bank: start the others"
+    )]
+    Doubted,
     /// A frame that was to be sent or received is too long.
     #[error("a frame of {0} bytes is over the limit for this link")]
     FrameTooLarge(usize),

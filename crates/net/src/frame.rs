@@ -39,6 +39,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         loop {
             let wanted = match self.buffer.first_chunk() {
                 Some(&REVOKED) => return Err(NetError::Revoked),
+                Some(&DOUBTED) => return Err(NetError::Doubted),
                 Some(&header) => {
                     HEADER_BYTES + check_len(u32::from_le_bytes(header) as usize, self.most)?
                 }
@@ -124,6 +125,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
 /// In place of a length, which is never so large: the receiver's credential is revoked.
 pub(crate) const REVOKED: [u8; HEADER_BYTES] = *b"gone";
+/// The same, for one that may be.
+pub(crate) const DOUBTED: [u8; HEADER_BYTES] = *b"wait";
 
 const HEADER_BYTES: usize = 4;
 const MIN_ROOM: usize = 2 << 10;

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use allback_protocol::VERSION;
 use allback_protocol::credential::{Credential, Role};
+use allback_protocol::{VERSION, codec};
 use rustls::CommonState;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
@@ -17,8 +17,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::credentials::{NODE_NAME, identify};
-use crate::frame::REVOKED;
-use crate::revocation::{Revocable, revoked_replicas};
+use crate::frame::{DOUBTED, REVOKED};
+use crate::revocation::Revocable;
 use crate::sparing::Sparing;
 use crate::{Connection, NetError, Security};
 
@@ -31,7 +31,7 @@ pub enum Service {
     Bank,
     /// Table bytes, between workers.
     Tables,
-    /// Which replicas are revoked, for one that starts. The answer is one frame.
+    /// Who is revoked, for a replica whose log may not say. The answer is one frame.
     Revocations,
     /// An operator's orders to a replica, to stop the cluster.
     Stop,
@@ -192,17 +192,25 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     }
     // A caller that is revoked itself is told too, or it would trust the thief of its own credential.
     if service == Service::Revocations {
-        let list = revoked_replicas(&tls.revoked);
+        let list = codec::encode(&*tls.revoked.borrow());
         Connection::new(stream, peer, credential).send(&list).await?;
         return Err(NetError::Closed);
     }
-    if tls.revoked.borrow().contains(&credential) {
+    let is_revoked = tls.revoked.borrow().contains(&credential);
+    let is_doubted =
+        service == Service::Consensus && credential != tls.own && tls.doubts_replicas.load(SeqCst);
+    if is_revoked || is_doubted {
         // The dialer does not wait to be accepted, so it hears this in place of its first frame.
-        stream.write_all(&REVOKED).await?;
+        stream.write_all(if is_revoked { &REVOKED } else { &DOUBTED }).await?;
         stream.shutdown().await?;
         // Closing with bytes unread would reset the connection, and could lose the reason.
         let _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
-        return Err(NetError::PeerRevoked { peer: peer.into(), credential });
+        let peer = peer.into();
+        return Err(if is_revoked {
+            NetError::PeerRevoked { peer, credential }
+        } else {
+            NetError::Doubted
+        });
     }
     let stream = Revocable::new(stream, credential, &tls.revoked);
     Ok((service, Connection::new(stream, peer, credential)))

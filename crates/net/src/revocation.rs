@@ -5,20 +5,12 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use allback_protocol::codec;
-use allback_protocol::credential::{Credential, Role};
-use bytes::Bytes;
+use allback_protocol::credential::Credential;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 
 /// Shared by all of a node's connections. It only grows.
 pub(crate) type Revoked = watch::Sender<BTreeSet<Credential>>;
-
-/// The answer to a caller of [`Service::Revocations`](crate::Service::Revocations).
-pub(crate) fn revoked_replicas(revoked: &Revoked) -> Bytes {
-    let revoked = revoked.borrow();
-    codec::encode(&Vec::from_iter(revoked.iter().filter(|it| it.role == Role::Replica)))
-}
 
 /// A stream that carries not one more byte either way once its peer's credential is revoked.
 pub(crate) struct Revocable<S> {

@@ -82,6 +82,11 @@ impl Security {
         self.tls.iter().for_each(|tls| tls.awaits_revocations.store(true, SeqCst));
     }
 
+    /// While this is on, a caller with another replica's credential than this node's has no say in its log.
+    pub fn doubt_replicas(&self, doubts: bool) {
+        self.tls.iter().for_each(|tls| tls.doubts_replicas.store(doubts, SeqCst));
+    }
+
     /// Whether connections are authenticated and encrypted.
     pub fn has_credentials(&self) -> bool {
         self.tls.is_some()
@@ -117,6 +122,7 @@ pub(crate) struct Tls {
     pub own: Credential,
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
+    pub doubts_replicas: Arc<AtomicBool>,
 }
 
 impl Tls {
@@ -153,8 +159,8 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        let (revoked, awaits_revocations) = Default::default();
-        Ok(Tls { connector, acceptor, verifier, own, revoked, awaits_revocations })
+        let (revoked, awaits_revocations, doubts_replicas) = Default::default();
+        Ok(Tls { connector, acceptor, verifier, own, revoked, awaits_revocations, doubts_replicas })
     }
 }
 

@@ -1,6 +1,5 @@
 //! The consensus thread and the disk thread, and the server's handle to them.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,9 +12,12 @@ use std::time::{Duration, Instant};
 use allback_consensus::{Append, Config, Consensus, Output, Saved, Settings, Write};
 use allback_net::{Connection, Hub, Security, Service};
 use allback_protocol::BankId;
+use allback_protocol::link::Address;
 use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::folder::{is_copy, reading_blobs};
 use crate::pace::{Mark, Pace};
@@ -35,6 +37,7 @@ pub struct Replication {
     pub(crate) calls: UnboundedReceiver<Call>,
     requests: Option<UnboundedSender<Request>>,
     threads: Vec<JoinHandle<()>>,
+    _revocations: JoinSet<()>,
 }
 
 /// The queue from consensus to the state machine. An error is the last thing in it.
@@ -77,6 +80,8 @@ struct Driver {
     /// For the disk thread.
     has_other_seats: Arc<AtomicBool>,
     has_heard_a_leader: Arc<AtomicBool>,
+    /// As a leader has last given them.
+    seats: watch::Sender<Vec<Address>>,
     bank: BankId,
     /// Why the bank has no leader.
     wait: Option<Wait>,
@@ -123,13 +128,8 @@ impl Replication {
                  run. If none has, empty it and run `allback bank create` on it"
             );
         }
-        let mut peers = BTreeSet::from_iter(saved.seats());
-        peers.extend(allback_net::read_lists(&options.peers));
-        if peers.is_empty() {
-            peers.extend(allback_net::read_lists(&options.join));
-        }
-        peers.remove(&config.address);
-        revocations::ask(peers, &security).await;
+        let (seats, in_sight) = watch::channel(Vec::new());
+        let _revocations = revocations::follow(options, &security, saved.seats(), in_sight).await;
         let token_file = TokenFile::open(&options.dir, &config.address)
             .inspect_err(|error| {
                 tracing::warn!(
@@ -185,6 +185,7 @@ impl Replication {
                 written,
                 has_other_seats,
                 has_heard_a_leader,
+                seats,
                 bank,
                 wait: None,
                 complain_at: Instant::now(),
@@ -213,8 +214,14 @@ impl Replication {
             }
         };
         let threads = vec![spawn("disk", write)?, spawn("consensus", drive)?];
-        let replication =
-            Replication { outputs, callers, calls, requests: Some(requests), threads };
+        let replication = Replication {
+            outputs,
+            callers,
+            calls,
+            requests: Some(requests),
+            threads,
+            _revocations,
+        };
         listening.await.expect("the consensus thread says whether it listens")?;
         Ok(replication)
     }
@@ -333,6 +340,7 @@ impl Driver {
                 Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
                 Output::Seats(seats) if !seats.is_empty() => {
                     self.has_heard_a_leader.store(true, Relaxed);
+                    self.seats.send_replace(seats.clone());
                 }
                 Output::Need(need) => {
                     self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))

@@ -139,10 +139,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             }
         }
         if std::mem::replace(&mut revoked, server.bank().revoked().len()) != revoked {
-            if let Err(error) = revocations::remember(&options.dir, server.bank().revoked()) {
-                tracing::warn!("cannot note who is revoked for the next start: {error}");
-            }
-            security.revoke(server.bank().revoked().iter().copied());
+            revocations::learn(&options.dir, &security, server.bank().revoked());
         }
         if let Some(barrier) = bridge.take_barrier() {
             std::iter::from_fn(|| bridge.poll_link(&mut server))

@@ -233,6 +233,40 @@ fn a_process_that_only_asks_questions_does_not_take_a_revoked_replica_for_its_ba
     });
 }
 
+/// Why the replica at `address` hangs up on a caller with these credentials. It does so at this frame in any case.
+fn why_hung_up(address: &str, service: Service, credentials: &Path) -> NetError {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let security = Security::load(Some(credentials), &Role::ALL).unwrap();
+    let attempt = async {
+        let mut link = allback_net::connect(address, service, &security).await?;
+        link.send(b"").await?;
+        link.recv().await
+    };
+    runtime.block_on(attempt).unwrap_err()
+}
+
+#[test]
+fn a_spare_doubts_other_replicas_until_it_reaches_its_bank_and_then_hears_of_revocations() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let (stolen, former) = (add(&up, "stolen", "replica"), add(&up, "former", "operator"));
+    let (address, list) = (free_address(), turn.path("list"));
+    let mut spare = allback(&format!("bank --listen {address} --peers @{}", list.display()));
+    spare.arg("--credentials").arg(folder(&up, "replica")).arg("--dir").arg(turn.path("spare"));
+    let _spare = Process::start(&mut spare);
+    let answer = || why_hung_up(&address, Service::Consensus, &stolen);
+    eventually("it doubts", || matches!(answer(), NetError::Doubted));
+    fs::write(list, &up.join).unwrap();
+    eventually("it doubts no more", || matches!(answer(), NetError::Closed));
+
+    revoke(&up, "stolen").json();
+    revoke(&up, "former").json();
+    eventually("it knows of the replica", || matches!(answer(), NetError::Revoked));
+    eventually("it knows of the operator", || {
+        matches!(why_hung_up(&address, Service::Stop, &former), NetError::Revoked)
+    });
+}
+
 #[test]
 fn a_replica_that_was_down_during_a_revocation_lets_no_thief_in_before_it_has_a_leader() {
     let turn = Turn::take();
