@@ -14,6 +14,9 @@ use super::{Order, PATIENCE, Report, Space, Stage};
 use crate::{Error, turns};
 
 const ASK_EVERY: Duration = Duration::from_millis(40);
+/// A disk counts as hung if saving takes this long, and as long again as it would at so many bytes a second.
+const SLOWEST_SAVE: Duration = Duration::from_secs(30);
+const SLOWEST_DISK: u64 = 2_000_000;
 
 /// A cluster that has been stopped.
 #[derive(Debug, Serialize)]
@@ -27,8 +30,8 @@ pub struct Stopped {
 /// Stops every bank of the cluster at `join`, or `only` one, and returns once most replicas of each have saved
 /// and exited.
 ///
-/// It gives up if that comes no nearer for `timeout`, and the banks then go on. It waits for a majority that
-/// is saving, however long that takes. The other replicas then get as long again, and `timeout`.
+/// It gives up if that comes no nearer for `timeout`, and the banks then go on. A majority that is saving
+/// also gets the time that a very slow disk needs. The other replicas then get as long again, and `timeout`.
 pub fn stop(
     join: &[Address],
     only: Option<BankId>,
@@ -62,6 +65,8 @@ struct Conductor {
     moved_at: Instant,
     /// How long it took until most replicas of every bank had saved.
     saved_in: Option<Duration>,
+    /// The most that any one file system has to take.
+    bytes_to_save: u64,
     timeout: Duration,
     only: Option<BankId>,
     /// That of the first leader to answer. A follower's state may be from before a restore.
@@ -93,6 +98,7 @@ impl Conductor {
             ordered_at: Instant::now(),
             moved_at: Instant::now(),
             saved_in: None,
+            bytes_to_save: 0,
             timeout,
             only,
             cluster: None,
@@ -141,10 +147,9 @@ impl Conductor {
             }
             is_ours &= self.only.is_none_or(|it| it == report.bank);
             // A disk that hangs must not hold every bank at its barrier for ever.
-            let has_time = |took: Duration| self.ordered_at.elapsed() < 2 * took + self.timeout;
-            if is_ours
-                && matches!(report.stage, Stage::Saving)
-                && self.saved_in.is_none_or(has_time)
+            let slowest = SLOWEST_SAVE + Duration::from_secs(self.bytes_to_save / SLOWEST_DISK);
+            let limit = self.saved_in.map_or(slowest, |took| 2 * took + self.timeout);
+            if is_ours && matches!(report.stage, Stage::Saving) && self.ordered_at.elapsed() < limit
             {
                 self.moved_at = Instant::now();
             }
@@ -168,7 +173,12 @@ impl Conductor {
                 self.saved_in.take_if(|_| self.order == Order::Save);
                 return false;
             }
-            Order::Report => Order::Save,
+            Order::Report => {
+                let spaces = self.reports().filter_map(|(it, _)| it.space());
+                let needs = spaces.map(|it| self.bytes_needed_on(&it.file_system));
+                self.bytes_to_save = needs.max().unwrap_or(0);
+                Order::Save
+            }
             Order::Save if is_late || !self.has_laggards() => Order::ExitIfSaved,
             Order::Save => {
                 self.saved_in.get_or_insert(self.ordered_at.elapsed());
@@ -318,4 +328,26 @@ fn replicas_that_share_a_file_system_need_room_for_all_of_them() {
     };
     assert_eq!(obstacle([1, 1, 2]), None);
     assert_eq!(obstacle([1, 1, 1]).unwrap(), "needs 1 MiB more on the disk of a");
+}
+
+#[test]
+fn a_majority_that_is_saving_gets_time_by_its_state_and_not_without_limit() {
+    let is_awaited = |needed_bytes, seconds| {
+        let mut conductor = Conductor::new(None, Security::default(), PATIENCE);
+        let answer = |stage| {
+            let (cluster, bank, address) = (Some(ClusterId(1)), BankId::FIRST, "a".into());
+            Ok(Report { cluster, bank, address, directory: Vec::new(), seats: Vec::new(), stage })
+        };
+        let space = Space { file_system: Default::default(), needed_bytes, free_bytes: u64::MAX };
+        conductor.hear(("a".into(), Order::Report, answer(Stage::Running { leads: true, space })));
+        assert!(!conductor.advance() && conductor.order == Order::Save);
+        conductor.ordered_at -= Duration::from_secs(seconds);
+        conductor.moved_at = conductor.ordered_at;
+        conductor.hear(("a".into(), Order::Save, answer(Stage::Saving)));
+        conductor.moved_at > conductor.ordered_at
+    };
+    // It never runs, so nothing is dialed.
+    let runtime = turns::runtime().unwrap();
+    let _inside = runtime.enter();
+    assert!(is_awaited(1 << 20, 1) && is_awaited(1 << 30, 40) && !is_awaited(1 << 20, 40));
 }
