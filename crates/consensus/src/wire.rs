@@ -52,7 +52,12 @@ pub enum Seat {
     /// The bank has no leader, and a replica answers for that seat, so the declaration is refused.
     Answers,
     /// The bank has no leader yet, for want of this if it is more than an election.
-    NoLeader(Option<Need>),
+    NoLeader {
+        /// What the bank waits for.
+        need: Option<Need>,
+        /// Whether this replica's log has a seat at that address.
+        has_seat: bool,
+    },
     /// The bank has a leader, and the seat waits for a spare.
     Vacant,
     /// The bank has a leader, and no seat at that address.

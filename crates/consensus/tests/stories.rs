@@ -2,7 +2,7 @@
 
 mod cluster;
 
-use allback_consensus::{MemoryDisk, Past, Position, Saved};
+use allback_consensus::{MemoryDisk, Past, Position, Saved, Seat};
 use allback_protocol::blob::Blob;
 use allback_protocol::status::Leaving;
 use allback_protocol::wait::Need;
@@ -150,6 +150,17 @@ fn a_spare_takes_over_once_every_survivor_is_told_that_the_disk_is_gone() {
         assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
         cluster.declare_gone(0, &[]);
         cluster.expect_health(3, ms(1000));
+    }
+}
+
+#[test]
+fn a_bank_without_a_leader_tells_a_seat_from_a_misspelt_address() {
+    let mut cluster = healthy(1, 3, 0);
+    (1..3).for_each(|n| cluster.kill(n));
+    cluster.run(ms(2000));
+    for (address, is_seat) in [(address(1), true), ("misspelt".into(), false)] {
+        let seat = cluster.consensus(0).declare_gone(&address);
+        assert!(matches!(seat, Seat::NoLeader { has_seat, .. } if has_seat == is_seat));
     }
 }
 

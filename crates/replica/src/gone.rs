@@ -52,13 +52,15 @@ pub fn declare_gone(options: &GoneOptions) -> Result<Succession, Error> {
                 return had_seat.then_some(Succession::Taken).ok_or(Error::NoSeat(address.clone()));
             } else if began.elapsed() > LEADER_TIMEOUT {
                 let needs = seats.into_iter().filter_map(|seat| match seat {
-                    Seat::NoLeader(need) => need,
+                    Seat::NoLeader { need, .. } => need,
                     _ => None,
                 });
                 let need = needs.max().unwrap_or(Need::AnyReplica(options.peers.clone()));
                 return Err(Error::Leaderless(Box::new(Wait::of_bank(bank, need))));
             }
-            had_seat |= !seats.is_empty();
+            had_seat |= seats
+                .iter()
+                .any(|it| matches!(it, Seat::Vacant | Seat::NoLeader { has_seat: true, .. }));
             tokio::time::sleep(ASK_EVERY).await;
         }
     })

@@ -1,9 +1,10 @@
 //! `allback restore`: puts data folders back from a backup, as a cluster of their own.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use allback_net::make_private;
 use allback_protocol::Restoration;
@@ -44,6 +45,7 @@ struct Restored {
 }
 
 pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
+    ensure!(!name.trim().is_empty(), "--name is empty: give one that you have never used before");
     let cannot_use = |path: &Path| format!("cannot use {}", path.display());
     let backup = backup.canonicalize().with_context(|| cannot_use(&backup))?;
     let existing = std::path::absolute(&dir)?.ancestors().find_map(|it| it.canonicalize().ok());
@@ -120,6 +122,9 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
             note(format!("Left out {from:?}, which is a link."));
             restored.missing.push(from);
         } else if kind.is_file() {
+            if entry.file_name() == "lock" {
+                ensure_unused(&from)?;
+            }
             fs::copy(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
             // A backup may well be read-only.
             let mode = fs::metadata(&to)?.permissions().mode();
@@ -143,6 +148,20 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
         restored.missing.retain(|link| {
             !link.starts_with(from) || link.is_dir() || allback_store::is_part_of_folder(from, link)
         });
+    }
+    Ok(())
+}
+
+/// Fails if a node holds this lock. One that has just been killed gets a moment to end.
+fn ensure_unused(lock: &Path) -> Result<()> {
+    let (file, began) = (File::open(lock)?, Instant::now());
+    while let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
+        ensure!(
+            began.elapsed() < Duration::from_secs(5),
+            "a running node holds {}, so this is no backup: stop the whole cluster first",
+            lock.display()
+        );
+        std::thread::sleep(Duration::from_millis(20));
     }
     Ok(())
 }

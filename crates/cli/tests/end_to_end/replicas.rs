@@ -585,6 +585,18 @@ impl<'a> Site<'a> {
 }
 
 #[test]
+fn a_restore_needs_a_name_and_a_folder_that_is_not_in_use() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let (backup, new) = (site.root(), turn.path("new"));
+    let restore = |name| run(allback("restore --dir").args([&new, &backup]).args(["--name", name]));
+    restore("one").assert_error("a running node holds");
+    site.stop_all();
+    restore("").assert_error("--name is empty");
+    assert_eq!(restore("one").code, Some(0));
+}
+
+#[test]
 fn a_restore_copies_nothing_that_a_link_leads_to() {
     let turn = Turn::take();
     drop(Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls"));

@@ -27,7 +27,7 @@ impl Consensus {
             (self.is_dirty, self.is_stirred) = (true, true);
         }
         match (self.leader_address(), has_seat) {
-            (None, _) => Seat::NoLeader(self.need()),
+            (None, _) => Seat::NoLeader { need: self.need(), has_seat },
             (Some(_), true) => Seat::Vacant,
             (Some(_), false) => Seat::NoneThere,
         }
