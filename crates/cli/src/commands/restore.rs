@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::exit::Exit;
-use crate::local::replica_folders;
+use crate::local::{note_origin, replica_folders};
 use crate::output::{Output, note};
 
 /// Where in the new folder the copy is made. Nothing in it can be mistaken for a finished restore.
@@ -64,7 +64,7 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
     let copied = copy(&backup, &staging, Restoration::named(&name), &mut restored).and_then(|()| {
         check_banks(&restored.replica_dirs, &staging, &backup)?;
         ensure!(restored.replicas + restored.workers > 0, "it holds no data of any cluster");
-        Ok(())
+        Ok(note_origin(&staging, &backup)?)
     });
     if let Err(error) = copied {
         let _ = fs::remove_dir_all(&staging);

@@ -1,5 +1,6 @@
 //! A cluster on this machine: one process for each worker and each bank replica.
 
+mod copies;
 mod folder;
 mod layout;
 mod logs;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 
+pub use self::copies::note_origin;
 use self::folder::DESCRIPTION;
 pub use self::folder::Folder;
 use self::layout::Layout;
@@ -297,7 +299,8 @@ impl Cluster {
             return Vec::new();
         }
         let banks = self.nodes.iter().filter(|node| node.role == Role::Bank);
-        self.credentials.iter().chain(banks.map(|node| &node.dir)).cloned().collect()
+        let own = self.credentials.iter().chain(banks.map(|node| &node.dir)).cloned();
+        own.chain(copies::secrets_in_copies(&self.dir)).collect()
     }
 
     /// Kills a random worker with SIGKILL.
