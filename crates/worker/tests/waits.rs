@@ -7,7 +7,7 @@ use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
 use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
-use allback_protocol::window::WindowNews;
+use allback_protocol::window::{Pause, WindowNews};
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId, codec};
 use allback_worker::{Emitted, Event, Made, Outcome, Run, WaitsFor, Worker, WorkerConfig};
 
@@ -90,6 +90,36 @@ impl Story {
         let _wait = self.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 0, self.now);
         self.worker.waiting_runs().step_aside();
         run
+    }
+
+    /// A run flushes, and its worker hears only with the receipt that the job is frozen.
+    fn flush_too_late(&mut self) -> Run {
+        let run = self.start(false, 0);
+        self.worker.sending().flush(&run, 1, 0, Vec::new(), self.now);
+        self.now += Duration::from_millis(100);
+        self.worker.handle_timeout(self.now);
+        self.freeze();
+        self.receipt(1);
+        assert_eq!(self.confirms(), None);
+        run
+    }
+
+    fn freeze(&mut self) {
+        let paused = vec![(job(), Pause::Frozen)];
+        self.tell(&FromBank::Windows(WindowNews { paused, ..WindowNews::default() }));
+    }
+
+    fn receipt(&mut self, seq: u64) {
+        let (pace_us, idle, replies) = Default::default();
+        self.tell(&FromBank::Receipt { seq, position: 2, pace_us, idle, room: 1 << 20, replies });
+    }
+
+    /// Whether the next answer to a run is a confirmation, if there is any.
+    fn confirms(&mut self) -> Option<bool> {
+        std::iter::from_fn(|| self.worker.poll_event()).find_map(|event| match event {
+            Event::Answered(_, outcome) => Some(matches!(outcome, Outcome::Ok)),
+            _ => None,
+        })
     }
 
     /// Says whether `run` is given up in the next seconds.
@@ -283,4 +313,42 @@ fn results_that_have_not_set_out_go_back_to_their_run_when_their_home_becomes_fu
         matches!(answer, Some(Event::Answered(of, Outcome::Unwanted(all))) if (of, all.len()) == (ticket, 1))
     );
     assert!(story.worker.sending().may_keep(&run, Made::Results, 100 << 20));
+}
+
+#[test]
+fn progress_that_a_copy_may_lack_is_confirmed_only_if_its_job_goes_on() {
+    for goes_on in [true, false] {
+        let mut story = Story::new();
+        let _run = story.flush_too_late();
+        if !goes_on {
+            story.tell(&FromBank::Cancelled(vec![job()]));
+        }
+        story.tell(&FromBank::Windows(WindowNews::default()));
+        assert_eq!(story.confirms(), Some(goes_on));
+    }
+}
+
+#[test]
+fn a_new_link_does_not_pass_for_the_end_of_that_pause() {
+    for is_still_frozen in [true, false] {
+        let mut story = Story::new();
+        let _run = story.flush_too_late();
+        let worker = Some(WorkerId { bank: BankId::FIRST, serial: 0 });
+        story.tell(&FromBank::Welcome { cluster: ClusterId(1), position: 2, worker });
+        assert_eq!(story.confirms(), None);
+        if is_still_frozen {
+            story.freeze();
+        }
+        story.receipt(2);
+        assert_eq!(story.confirms(), (!is_still_frozen).then_some(true));
+    }
+}
+
+#[test]
+fn a_seated_run_that_waits_for_that_pause_is_unseated_unconfirmed() {
+    let mut story = Story::new();
+    let run = story.flush_too_late();
+    let _seat = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
+    assert!(story.is_unseated_within(4, &run));
+    assert_eq!(story.confirms(), Some(false));
 }

@@ -145,6 +145,7 @@ impl BankLink<'_> {
 
     /// Tells runs that will not count that their flushes will not either.
     pub(super) fn refuse_flushes(&mut self, flushes: Vec<Ticket>) {
+        flushes.iter().for_each(|&ticket| self.worker.waits.remove_sender(ticket));
         self.worker
             .events
             .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));

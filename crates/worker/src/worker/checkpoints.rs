@@ -3,6 +3,7 @@
 use allback_protocol::link::Time;
 use allback_protocol::window::Pause;
 
+use super::waiting::Sends;
 use super::{Stage, Worker};
 use crate::tasks::{Checkpoint, Staging, Step, Then};
 use crate::{Call, Effects, Run, Ticket};
@@ -33,6 +34,7 @@ impl Checkpoints<'_> {
             self.worker.bank_link().refuse_flushes(vec![ticket]);
             return ticket;
         }
+        self.worker.waits.add_sender(run, ticket, Sends::Progress);
         let tasks = &mut self.worker.tasks;
         if !effects.is_empty() {
             tasks.marks.finish(at, &mut effects);

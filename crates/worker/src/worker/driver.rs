@@ -23,6 +23,7 @@ impl Worker {
                 self.cancellations = Default::default();
                 self.is_cluster_stopped = false;
                 self.tasks.windows.handle_news(Default::default());
+                self.waits.set_lacks_news(true);
                 self.tasks.reporting().set_barred(Vec::new());
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
@@ -46,6 +47,7 @@ impl Worker {
             }
             Some(FromBank::Receipt { seq, position, pace_us, idle, room, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
+                self.waits.set_lacks_news(false);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);

@@ -7,6 +7,7 @@
 use allback_protocol::commit::ScopeEnd;
 use allback_protocol::link::Time;
 
+use super::waiting::Sends;
 use super::{Event, Outcome, Worker};
 use crate::marks::Marks;
 use crate::tasks::{Staging, Step, Then};
@@ -83,9 +84,7 @@ impl Sending<'_> {
         now: Time,
     ) -> Ticket {
         let then = |ticket, _: &mut Marks| Then::Resume(ticket, None);
-        let ticket = self.stage_during(run, children, emitted, then, now);
-        self.worker.waits.add_sender(run, ticket);
-        ticket
+        self.stage_during(run, children, emitted, then, now)
     }
 
     /// The same for the last `children` of a scope whose continuation has gone ahead. The run must not
@@ -119,6 +118,11 @@ impl Sending<'_> {
             }
             self.worker.tasks.marks.send(run.0, &mut children);
             let then = then(ticket, &mut self.worker.tasks.marks);
+            match then {
+                Then::Flush(..) => self.worker.waits.add_sender(run, ticket, Sends::Progress),
+                Then::Resume(_, None) => self.worker.waits.add_sender(run, ticket, Sends::Ahead),
+                _ => {}
+            }
             let (children, emitted) = (children.into(), emitted.into());
             let job = self.worker.tasks[run.0].call.label.job;
             self.worker.tasks.windows.note_prolific(job);

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::window::Pause;
 use allback_protocol::{TableId, TaskId};
 
 use super::{Event, Outcome, Worker};
@@ -47,15 +48,26 @@ pub(super) struct Waits {
     /// Where the favoured runs' tasks are held, unless those runs have ended.
     favoured: Vec<(usize, TaskId)>,
     senders: Vec<Sender>,
+    /// Whether the link is so new that word of a pause or a cancellation may be yet to come.
+    lacks_news: bool,
 }
 
-/// A run that has sent something ahead. If its job's window is then shut, it waits on until that opens.
-/// Otherwise any number of runs could each leave their bytes at the bank at the same moment, and end.
+/// A run that has sent something to its bank, and may have to wait on after the receipt.
 struct Sender {
     at: usize,
     ticket: Ticket,
-    /// Whether the bank has them.
+    sends: Sends,
+    /// Whether the bank has it.
     is_taken: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sends {
+    /// It waits while its job's window is shut. Otherwise any number of runs could each leave their bytes at the
+    /// bank at the same moment, and end.
+    Ahead,
+    /// A flush or a checkpoint. It waits while its job is frozen, since that may end with a copy from before.
+    Progress,
 }
 
 struct Wait {
@@ -78,8 +90,13 @@ impl Waits {
         self.by_run.get(&at).is_some_and(|wait| !wait.is_seated)
     }
 
-    pub fn add_sender(&mut self, run: &Run, ticket: Ticket) {
-        self.senders.push(Sender { at: run.0, ticket, is_taken: false });
+    pub fn add_sender(&mut self, run: &Run, ticket: Ticket, sends: Sends) {
+        self.senders.push(Sender { at: run.0, ticket, sends, is_taken: false });
+    }
+
+    /// So it is from a link's welcome until its first receipt.
+    pub fn set_lacks_news(&mut self, lacks_news: bool) {
+        self.lacks_news = lacks_news;
     }
 
     /// The bank has what `ticket` was for. Says whether its answer is left to [`Waits::resume_senders`].
@@ -92,16 +109,24 @@ impl Waits {
         self.senders.retain(|it| it.ticket != ticket);
     }
 
-    /// Answers the senders whose job's window is open, or that have been abandoned.
-    pub fn resume_senders(&mut self, tasks: &Tasks) -> impl Iterator<Item = Event> {
-        let is_due = |sender: &mut Sender| match tasks.get(sender.at) {
-            Some(task) if matches!(task.state, State::Running { .. }) => {
-                sender.is_taken && !tasks.windows.news().is_shut(task.call.label.job)
-            }
-            _ => true,
-        };
-        let due = self.senders.extract_if(.., is_due).filter(|it| it.is_taken);
-        due.map(|it| Event::Answered(it.ticket, Outcome::Ok))
+    /// Answers the senders that need not wait any longer, or have been abandoned.
+    pub fn resume_senders(&mut self, tasks: &Tasks) -> Vec<Event> {
+        let mut answers = Vec::new();
+        self.senders.retain(|&Sender { at, ticket, sends, is_taken }| {
+            let task = tasks.get(at).filter(|task| matches!(task.state, State::Running { .. }));
+            let news = tasks.windows.news();
+            let may_be_frozen = |job| self.lacks_news || news.pause(job) == Some(Pause::Frozen);
+            let outcome = match (sends, task.map(|task| task.call.label.job)) {
+                _ if !is_taken => return true,
+                (Sends::Ahead, Some(job)) if news.is_shut(job) => return true,
+                (Sends::Progress, Some(job)) if may_be_frozen(job) => return true,
+                (Sends::Progress, None) => Outcome::Cancelled,
+                _ => Outcome::Ok,
+            };
+            answers.push(Event::Answered(ticket, outcome));
+            false
+        });
+        answers
     }
 }
 
@@ -225,9 +250,11 @@ impl WaitingRuns<'_> {
             }
         }
         for (run, what) in overdue {
+            let has_sent_ahead =
+                |it: &mut Sender| it.at == run.0 && it.is_taken && it.sends == Sends::Ahead;
             // Its results are on their way, and to run it again would only send them twice.
             if let Some(sender) =
-                self.worker.waits.senders.extract_if(.., |it| it.at == run.0 && it.is_taken).next()
+                self.worker.waits.senders.extract_if(.., has_sent_ahead).next()
             {
                 self.worker.events.push_back(Event::Answered(sender.ticket, Outcome::Ok));
                 continue;
@@ -241,6 +268,7 @@ impl WaitingRuns<'_> {
                 continue;
             }
             let task = self.worker.tasks.stopping().part_from_run(run.0);
+            self.worker.events.extend(self.worker.waits.resume_senders(&self.worker.tasks));
             let what = match what {
                 WaitsFor::Home => "a table's home".into(),
                 WaitsFor::Table(table) => format!("the home of table {table}, a copy or a disk"),

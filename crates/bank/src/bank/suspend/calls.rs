@@ -130,9 +130,8 @@ pub(super) fn tend(bank: &mut Bank) {
         let is_cutting = matches!(stage, Stage::Resting | Stage::Copying);
         // Otherwise a backup would keep the job from running at the other banks for as long as one is down.
         let is_stuck = is_cutting && !bank.directory.away.is_empty();
-        if terms.are_overtaken(&bank.directory) {
-            bank.suspensions.calls.remove(&job);
-        } else if bank.clock.now_ms() >= ends_ms || is_stuck || has_ended && !is_backup {
+        let is_over = bank.clock.now_ms() >= ends_ms || terms.are_overtaken(&bank.directory);
+        if is_over || is_stuck || has_ended && !is_backup {
             let_go(bank, job);
         } else if is_cutting && bank.directory.ids().ne(terms.banks.iter().copied()) {
             handle(bank, bank.id, cut, Message::Spoiled(Spoiled::Stirred));

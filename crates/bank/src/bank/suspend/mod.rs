@@ -10,6 +10,9 @@
 //! 4. A bank that has all markers and has not been stirred says so. If all do, nothing was on its way, and the cut is
 //!    **whole**. As a second witness, the credit in the parts must be all that the job has out.
 //!
+//! A worker that is late to hear of the pause may still commit after that. It confirms nothing to its runs until the
+//! pause is over, and by then it has heard if the job has ended.
+//!
 //! `journal/cuts.md` has the reasons.
 
 mod calls;
@@ -24,6 +27,7 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_credit::{Recount, Share};
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::PAGE_BYTES;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::suspension::{CutId, CutPart, Mode};
@@ -241,7 +245,7 @@ fn for_each_part(bank: &mut Bank, mut visit: impl FnMut(&mut Part, &mut Bank)) {
 fn send(bank: &mut Bank, to: BankId, lane: Lane, cut: CutId, message: Message) {
     if to == bank.id {
         bank.suspensions.own.push_back((cut, message));
-    } else {
+    } else if !bank.removal(to).is_some_and(Removal::is_out) {
         bank.channels.with(to).push(lane, &Item::Suspension(cut, message.into()));
         bank.channels.is_credit_urgent = true;
     }

@@ -4,9 +4,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::Share;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
-use allback_protocol::suspension::{CutId, CutPart};
+use allback_protocol::suspension::{CutId, CutPart, Mode};
 use allback_protocol::window::Pause;
 use allback_protocol::{AccountId, BankId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ enum Stage {
     Copied,
     /// What its home has yet to be told, if anything.
     Spoiled(Option<Spoiled>),
+    /// Only the pause is left. The home may end the job with this part before it hears of the removal.
+    Overtaken,
 }
 
 /// Takes a message from the job's home, or from another part.
@@ -68,9 +71,14 @@ pub(super) fn handle(bank: &mut Bank, cut: CutId, message: Message) {
 }
 
 pub(super) fn drop_overtaken(bank: &mut Bank) {
+    // Then it has no workers, and hears no more from the home.
+    let hands_over = bank.removal(bank.id) == Some(Removal::HandingOver);
     let is_overtaken = |_: &_, part: &mut Part| part.terms.are_overtaken(&bank.directory);
-    for (_, part) in Vec::from_iter(bank.suspensions.parts.extract_if(.., is_overtaken)) {
-        part.end(bank);
+    for (job, mut part) in Vec::from_iter(bank.suspensions.parts.extract_if(.., is_overtaken)) {
+        part.release(bank);
+        if part.may_end_its_job() && bank.knows(part.cut.home) && !hands_over {
+            bank.suspensions.parts.insert(job, Part { stage: Stage::Overtaken, ..part });
+        }
     }
 }
 
@@ -104,8 +112,12 @@ impl Part {
         self.cut == cut && matches!(self.stage, Stage::Copied)
     }
 
+    fn may_end_its_job(&self) -> bool {
+        self.terms.mode != Mode::KeepRunning && matches!(self.stage, Stage::Copied | Stage::Overtaken)
+    }
+
     pub fn spoil(&mut self, why: Spoiled) {
-        if !matches!(self.stage, Stage::Spoiled(_)) {
+        if !matches!(self.stage, Stage::Spoiled(_) | Stage::Overtaken) {
             self.stage = Stage::Spoiled(Some(why));
         }
     }
@@ -160,7 +172,7 @@ impl Part {
     fn hear(&mut self, bank: &mut Bank, message: Message) {
         match (message, &self.stage) {
             (Message::GoOn, _) => self.grace_ends_ms = None,
-            (_, Stage::Spoiled(_)) => {}
+            (_, Stage::Spoiled(_) | Stage::Overtaken) => {}
             (Message::Copy, _) => self.stage = Stage::Copying(Cursor::Job),
             (Message::Marker, _) => self.markers += 1,
             (Message::Named { tables, scopes }, _) => self.vouch_for(bank, tables, &scopes),

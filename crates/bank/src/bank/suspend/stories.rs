@@ -6,9 +6,10 @@ use allback_protocol::message::BankInfo;
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::{Audit, CutId, Mode, Order, Progress};
 use allback_protocol::task::Kind;
-use allback_protocol::{BankId, JobId, WorkerId, codec};
+use allback_protocol::{BankId, JobId, WorkerId, codec, membership};
 
 use super::calls::{MOST_CALLS, PATIENCE_MS};
+use super::{Message, Terms};
 use crate::Bank;
 use crate::bank::Effect;
 use crate::bank::task::Task;
@@ -229,4 +230,28 @@ fn tasks_that_change_places_while_they_are_copied_are_copied_anew() {
     let mut audit = Audit::default();
     (0..cut.parts[0].pages).for_each(|it| audit.add(&home.0.suspensions.page(cut.id, it).unwrap()));
     assert_eq!(audit.conclude(), Ok(11));
+}
+
+#[test]
+fn a_job_that_its_home_may_still_end_stands_though_a_removal_has_begun() {
+    let (mut other, home, third) = (Home::new(), BankId(1), BankId(2));
+    [home, third].into_iter().for_each(|id| other.learn(id));
+    let cut = CutId { job: JobId::new(home, 0), home, serial: 0 };
+    let hear = |other: &mut Home, message| {
+        super::handle(&mut other.0, home, cut, message);
+        for _ in 0..3 {
+            other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
+        }
+    };
+    let terms = Terms::now(STOP, &other.0.directory).unwrap();
+    let markers = std::iter::repeat_with(|| Message::Marker).take(4);
+    for message in [Message::Begin(terms), Message::Copy].into_iter().chain(markers) {
+        hear(&mut other, message);
+    }
+    assert!(other.0.suspensions.parts[&cut.job].is_whole_part_of(cut));
+
+    other.ask(Request::Remove(membership::Order::WriteOffBank(third)));
+    assert!(other.0.directory.is_lost(third) && other.0.windows.is_shut(cut.job));
+    hear(&mut other, Message::Drop);
+    assert!(!other.0.windows.is_shut(cut.job));
 }
