@@ -118,7 +118,8 @@ impl<'a> Intruder<'a> {
         let nobody = Credential { role: Role::Watcher, fingerprint: 0 };
         let order = Request::Remove(Order::Revoke(nobody));
         let name = crate::load::homes::at_first_bank(&self.operator, "the intruder's")?;
-        let unpin = Request::Unpin { name: name.as_str().into(), made_by: u64::MAX };
+        let unpin =
+            Request::Unpin { name: name.as_str().into(), home: BankId::FIRST, made_by: u64::MAX };
         for role in [Role::Operator, Role::Client, Role::Worker] {
             let mut link = self.admitted(&self.folder(role), joining(0))?;
             let replies =

@@ -254,7 +254,10 @@ pub enum Request {
         /// The pin's name.
         #[serde(deserialize_with = "codec::name")]
         name: String,
-        /// The bank's position when the call began. A later pin stays, so a repeat can do no harm.
+        /// The name's home when the call began.
+        home: BankId,
+        /// The position which that bank had then. A later pin stays, so a repeat can do no harm.
+        /// With `u64::MAX`, no pin at any bank is later.
         made_by: u64,
     },
     /// Keeps a handle to a pinned table.

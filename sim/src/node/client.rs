@@ -9,7 +9,7 @@ use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
-use allback_protocol::{JobId, TableId, WorkerId, codec};
+use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
 use allback_worker::Outcome;
 
 use super::{Identity, Table};
@@ -228,7 +228,8 @@ impl Identity {
     }
 
     async fn unpin(&self, name: String) {
-        self.request_of_home(Request::Unpin { name, made_by: u64::MAX }, &[]).await;
+        let request = Request::Unpin { name, home: BankId::FIRST, made_by: u64::MAX };
+        self.request_of_home(request, &[]).await;
         self.shared.checker().referenced_until(self.shared.now());
     }
 

@@ -275,13 +275,12 @@ impl Client {
     pub fn unpin(&self, name: &str) -> Result<(), Error> {
         check_name(name)?;
         self.check_may_change()?;
-        let attempt = || {
-            // After an election the request is repeated, and must then spare what others have pinned since.
+        self.0.turns.take(Subject::Pin(name.into()), || {
+            // The request may be repeated, even at another home, and must then spare what others have pinned since.
             let (home, made_by) = self.locate(Matter::of_pin(name))?;
-            let query = Query::Request(Request::Unpin { name: name.into(), made_by }.into());
-            self.0.background.wait(self.0.homes.ask_at(home, query)).map(drop)
-        };
-        self.0.turns.take(Subject::Pin(name.into()), || until_at_home(attempt))
+            self.request(Request::Unpin { name: name.into(), home, made_by }, Handles::new())
+                .map(drop)
+        })
     }
 
     /// The table that is pinned under `name`.

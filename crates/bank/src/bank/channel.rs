@@ -86,6 +86,8 @@ pub(super) enum Item {
     SeenKeys(super::resume::SeenKeys),
     /// About a [cut](super::suspend).
     Suspension(CutId, Box<super::suspend::Message>),
+    /// Ahead of the names that those jobs had.
+    Deleted(Vec<super::homes::deleted::Deletion>),
 }
 
 impl Item {
@@ -145,7 +147,7 @@ impl Item {
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
-            Item::Spread(..) | Item::Suspension(..) => Vec::new(),
+            Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }

@@ -3,7 +3,7 @@
 //! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
 //! share of each table that its results refer to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::bound::PROGRAM;
@@ -20,6 +20,7 @@ use allback_protocol::task::{Counters, Kind, Output, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::homes::deleted::Deleted;
 use super::marks;
 use super::offers::Offers;
 use super::outputs::{OutputFiles, Outputs};
@@ -27,8 +28,6 @@ use super::resume::Resumed;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
-/// How many deleted jobs are remembered, for a submitter that was fenced before it had its reply.
-const DELETED_KEPT: usize = 4096;
 /// About what a job takes before anything is added to it.
 /// The state has sums of this, so another number needs a [migration](super::portable).
 const JOB_BYTES: usize = 408;
@@ -37,8 +36,7 @@ const JOB_BYTES: usize = 408;
 pub(crate) struct Jobs {
     by_id: BTreeMap<JobId, Job>,
     by_name: BTreeMap<String, JobId>,
-    /// The latest that were deleted, each with the call that had started it.
-    deleted: VecDeque<(u64, JobId)>,
+    pub(super) deleted: Deleted,
     #[serde(default)]
     pub(super) files: OutputFiles,
     /// What they and their results count for toward the limit.
@@ -389,7 +387,7 @@ impl Jobs {
         first_task: &FirstTask,
         rules: &Rules,
     ) -> Result<Option<JobId>, Refusal> {
-        if let Some(&(_, id)) = self.deleted.iter().find(|it| Some(it.0) == first_task.call) {
+        if let Some(id) = first_task.call.and_then(|call| self.deleted.job_of(call)) {
             return Ok(Some(id));
         }
         match self.named(name) {
@@ -564,8 +562,7 @@ impl Jobs {
             }
             self.bytes -= job.bytes();
             self.files.forget(id, &job.outputs);
-            self.deleted.extend(job.first_task.call.map(|call| (call, id)));
-            self.deleted.drain(..self.deleted.len().saturating_sub(DELETED_KEPT));
+            job.first_task.call.inspect(|&call| self.deleted.add(call, id, &job.name));
         });
         Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))
     }

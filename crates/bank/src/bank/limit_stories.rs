@@ -575,7 +575,8 @@ fn an_unpin_that_is_repeated_spares_a_pin_that_was_made_since() {
     let table = story.open_tables(1)[0];
     let pin = Request::Pin { name: "model".into(), table, extent: Default::default() };
     story.ask([pin.clone()]);
-    let unpin = Request::Unpin { name: "model".into(), made_by: story.bank.position };
+    let unpin =
+        Request::Unpin { name: "model".into(), home: story.bank.id, made_by: story.bank.position };
     let mut pins_after = |request: &Request| {
         story.ask([request.clone()]);
         story.bank.pins.iter().len()
@@ -600,7 +601,8 @@ fn a_pin_that_is_long_on_its_way_undoes_no_call_that_began_after_it() {
     let (stale, later) = (begin(&mut story, old), begin(&mut story, new));
     assert_eq!(pinned_after(&mut story, &[&stale, &later]), [new]);
     assert_eq!(pinned_after(&mut story, &[&stale]), [new]);
-    let unpin = Request::Unpin { name: "model".into(), made_by: story.bank.position };
+    let unpin =
+        Request::Unpin { name: "model".into(), home: story.bank.id, made_by: story.bank.position };
     assert_eq!(pinned_after(&mut story, &[&unpin, &stale]), []);
     let again = begin(&mut story, old);
     assert_eq!(pinned_after(&mut story, &[&again]), [old]);

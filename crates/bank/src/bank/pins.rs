@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
+use allback_protocol::BankId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_PINS};
 use allback_protocol::nesting::Extent;
@@ -20,6 +21,9 @@ pub(super) struct Pin {
     pub since: Stamp,
     /// That of the bank when the call began, which may then have been long on its way.
     pub position: u64,
+    /// The retired bank at which it was made, and the same of that bank.
+    #[serde(default)]
+    pub inherited: Option<(BankId, u64)>,
 }
 
 impl Pins {
@@ -47,10 +51,17 @@ impl Pins {
         self.0.insert(name, pin).map(|old| ledger.give_back(old.share)).is_none()
     }
 
-    /// Forgets a pin, unless its call began after position `made_by`. Says whether one has gone.
-    pub(super) fn unpin(&mut self, name: &str, made_by: u64, ledger: &mut Ledger) -> bool {
-        self.began_at(name) <= Some(made_by)
-            && self.0.remove(name).map(|pin| ledger.give_back(pin.share)).is_some()
+    /// Whether a pin's call had begun when the name's `home` was at position `made_by`. This bank is `own`.
+    ///
+    /// A name that is in use moves only as its bank retires. So any other pin at another bank is later.
+    pub(super) fn is_made_by(&self, name: &str, own: BankId, home: BankId, made_by: u64) -> bool {
+        let Some(pin) = self.0.get(name) else { return false };
+        let mut began = pin.inherited.into_iter().chain([(own, pin.position)]);
+        made_by == u64::MAX || began.any(|(bank, position)| bank == home && position <= made_by)
+    }
+
+    pub(super) fn unpin(&mut self, name: &str, ledger: &mut Ledger) {
+        self.0.remove(name).into_iter().for_each(|pin| ledger.give_back(pin.share));
     }
 
     /// Takes out any pin, for the successor of a bank that retires.
@@ -66,16 +77,15 @@ impl Pins {
 
 #[test]
 fn a_table_is_let_go_when_its_name_is_given_to_another() {
-    let (mut pins, mut ledger) =
-        (Pins::default(), Ledger::new(allback_protocol::BankId::FIRST, 64));
+    let (mut pins, mut ledger) = (Pins::default(), Ledger::new(BankId::FIRST, 64));
     let [old, new] = [(); 2].map(|()| {
         let share = ledger.open();
         let table = share.account();
-        let (extent, since, position) = Default::default();
-        pins.pin("name".into(), Pin { share, extent, since, position }, &mut ledger);
+        let (extent, since, position, inherited) = Default::default();
+        pins.pin("name".into(), Pin { share, extent, since, position, inherited }, &mut ledger);
         table
     });
     assert_eq!(Vec::from_iter(ledger.settle()), [old]);
-    pins.unpin("name", 0, &mut ledger);
+    pins.unpin("name", &mut ledger);
     assert_eq!(Vec::from_iter(ledger.settle()), [new]);
 }

@@ -187,17 +187,20 @@ impl Bank {
                 self.pins.admit(&name)?;
                 let share = shares.pop().ok_or(Refusal::NoSuchTable)?;
                 let position = made_by.min(self.position);
-                let pin = Pin { share, extent, since: self.events.now(), position };
+                let pin =
+                    Pin { share, extent, since: self.events.now(), position, inherited: None };
                 if self.pins.pin(name.clone(), pin, &mut self.ledger) {
                     self.names.add(self.id, Name::Pin(name));
                 }
                 Reply::Ok
             }
-            Request::Unpin { name, made_by } => {
+            Request::Unpin { name, home, made_by } => {
                 self.changes.note(Subject::Pin(&name), self.position);
-                match self.pins.unpin(&name, made_by, &mut self.ledger) {
-                    true => self.names.remove(self.id, Name::Pin(name)),
-                    false => self.names.forget_loss(&Name::Pin(name)),
+                if self.pins.is_made_by(&name, self.id, home, made_by) {
+                    self.pins.unpin(&name, &mut self.ledger);
+                    self.names.remove(self.id, Name::Pin(name));
+                } else {
+                    self.names.forget_loss(&Name::Pin(name));
                 }
                 Reply::Ok
             }

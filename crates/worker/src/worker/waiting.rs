@@ -253,9 +253,7 @@ impl WaitingRuns<'_> {
             let has_sent_ahead =
                 |it: &mut Sender| it.at == run.0 && it.is_taken && it.sends == Sends::Ahead;
             // Its results are on their way, and to run it again would only send them twice.
-            if let Some(sender) =
-                self.worker.waits.senders.extract_if(.., has_sent_ahead).next()
-            {
+            if let Some(sender) = self.worker.waits.senders.extract_if(.., has_sent_ahead).next() {
                 self.worker.events.push_back(Event::Answered(sender.ticket, Outcome::Ok));
                 continue;
             }

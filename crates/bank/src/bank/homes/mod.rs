@@ -8,8 +8,11 @@
 //! it might never be rid of those that cannot move. `journal/homes.md` has the reasons.
 
 pub(super) mod changes;
+pub(super) mod deleted;
 pub(super) mod forwarding;
 mod names;
+#[cfg(test)]
+mod stories;
 
 use allback_protocol::commit::Refusal;
 use allback_protocol::message::Lane;
@@ -46,6 +49,16 @@ pub(super) fn tend(bank: &mut Bank) {
     // Nothing may follow a retiring bank's last word.
     if !bank.has_parted_with_tables() {
         for (to, message) in bank.names.tend(bank.id, &bank.directory) {
+            // A bank that drains deletes jobs whose shelves it has given back already.
+            let drains = bank.removal(bank.id).is_some();
+            let leaves = |shelf| match &message {
+                _ if drains => bank.names.keeper(shelf) == to,
+                NamesMessage::Shelves(shelves) => shelves.binary_search(&shelf).is_ok(),
+                _ => false,
+            };
+            if let Some(deletions) = bank.jobs.deleted.take(leaves) {
+                bank.channels.with(to).push(Lane::Credit, &Item::Deleted(deletions));
+            }
             bank.channels.with(to).push(Lane::Credit, &Item::Names(message));
         }
     }

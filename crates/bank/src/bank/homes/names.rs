@@ -51,7 +51,7 @@ pub(crate) enum NamesMessage {
 
 impl Names {
     /// Who keeps a shelf, or knows who does. It is certain only if it is this bank.
-    fn keeper(&self, shelf: Shelf) -> BankId {
+    pub(super) fn keeper(&self, shelf: Shelf) -> BankId {
         self.lent.get(&shelf).copied().unwrap_or(BankId::FIRST)
     }
 

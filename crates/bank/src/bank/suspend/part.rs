@@ -113,7 +113,8 @@ impl Part {
     }
 
     fn may_end_its_job(&self) -> bool {
-        self.terms.mode != Mode::KeepRunning && matches!(self.stage, Stage::Copied | Stage::Overtaken)
+        self.terms.mode != Mode::KeepRunning
+            && matches!(self.stage, Stage::Copied | Stage::Overtaken)
     }
 
     pub fn spoil(&mut self, why: Spoiled) {
