@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _pickling, _poison, _threads, _unshipped
+from . import _native, _pickling, _poison, _sympy, _threads, _unshipped
 from ._native import PendingTable, TableRef
 from ._pickling import PROTOCOL
 from ._tables import Tables
@@ -72,8 +72,9 @@ class Context(Tables):
             except UncountedReference:
                 pass
             else:
-                spawn = self._native.spawn_plain
-                return spawn(task._type, arguments, task._priority, task._key, task._slots)
+                if arguments.find(_sympy.MARK) < 0:
+                    spawn = self._native.spawn_plain
+                    return spawn(task._type, arguments, task._priority, task._key, task._slots)
         self._spawn((call(task, args, kwargs, self._proof), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:

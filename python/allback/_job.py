@@ -36,7 +36,7 @@ COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allb
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
-FORMAT, READABLE = 5, (2, 3, 4, 5)
+FORMAT, READABLE = 6, (2, 3, 4, 5, 6)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.

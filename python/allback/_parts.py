@@ -38,7 +38,7 @@ from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _code, _poison
+from . import _code, _poison, _sympy
 from ._pickling import PROTOCOL
 
 Reduced = tuple[Any, ...]
@@ -78,6 +78,8 @@ class Parts:
         self.own, self._named = own, named
         # By an object's address: what takes the place of those of its attributes that stay behind.
         self.omitted: dict[int, dict[str, Call]] = {}
+        # Jobs of earlier formats have digests of sympy's own pickles.
+        self.knows_sympy = True
         self._spaces: dict[int, object] = {}
         self._bases: dict[int, type | None] = {}
         self._with_own_way: set[int] = set()
@@ -107,6 +109,8 @@ class Parts:
             self._spaces.setdefault(id(vars(it)), Call(vars, it))
             return ModuleType, (it.__name__,), entries(it), None, None, assign
         if special := _special(it, cls):
+            return special
+        if self.knows_sympy and id(it) not in self.omitted and (special := _sympy.parts(it)):
             return special
         if not usual and (base := self._plain_base(cls)) and not self._rehashes(it):
             return self._instance(it, cls, base)

@@ -14,6 +14,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, ClassVar
 
+from . import _sympy
 from ._native import TableRef
 from .errors import UncountedReference
 
@@ -39,7 +40,8 @@ def check_size(size: int) -> None:
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     try:
-        return pickle.dumps(value, PROTOCOL), ()
+        if _sympy.MARK not in (data := pickle.dumps(value, PROTOCOL)):
+            return data, ()
     except UncountedReference:
         pass
     return dumps_noting(value, lambda _: None)
@@ -109,7 +111,7 @@ class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         self.note(value)
         if type(value) is not TableRef:
-            return NotImplemented
+            return _sympy.parts(value) or NotImplemented
         self.tables.append(value)
         return table, (len(self.tables) - 1,)
 

@@ -47,6 +47,9 @@ SENTINELS = ("argparse", "SUPPRESS"), ("math", "nan"), ("numpy", "nan")
 class State:
     """The client's variables, for a process that has imported its modules."""
 
+    # One of an earlier format lacks it, and so has this value.
+    knows_sympy = False
+
     # The digests of a clean import, in the order in which they were taken.
     clean: dict[str, bytes]
     needs: dict[str, list[str]]
@@ -63,6 +66,9 @@ class State:
     # Those that are not sent, and that the job's code may lead to. Earlier formats lack these two.
     reached: Sequence[str] = ()
     sent: Sequence[str] | None = None
+
+    def __post_init__(self) -> None:
+        self.knows_sympy = True
 
     @staticmethod
     def of(variables: Variables, clean: dict[str, bytes], reached: Iterable[str]) -> State:
@@ -118,6 +124,7 @@ class State:
     def _assign(
         self, here: Variables, paths: Collection[str]
     ) -> tuple[_paths.Spelling, list[Variable]]:
+        here.parts.knows_sympy = self.knows_sympy
         here.digest(self.clean)
         differing = (key for key, it in self.clean.items() if here.digests.get(key) != it)
         unsteady = spread((key for key in differing if key in self.keys), self.needs)
