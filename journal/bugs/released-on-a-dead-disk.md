@@ -17,4 +17,4 @@ A worker goes only once its disk is closed, and one short round has released all
 `a_disk_says_that_it_fails_long_before_it_is_given_up` tests the worker's part.
 
 **After an election** a model that tested the fix still lost five tables of five: the new leader took the failing disk for sound until its worker's next report, up to 4 s later. Such a worker now reports twice a second.
-That leaves half a second after it has called the new leader. The script that showed it stays in `known/`, and now misses.
+That left half a second after it had called the new leader, until releases came to [rest on samples](released-on-a-hung-disk.md).

@@ -14,6 +14,7 @@ mod missed;
 mod placement;
 mod placer;
 mod repair;
+mod samples;
 mod shortage;
 mod traffic;
 mod tree;

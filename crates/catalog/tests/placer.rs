@@ -6,8 +6,8 @@ use std::time::Instant;
 use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Condition, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble,
-    Urgency,
+    Answer, Condition, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, Sample, ToCatalog,
+    Trouble, Urgency,
 };
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -20,6 +20,8 @@ struct Bank {
     catalog: Catalog,
     placer: Placer,
     now: Time,
+    /// The workers that read no samples.
+    hung: Vec<u64>,
 }
 
 /// Worker `n` has disk `n`, and is at bank `n / 1000`.
@@ -34,7 +36,7 @@ fn table(serial: u64) -> TableId {
 impl Bank {
     fn new() -> Bank {
         let placer = Placer::new(HOME, 3, 1, Time::ZERO);
-        Bank { catalog: Catalog::default(), placer, now: Time::ZERO }
+        Bank { catalog: Catalog::default(), placer, now: Time::ZERO, hung: Vec::new() }
     }
 
     fn disk_list(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
@@ -67,13 +69,29 @@ impl Bank {
     }
 
     fn wait(&mut self, time: Time) -> Vec<Action> {
-        let end = self.now + time;
+        let (end, mut actions) = (self.now + time, Vec::new());
         loop {
-            self.placer.handle_timeout(&self.catalog, self.now);
+            self.tick(&mut actions);
             if self.now >= end {
-                return std::iter::from_fn(|| self.placer.poll()).collect();
+                return actions;
             }
             self.now += Time::from_millis(50);
+        }
+    }
+
+    /// Samples are read in no time.
+    fn tick(&mut self, actions: &mut Vec<Action>) {
+        self.placer.handle_timeout(&self.catalog, self.now);
+        for action in Vec::from_iter(std::iter::from_fn(|| self.placer.poll())) {
+            match action {
+                Action::Send(to, FromCatalog::Sample(it))
+                    if !self.hung.contains(&to.serial.into()) =>
+                {
+                    self.placer.handle_message(to, ToCatalog::Sampled(it), &self.catalog, self.now);
+                    self.tick(actions);
+                }
+                _ => actions.push(action),
+            }
         }
     }
 
@@ -702,6 +720,41 @@ fn nobody_is_released_on_the_strength_of_a_disk_that_does_not_answer() {
         bank.unsound(&[], condition);
         (0..2).for_each(|_| _ = bank.wait(Time::from_secs(3)));
         assert_eq!(bank.leave(0, &tables), tables);
+    }
+}
+
+#[test]
+fn a_release_rests_on_samples_that_this_leader_has_asked_for_in_this_round() {
+    let (mut bank, tables) = (Bank::with_a_table(), [table(0)]);
+    bank.report_copy(table(0), 3);
+    assert_eq!(bank.leave(0, &tables), tables);
+    bank.hung = vec![3];
+    let released = |round| Action::Send(worker(0), FromCatalog::Released(round, tables.into()));
+    let [old, new] = [1, 2].map(|round| {
+        bank.wait(Time::from_millis(50));
+        match bank.tell(0, ToCatalog::Leaving(round, tables.into()))[..] {
+            [Action::Send(_, FromCatalog::Sample(sample))] => sample,
+            ref actions => panic!("{actions:?}"),
+        }
+    });
+    for stale in [old, Sample { asker: new.asker + 1, ..new }] {
+        assert_eq!(bank.tell(3, ToCatalog::Sampled(stale)), []);
+    }
+    assert_eq!(bank.tell(3, ToCatalog::Sampled(new)), [released(2)]);
+}
+
+#[test]
+fn an_operator_hears_that_a_disk_is_needless_only_while_the_others_read_samples() {
+    let mut bank = Bank::with_a_table();
+    bank.report_copy(table(0), 3);
+    bank.disk_list(1..10, |n| n);
+    for (hung, short) in [(vec![], Some(0)), (vec![3], None)] {
+        bank.hung = hung;
+        let answers = [3000, 200].map(|millis| {
+            bank.wait(Time::from_millis(millis));
+            bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now).map(|it| it.short)
+        });
+        assert_eq!(answers, [None, short]);
     }
 }
 

@@ -30,11 +30,16 @@ impl Role {
 
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Crowded, Leaving, Lost, RepairFailed, Repairing};
+        use ToCatalog::{Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled};
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
-                message: Lost(..) | RepairFailed(..) | Repairing(_) | Leaving(..) | Crowded(..),
+                message: Lost(..)
+                    | RepairFailed(..)
+                    | Repairing(_)
+                    | Leaving(..)
+                    | Crowded(..)
+                    | Sampled(_),
                 ..
             }
         );

@@ -245,6 +245,17 @@ impl Folder {
         Ok(())
     }
 
+    /// Reads the start of a copy from the disk itself. It also fails if any other call to that disk hangs.
+    pub async fn sample(self: &Arc<Self>, table: TableId) -> io::Result<()> {
+        self.drive.check()?;
+        let copy = self.clone().read(table).await?;
+        let read = move || {
+            copy.uncache();
+            (0..copy.manifest.chunks().min(1)).try_for_each(|at| copy.chunks(at..at + 1).map(drop))
+        };
+        self.drive.read(read).await
+    }
+
     /// Fails if the folder cannot even be opened, as when its disk has died or was unmounted.
     pub fn probe(&self) -> io::Result<()> {
         match File::open(self.root.join("lock")).map(drop) {
@@ -560,6 +571,14 @@ impl SavedCopy {
         let mut all =
             direct.read(&self.file, start as u64, end - start).map_err(|it| self.judge(it))?;
         chunks.map(|index| check(index, all.split_to(all.len().min(CHUNK_BYTES)))).collect()
+    }
+
+    /// Has the kernel forget its pack, if it is in one. Other copies are not read through the page cache.
+    fn uncache(&self) {
+        #[cfg(target_os = "linux")]
+        if self.packed.is_some() {
+            _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 
     /// Through the page cache, since the next small read may well be of the same chunk.

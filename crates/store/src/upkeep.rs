@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use allback_protocol::limits::MAX_LISTED;
-use allback_protocol::tables::{Digest, FromCatalog, ToCatalog};
+use allback_protocol::tables::{Digest, FromCatalog, Sample, ToCatalog};
 use allback_protocol::{BankId, TableId};
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
@@ -54,6 +54,7 @@ pub(crate) async fn obey_homes(
                 }
             }
             FromCatalog::Released(..) => {}
+            FromCatalog::Sample(sample) => drop(tokio::spawn(read_sample(node.clone(), sample))),
             FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
         }
     }
@@ -78,6 +79,16 @@ fn expect(node: &StoreState, tables: Vec<(TableId, Option<Digest>)>) {
             _ = folder.clone().read(table).await;
         }
     });
+}
+
+/// Shows a home that the disk works, if it does.
+async fn read_sample(node: Arc<StoreState>, sample: Sample) {
+    let (Some(folder), table) = (&node.folder, sample.table) else { return };
+    if folder.sample(table).await.is_ok() {
+        (node.homes.send)(table.home(), ToCatalog::Sampled(sample));
+    } else if !folder.contains(table) {
+        report_lost(&node, folder, vec![table]);
+    }
 }
 
 fn report_lost(node: &StoreState, folder: &Folder, mut tables: Vec<TableId>) {

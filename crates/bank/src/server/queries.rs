@@ -195,7 +195,7 @@ impl Leader {
             }
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
             Query::Drain(workers) => self.workers.to_drain(state, workers)?,
-            Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks)),
+            Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks, now)),
             Query::Request(_) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
@@ -267,14 +267,14 @@ impl Leader {
     }
 
     /// What this bank's tables would lose with these `disks`, if it can tell.
-    fn reliance(&self, bank: &crate::Bank, disks: &[DiskId]) -> Option<Reliance> {
+    fn reliance(&mut self, bank: &crate::Bank, disks: &[DiskId], now: Time) -> Option<Reliance> {
         // Tables on their way to the first bank are in no catalog. And without word of a bank's disks, too
         // few copies would pass for all that the cluster can give.
         let is_unheard = |id| bank.directory.is_away(id) || !self.disk_lists.contains_key(&id);
         if bank.has_parted_with_tables() || bank.directory.ids().any(is_unheard) {
             return None;
         }
-        let counts = self.placer.reliance(&bank.catalog, &disks.iter().copied().collect())?;
+        let counts = self.placer.reliance(&bank.catalog, &disks.iter().copied().collect(), now)?;
         let counted_on = self.disk_lists.values().flatten().map(|&(worker, _)| worker).collect();
         Some(Reliance { counted_on, ..counts })
     }

@@ -1,20 +1,21 @@
 //! When a worker may leave with its disk.
 //!
 //! A leaving disk's copy can be read, but does not count, so the ordinary repair replaces it. The worker
-//! keeps listing its tables, and each is **released** once the disks that stay serve it.
+//! keeps listing its tables, and each is **released** once the disks that stay serve it, and have
+//! [shown that they work](crate::samples) since it began to ask.
 
 use std::collections::BTreeSet;
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{DiskId, FromCatalog, Redundancy, Reliance};
+use allback_protocol::tables::{Disk, DiskId, FromCatalog, Redundancy, Reliance};
 use allback_protocol::{TableId, WorkerId};
 
 use super::{Action, Placer};
 use crate::disk_list::DiskList;
 use crate::{Catalog, Change, Record};
 
-/// Whether disks may be about to join, since some have just come or begun to go. When a fleet is replaced, the old
+/// Whether disks may be about to join, since some have just come or begun to go. When a fleet is candidates, the old
 /// workers must not leave just before their successors come, or as soon as the first has a copy of everything.
 #[derive(Default)]
 pub(super) struct Growth {
@@ -23,16 +24,31 @@ pub(super) struct Growth {
 }
 
 /// What a leaving worker is about to be told, and the last round in which it has asked.
-#[derive(Default)]
 pub(super) struct Releases {
     round: u32,
-    tables: Vec<TableId>,
+    /// When this leader first heard of that round.
+    since: Time,
+    /// These do not need its copy.
+    needless: Vec<TableId>,
+    /// These are to be looked at, at the next timeout.
+    candidates: Vec<TableId>,
+    /// These have their copies, but on a disk that has yet to show that it works.
+    unproven: BTreeSet<TableId>,
+}
+
+impl Releases {
+    fn new(round: u32, since: Time) -> Releases {
+        let (needless, candidates, unproven) = Default::default();
+        Releases { round, since, needless, candidates, unproven }
+    }
 }
 
 const MORE_MAY_JOIN: Time = Time::from_secs(2);
 /// A put of which nothing has been heard for so long has lost its putter. One that lives reports its copies within a
 /// lease of making the last, and has them checked if that has taken long.
 const ABANDONED: Time = Time::from_secs(10);
+/// An operator's question has no rounds. It is repeated, and goes by the samples that were asked for this lately.
+const LATELY: Time = Time::from_secs(2);
 
 impl Growth {
     pub fn watch(&mut self, list: &DiskList, now: Time) {
@@ -46,24 +62,37 @@ impl Growth {
 
 impl Placer {
     /// What the tables would lose with these `disks`. It reads the whole catalog.
-    pub fn reliance(&self, catalog: &Catalog, disks: &BTreeSet<DiskId>) -> Option<Reliance> {
+    ///
+    /// It cannot tell that they would lose nothing until the other disks have shown that they work, so ask again.
+    pub fn reliance(
+        &mut self,
+        catalog: &Catalog,
+        disks: &BTreeSet<DiskId>,
+        now: Time,
+    ) -> Option<Reliance> {
         self.placement.is_informed.then_some(())?;
         let (list, mut reliance) = (&self.disk_list, Reliance::default());
-        let records = catalog.after(None).map(|(_, record)| record);
+        let (since, mut is_proven) = (now.saturating_sub(LATELY), true);
         // Nothing says where a disk without a worker is. It may be on the same machine as these.
         let may_go = |&disk: &DiskId| {
             disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
         };
-        for record in records.filter(|it| it.disks.iter().any(may_go)) {
+        for (table, record) in catalog.after(None).filter(|(_, it)| it.disks.iter().any(may_go)) {
             let staying = list.reliable_among(&record.disks).into_iter();
-            let (back, others): (Vec<_>, Vec<_>) = staying.partition(|it| disks.contains(&it.id));
+            let (back, mut others): (Vec<_>, Vec<_>) =
+                staying.partition(|it| disks.contains(&it.id));
             if !self.placement.is_served_by(list, &others) {
                 let is_lost = !record.disks.iter().any(|&disk| list.contains(disk));
                 reliance.short += 1;
                 reliance.stranded += u64::from(is_lost || !back.is_empty());
+            } else {
+                keep_working(&mut others, list, |it| {
+                    self.samples.has_worked(it, table, since, now)
+                });
+                is_proven &= self.placement.is_served_by(list, &others);
             }
         }
-        Some(reliance)
+        (is_proven || reliance.short > 0).then_some(reliance)
     }
 
     /// Notes that `from` is leaving, and releases or repairs each of its `tables`.
@@ -76,9 +105,9 @@ impl Placer {
         now: Time,
     ) {
         let Some((_, disk)) = self.disk_list.by_worker(from) else { return };
-        let releases = self.releases.entry(from).or_default();
+        let releases = self.releases.entry(from).or_insert_with(|| Releases::new(round, now));
         if round > releases.round {
-            *releases = Releases { round, tables: Vec::new() };
+            *releases = Releases::new(round, now);
         }
         // Nothing is released until every later leader is sure to know.
         let mut is_on_record = true;
@@ -91,8 +120,9 @@ impl Placer {
             }
         }
         self.growth.watch(&self.disk_list, now);
+        let (mut needless, mut candidates) = (Vec::new(), Vec::new());
         for table in tables {
-            let may_go = match self.look_up(from, table, catalog) {
+            let is_needless = match self.look_up(from, table, catalog) {
                 None => catalog.is_orphan(table),
                 // Its put may yet record this copy, so the worker stays for that, or for the free.
                 Some(&Record { digest: None, is_reserved, .. }) => {
@@ -102,41 +132,63 @@ impl Placer {
                 }
                 Some(record) => {
                     self.repairs.inspect(table, record, self.placement, &self.disk_list);
-                    self.is_safe(record)
-                        || record.disks.is_empty() && catalog.has_given_up_on_table(table)
+                    candidates.push(table);
+                    record.disks.is_empty() && catalog.has_given_up_on_table(table)
                 }
             };
-            if may_go && is_on_record {
-                self.releases.entry(from).or_default().tables.push(table);
-            }
+            needless.extend(is_needless.then_some(table));
+        }
+        if let Some(releases) = self.releases.get_mut(&from).filter(|_| is_on_record) {
+            releases.needless.extend(needless);
+            releases.candidates.extend(candidates);
         }
     }
 
     /// Releases a table whose record has changed, so that its holders need not wait until they ask again.
     pub(super) fn release_holders(&mut self, table: TableId, record: &Record, catalog: &Catalog) {
-        if catalog.leaving.is_empty() || !self.is_safe(record) {
+        if catalog.leaving.is_empty() {
             return;
         }
         let holders = record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk));
         for (worker, _) in holders.filter(|(worker, _)| catalog.leaving.contains(worker)) {
-            self.releases.entry(*worker).and_modify(|it| it.tables.push(table));
+            self.releases.entry(*worker).and_modify(|it| it.candidates.push(table));
         }
     }
 
-    pub(super) fn send_releases(&mut self) {
-        self.releases.retain(|&worker, _| self.disk_list.by_worker(worker).is_some());
-        for (&worker, Releases { round, tables }) in &mut self.releases {
+    pub(super) fn send_releases(&mut self, catalog: &Catalog, now: Time) {
+        let Placer { releases, samples, disk_list: list, placement, growth, actions, .. } = self;
+        let full = Redundancy::full(placement.copies);
+        let may_do_with_less = placement.is_informed && growth.until.is_none();
+        let suffice = |disks: &[&Disk]| {
+            full.count(disks.iter().copied()) >= full.copies
+                || may_do_with_less && placement.is_served_by(list, disks)
+        };
+        releases.retain(|&worker, _| list.by_worker(worker).is_some());
+        let has_news = samples.take_news();
+        for (&worker, Releases { round, since, needless, candidates, unproven }) in releases {
+            if has_news {
+                candidates.extend(std::mem::take(unproven));
+            }
+            for table in std::mem::take(candidates) {
+                let Some(record) = catalog.get(table) else { continue };
+                let mut disks = list.reliable_among(&record.disks);
+                if !suffice(&disks) {
+                    continue;
+                }
+                keep_working(&mut disks, list, |it| samples.has_worked(it, table, *since, now));
+                if suffice(&disks) {
+                    needless.push(table);
+                } else {
+                    unproven.insert(table);
+                }
+            }
             let send =
                 |part: &[_]| Action::Send(worker, FromCatalog::Released(*round, part.to_vec()));
-            self.actions.extend(std::mem::take(tables).chunks(MAX_LISTED).map(send));
+            actions.extend(std::mem::take(needless).chunks(MAX_LISTED).map(send));
         }
     }
+}
 
-    fn is_safe(&self, record: &Record) -> bool {
-        let staying = self.disk_list.reliable_among(&record.disks);
-        let full = Redundancy::full(self.placement.copies);
-        let may_do_with_less = self.placement.is_informed && self.growth.until.is_none();
-        full.count(staying.iter().copied()) >= full.copies
-            || may_do_with_less && self.placement.is_served_by(&self.disk_list, &staying)
-    }
+fn keep_working(disks: &mut Vec<&Disk>, list: &DiskList, mut works: impl FnMut(WorkerId) -> bool) {
+    disks.retain(|disk| list.by_disk(disk.id).is_some_and(|&(worker, _)| works(worker)));
 }

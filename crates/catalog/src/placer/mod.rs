@@ -20,6 +20,7 @@ use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
 use crate::placement::Placement;
 use crate::repair::Repairs;
+use crate::samples::Samples;
 use crate::shortage::Shortage;
 use crate::traffic::Traffic;
 use crate::tree::Tree;
@@ -56,6 +57,7 @@ pub struct Placer {
     expected: BTreeMap<WorkerId, Vec<(TableId, Option<Digest>)>>,
     /// And word of the tables that leaving workers need no longer stay for.
     releases: BTreeMap<WorkerId, Releases>,
+    samples: Samples,
     /// Since when a leaving worker has waited for each unsaved table, with no word of its put.
     unplaced: BTreeMap<TableId, Time>,
     /// When each disk that is written off has first been heard of again.
@@ -124,6 +126,7 @@ impl Placer {
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
             releases: BTreeMap::new(),
+            samples: Samples::new(seed),
             unplaced: BTreeMap::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
@@ -220,6 +223,7 @@ impl Placer {
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
+            ToCatalog::Sampled(sample) => self.samples.handle_answer(from, sample),
         }
     }
 
@@ -320,7 +324,10 @@ impl Placer {
         self.send_lists(expected, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
-        self.send_releases();
+        self.send_releases(catalog, now);
+        while let Some((worker, sample)) = self.samples.poll(now) {
+            self.actions.push_back(Action::Send(worker, FromCatalog::Sample(sample)));
+        }
         if self.placement.is_informed {
             self.repair(catalog, now);
         }
@@ -578,6 +585,7 @@ impl Placer {
             }
             self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
             self.traffic.fade();
+            self.samples.retain(|worker| self.disk_list.by_worker(worker).is_some());
         }
     }
 

@@ -203,7 +203,7 @@ impl Cluster {
 }
 
 impl Home {
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         self.started.elapsed() + self.skipped
     }
 

@@ -11,6 +11,7 @@ mod fetching;
 mod keeping;
 mod partners;
 mod relay;
+mod samples;
 mod saving;
 mod sharing;
 mod small_disks;
