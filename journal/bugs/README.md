@@ -286,6 +286,7 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` succeeded while one of the host's replicas was down](ready-with-a-replica-down.md).
 - [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
 - [Workers left on the strength of a disk that hung](released-on-a-hung-disk.md).
+- [A lone large table was lost beside idle, quick successors](rescue-kept-to-a-slow-successor.md).
 - [One rolling restart filled the disks](restarts-filled-the-disks.md).
 - [A script's variables were lost to joblib, and its top to a late thread](script-had-another-name.md).
 - [A cloudpickled object was of another class in the next task](cloudpickle-made-a-second-class.md).

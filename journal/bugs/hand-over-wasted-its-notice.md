@@ -15,8 +15,8 @@ A hand-over that lags by a second has its table's next copy begin beside it. A f
 
 **The fix made a new loss,** which a model that tested it found. With all successors behind one link of 2.5 MB/s, three copies of a table of 45 MB shared it, and none arrived in 30 s.
 A table of over 1 MiB now gets its spare only once another disk has been twice as quick (`a_large_table_gets_a_second_target_only_once_another_disk_has_been_quicker`).
-So if a single large table is all that there is to hand over, a slow successor can still use up the notice.
+So if a single large table is all that there is to hand over, a slow successor could still use up the notice.
 
 **A second bug in the fix.** A model that tested it put all successors behind one link of 2.5 MB/s. Every copy then lagged and got two spares, and 42 of 44 tables of 1 MB were lost, where 6b514bc1 lost none.
 The first mend kept spares unconditional for tables up to 1 MiB, on the wrong guess that those are cheap. To demand of every spare that another disk has been twice as quick failed the simulator's `--successors`. Now small tables are cheap only while at most 8 MiB is under way.
-A lone large table whose one successor is slow is still lost, since no disk has a pace to compare. The test for small tables is `many_small_tables_that_all_lag_get_no_second_target`.
+A lone large table whose one successor is slow was [still lost](rescue-kept-to-a-slow-successor.md), since no disk had a pace to compare. The test for small tables is `many_small_tables_that_all_lag_get_no_second_target`.

@@ -12,6 +12,7 @@ use fastrand::Rng;
 use crate::absences::Absences;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::placement::Placement;
+use crate::races::{self, Races};
 use crate::{Catalog, Record};
 
 /// Decides which tables need another copy, from where to where, and when their turn comes.
@@ -32,6 +33,9 @@ pub(crate) struct Repairs {
     doubted: BTreeMap<DiskId, Time>,
     /// How the last repair to each disk went, if that was lately.
     paces: BTreeMap<DiskId, Pace>,
+    races: Races,
+    /// The table whose copy is to be raced at this timeout, if two disks are free.
+    to_race: Option<TableId>,
     /// When orders were last given.
     now: Time,
 }
@@ -68,6 +72,10 @@ pub(crate) struct RepairOrder {
     has_failed: bool,
     /// Until then, its table gets no other order.
     patience: Option<Time>,
+    /// How long it would still take, when its source last said how far it had come.
+    left: Option<Time>,
+    /// Whether it goes on only while it is well ahead of its table's other orders.
+    is_challenger: bool,
 }
 
 /// The live copies of a table that needs another.
@@ -180,6 +188,9 @@ impl Repairs {
     ) -> Vec<(TableId, RepairOrder)> {
         self.call_off(catalog, placement, disk_list, now);
         self.now = now;
+        if self.orders.is_empty() {
+            self.races = Races::default();
+        }
         self.paces.retain(|_, pace| now < pace.ended + PACE_MEMORY);
         let under_way: u64 = self.orders.values().map(|order| order.bytes).sum();
         let lagging = self.orders.iter_mut().filter_map(|(&(table, to), order)| {
@@ -194,6 +205,10 @@ impl Repairs {
             catalog.get(table).filter(|_| wants_a_spare).map(|record| (table, record))
         });
         for (table, record) in lagging.collect::<Vec<_>>() {
+            self.inspect(table, record, placement, disk_list);
+        }
+        self.to_race = self.slow_rescue(catalog, disk_list, rng, now);
+        if let Some((table, record)) = self.to_race.and_then(|it| Some((it, catalog.get(it)?))) {
             self.inspect(table, record, placement, disk_list);
         }
         if !self.queue.is_empty() {
@@ -226,6 +241,23 @@ impl Repairs {
         for order in orders.filter(|order| order.source == source && !order.has_failed) {
             order.give_up_at = now + PATIENCE;
         }
+    }
+
+    /// Notes that so many bytes of `table` have been `sent` to that disk.
+    pub fn note_headway(&mut self, table: TableId, to: DiskId, sent: u64, now: Time) {
+        if let Some(order) = self.orders.get_mut(&(table, to)) {
+            order.left = Some(races::time_left(order.bytes, sent, now - order.began));
+        }
+    }
+
+    /// Drops that order if it has lost a race, and says so.
+    pub fn end_if_outrun(&mut self, table: TableId, to: DiskId, now: Time) -> bool {
+        let own = self.orders.get(&(table, to)).filter(|it| it.is_challenger);
+        let Some(&RepairOrder { left: Some(left), began, .. }) = own else { return false };
+        let rivals = self.orders.range(orders_of(table)).filter(|(_, it)| it.began < began);
+        let best = rivals.filter_map(|(_, it)| it.left).min();
+        best.is_some_and(|best| self.races.judge(to, left, best, now))
+            && self.orders.remove(&(table, to)).is_some()
     }
 
     /// Notes that the copy of `table` to the disk `to` has failed.
@@ -269,6 +301,29 @@ impl Repairs {
             }
             self.inspect(table, record, placement, disk_list);
         }
+    }
+
+    /// Draws a table that only leaving disks have, and whose copies are all slow. Races begin one at a time.
+    fn slow_rescue(
+        &self,
+        catalog: &Catalog,
+        disk_list: &DiskList,
+        rng: &mut Rng,
+        now: Time,
+    ) -> Option<TableId> {
+        if self.orders.values().any(|it| it.is_challenger && it.left.is_none()) {
+            return None;
+        }
+        let is_slow = |it: &RepairOrder| {
+            it.patience.is_some() && it.left.is_some_and(|left| self.races.is_due(left, now))
+        };
+        let tables = self.orders.keys().map(|&(table, _)| table).filter(|&table| {
+            self.orders.range(orders_of(table)).all(|(_, it)| is_slow(it))
+                && catalog
+                    .get(table)
+                    .is_some_and(|it| disk_list.reliable_among(&it.disks).is_empty())
+        });
+        rng.choice(Vec::from_iter(tables))
     }
 
     /// Orders the neediest repairs for which two disks are free.
@@ -317,7 +372,10 @@ impl Repairs {
                 is_free(to)
                     && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
             };
-            let Some(to) = placement.next(disk_list, &disks, rng, |it| has_turn(it) && suits(it))
+            let is_challenger = self.to_race.take_if(|it| *it == table).is_some();
+            let may_win = |to: &Disk| !is_challenger || !self.races.has_lost(to.id);
+            let Some(to) = placement
+                .next(disk_list, &disks, rng, |it| has_turn(it) && may_win(it) && suits(it))
             else {
                 if placement.next(disk_list, &disks, rng, suits).is_none() {
                     // No failure domain is left for it. A disk that comes has it looked at again.
@@ -337,6 +395,8 @@ impl Repairs {
                 repeat_at: now,
                 give_up_at: now + PATIENCE,
                 has_failed: false,
+                left: None,
+                is_challenger,
                 patience: Some(now + LAG + Time::from_millis(record.bytes() / GOOD_BYTES_PER_MS)),
             };
             load.add(&order);
@@ -366,7 +426,7 @@ impl Repairs {
         for (&(_, to), order) in self.orders.range(orders_of(table)) {
             disks.extend(disk_list.by_disk(to).map(|(_, disk)| disk));
             if live.leaving.is_empty()
-                || order.patience.is_some()
+                || order.patience.is_some() && self.to_race != Some(table)
                 || disks.len() >= placement.copies.max(2)
             {
                 return None;

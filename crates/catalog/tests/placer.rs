@@ -1,6 +1,6 @@
 //! The placer's decisions, on a clock that the tests hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use allback_catalog::{Action, Catalog, Change, Placer};
@@ -462,7 +462,7 @@ fn a_repair_lasts_for_as_long_as_its_source_says_that_it_goes_on() {
     bank.disk_list(2..10, |n| n);
     let first = bank.orders(0);
     for _ in 0..100 {
-        bank.tell(2, ToCatalog::Repairing(table(0)));
+        bank.tell(2, ToCatalog::Repairing(table(0), DiskId(9), 0));
         assert_eq!(bank.orders(1050), first);
     }
     assert_ne!(bank.orders(6000), first);
@@ -883,13 +883,50 @@ fn a_large_table_gets_a_second_target_only_once_another_disk_has_been_quicker() 
     let first = bank.orders(3000);
     assert_eq!(first.len(), 1, "all successors may be behind one link");
     let (_, from, slow) = *first.first().unwrap();
-    bank.tell(from, ToCatalog::Repairing(table(0)));
+    bank.tell(from, ToCatalog::Repairing(table(0), DiskId(slow), LARGE - 1));
 
     bank.save(table(1), LARGE, [0, 1, slow]);
     bank.leave(0, &[table(1)]);
     let (_, _, quick) = bank.orders(1000).pop_last().unwrap();
     bank.report_copy(table(1), quick);
     assert!(bank.orders(2000).iter().any(|&(of, _, to)| of == table(0) && to != slow));
+}
+
+/// Three workers leave with a table of 90 MB. `speed` gives the megabytes a second of a copy, from how many were
+/// begun before it and how many are under way. Says after how many seconds one has arrived.
+fn seconds_to_rescue(speed: fn(usize, u64) -> u64) -> u64 {
+    let (len, mut copies, mut begun) = (90_000_000, BTreeMap::new(), 0..);
+    let mut bank = Bank::with_a_table_of(len);
+    let mut actions = Vec::new();
+    (0..3).for_each(|it| actions.extend(bank.tell(it, ToCatalog::Leaving(0, vec![table(0)]))));
+    for tick in 0.. {
+        while let Some(action) = actions.pop() {
+            match action {
+                Action::Send(from, FromCatalog::Repair(table, to, _)) => match copies.get(&to.id) {
+                    Some(&(_, sent)) => actions.extend(
+                        bank.tell(from.serial.into(), ToCatalog::Repairing(table, to.id, sent)),
+                    ),
+                    None => _ = copies.insert(to.id, (begun.next().unwrap(), 0)),
+                },
+                Action::Send(_, FromCatalog::CallOff(_, to)) => _ = copies.remove(&to),
+                _ => {}
+            }
+        }
+        let under_way = copies.len() as u64;
+        copies.values_mut().for_each(|(n, sent)| *sent += speed(*n, under_way) * 50_000);
+        if copies.values().any(|&(_, sent)| sent >= len) {
+            return tick / 20;
+        }
+        actions = bank.wait(Time::from_millis(50));
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_lone_large_table_gets_past_slow_successors_and_loses_little_if_all_share_one_link() {
+    assert!(seconds_to_rescue(|n, _| if n < 1 { 1 } else { 30 }) <= 5);
+    assert!(seconds_to_rescue(|n, _| if n < 2 { 1 } else { 30 }) <= 6);
+    assert!(seconds_to_rescue(|_, under_way| 4 / under_way) <= 90 / 4 + 2);
 }
 
 /// Three machines with four disks each. The first and the last are in one zone.

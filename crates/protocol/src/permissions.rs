@@ -36,7 +36,7 @@ impl Role {
             ToBank::ForCatalog {
                 message: Lost(..)
                     | RepairFailed(..)
-                    | Repairing(_)
+                    | Repairing(..)
                     | Leaving(..)
                     | Crowded(..)
                     | Sampled(_),

@@ -46,6 +46,14 @@ pub(crate) struct Progress {
     pub chunks: AtomicUsize,
     /// Whether it has made way for another transfer since this was cleared, which is no fault of its disk.
     pub has_rested: AtomicBool,
+    /// How many have been written to a connection to their last byte.
+    written: AtomicUsize,
+}
+
+impl Progress {
+    pub fn bytes_sent(&self) -> u64 {
+        (self.written.load(Relaxed) * CHUNK_BYTES) as u64
+    }
 }
 
 /// The other disk of a pair.
@@ -190,6 +198,7 @@ impl Round<'_> {
             if !run.is_empty() {
                 to.send(&frames).await?;
                 frames.clear();
+                self.transfer.progress.written.fetch_add(1, Relaxed);
                 self.sending
                     .make_way(|| self.transfer.progress.has_rested.store(true, Relaxed))
                     .await;

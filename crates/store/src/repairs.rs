@@ -66,7 +66,9 @@ impl Repairs {
         if let Some(repair) = known.clone().find(|it| it.to == to).or_else(|| known.find(will_do)) {
             if !repair.is_over.load(Relaxed) {
                 repair.repeated.notify_one();
-                (self.node.homes.send)(table.home(), ToCatalog::Repairing(table));
+                let going_on =
+                    ToCatalog::Repairing(table, repair.to.id, repair.progress.bytes_sent());
+                (self.node.homes.send)(table.home(), going_on);
             }
         } else if self.all.len() < MAX_REPAIRS {
             let turns = [(Some(to.id), TURNS_OF_A_TARGET), (None, TURNS)].map(|(of, count)| {
@@ -80,6 +82,10 @@ impl Repairs {
             let task = tokio::spawn(repair.clone().run(self.node.clone(), turns));
             self.all.insert(key, (repair, AbortOnDropHandle::new(task)));
         }
+    }
+
+    pub fn call_off(&mut self, table: TableId, to: DiskId) {
+        self.all.remove(&(table, to));
     }
 
     pub fn cancel(&mut self, table: TableId) {

@@ -56,6 +56,7 @@ pub(crate) async fn obey_homes(
             FromCatalog::Released(..) => {}
             FromCatalog::Sample(sample) => drop(tokio::spawn(read_sample(node.clone(), sample))),
             FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
+            FromCatalog::CallOff(table, to) => repairs.call_off(table, to),
         }
     }
 }

@@ -219,7 +219,13 @@ impl Placer {
             | ToCatalog::Contents { table, .. } => _ = self.look_up(from, table, catalog),
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
-            ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),
+            ToCatalog::Repairing(table, to, sent) => {
+                self.repairs.prolong(table, from, now);
+                self.repairs.note_headway(table, to, sent, now);
+                if self.repairs.end_if_outrun(table, to, now) {
+                    self.actions.push_back(Action::Send(from, FromCatalog::CallOff(table, to)));
+                }
+            }
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
