@@ -26,4 +26,4 @@ def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
         hashes_alike = is_fixed or _modules.is_shipped or pickle.STACK_GLOBAL not in data
     else:
         hashes_alike = data.endswith(HASHES)
-    return _pickling.loads(data, tables) if hashes_alike else _rehashing.loads(data, tables)
+    return _rehashing.loads(data, tables, texts_hash_alike=hashes_alike)
