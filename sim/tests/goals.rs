@@ -37,9 +37,21 @@ fn a_bank_that_joins_during_a_job_gets_none_of_its_keys() {
 
 #[test]
 fn seen_keys_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
+    wipe_every_disk_in_turn(true);
+}
+
+#[test]
+fn and_that_needs_no_operator_if_the_bank_comes_to_rest_before_each() {
+    wipe_every_disk_in_turn(false);
+}
+
+fn wipe_every_disk_in_turn(is_hasty: bool) {
     let shape = Shape { snapshot_after_bytes: 500, ..Shape::default() };
     let mut world = between_two_rounds_of_the_same_goals(shape);
     for machine in world.replicas(1) {
+        if !is_hasty {
+            world.run(ms(1000));
+        }
         world.inject(Fault::Wipe(machine));
         world.inject(Fault::Start(machine));
         // A wipe just as the last seat is being filled leaves no leader, and then an empty folder needs an operator.
@@ -47,7 +59,7 @@ fn seen_keys_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
         let patience = world.now() + ms(2000);
         world.run_until(|world| is_filled(world) || world.now() >= patience);
         if !is_filled(&world) {
-            assert_eq!(world.leader(1), None);
+            assert!(is_hasty && world.leader(1).is_none());
             world.inject(Fault::DeclareGone(machine));
             world.run_until(is_filled);
         }
