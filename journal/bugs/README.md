@@ -352,6 +352,7 @@ Each says what happened, what found it, and what fixed it.
 - [`stop` waited for ever if most of a bank's disks hung](stop-waited-for-hung-disks.md).
 - [`restore` and `disk-gone` reported success for an operator's mistakes](restore-and-disk-gone-took-mistakes.md).
 - [A client's task read the authority's key in a backup](task-read-the-key-in-a-backup.md).
+- [A seat went to a spare on another seat's machine](spare-shared-a-seats-machine.md).
 - [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
 - [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
 - [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).

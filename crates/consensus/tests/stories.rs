@@ -476,6 +476,24 @@ fn a_leader_halts_when_shown_a_committed_entry_that_it_lacks() {
 }
 
 #[test]
+fn no_seat_goes_to_a_spare_on_the_machine_of_another() {
+    let mut cluster = Cluster::new(1, 5, 2);
+    for (n, host) in ["a1", "a2", "b1", "b2", "c1", "a3", "a2"].into_iter().enumerate() {
+        cluster.kill(n);
+        (cluster.machines[n].domain, cluster.machines[n].host) =
+            (host[..1].into(), Some(host.into()));
+    }
+    cluster.start_all();
+    cluster.expect_health(5, ms(2000));
+    [0, 5].into_iter().for_each(|n| cluster.kill(n));
+    cluster.run(ms(7000));
+    assert!(!cluster.process(6).consensus.is_voter());
+    cluster.start(5);
+    cluster.expect_health(5, ms(2000));
+    assert!(cluster.process(5).consensus.is_voter());
+}
+
+#[test]
 fn a_spare_in_a_free_domain_replaces_a_dead_replica() {
     let mut cluster = healthy(1, 3, 2);
     cluster.machines[4].domain = cluster.machines[1].domain.clone();

@@ -25,6 +25,11 @@ const MAX_LAG: Duration = Duration::from_millis(2500);
 /// How long spares get to find a replica that has just been seated, or to answer again after a hiccup.
 const SPARES_ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
+/// Names what a replica fails together with.
+type Place = fn(&Replica) -> &str;
+const DOMAIN: Place = |it| &it.domain;
+const HOST: Place = |it| &it.host;
+
 #[derive(Default)]
 pub struct Seats {
     leading_since: Time,
@@ -296,21 +301,24 @@ impl Consensus {
         if !(has_notice || there.is_none() && is_gone || is_overdue(1)) {
             return restarted.map(Into::into).into_iter().collect();
         }
-        // A spare must neither leave the bank in fewer failure domains, nor give one of them a
-        // majority of the seats: that one's loss could then take confirmed entries along.
-        let others_in = |domain: &str| {
-            let is_in = |other: usize| [voters, next].iter().any(|it| it[other].domain == domain);
+        // A spare must neither leave the bank in fewer failure domains, nor give one of them a majority
+        // of the seats: that one's loss could then take confirmed entries along. The same goes for machines.
+        let others_in = |place: Place, it: &Replica| {
+            let is_in =
+                |other: usize| [voters, next].iter().any(|all| place(&all[other]) == place(it));
             (0..voters.len()).filter(|&other| other != seat && is_in(other)).count()
         };
-        let is_as_safe = |domain: &str| {
-            let others = others_in(domain);
-            domain == holder.domain
+        let is_as_safe = |place: Place, spare: &Replica| {
+            let others = others_in(place, spare);
+            place(spare) == place(holder)
                 || others == 0
-                || others_in(&holder.domain) > 0 && 2 * (others + 1) < voters.len()
+                || others_in(place, holder) > 0 && 2 * (others + 1) < voters.len()
         };
         let spares = self.spares().filter(|spare| {
             voters.iter().all(|voter| voter.address != spare.name.address)
-                && is_as_safe(&spare.domain)
+                && is_as_safe(DOMAIN, &Replica::from(*spare))
+// Earlier releases did not note the host.
+&& (holder.host.is_empty() || is_as_safe(HOST, &Replica::from(*spare)))
                 && !spare.has_notice
         });
         let mut ranked = Vec::from_iter(spares.chain(restarted));
@@ -320,7 +328,8 @@ impl Consensus {
             let is_learner = self.configuration.learners.iter().any(|l| l.id == it.name.id);
             let has_room = (!it.is_out_of_room, !it.is_short_of_room);
             let progress = (is_ready && has_log(self.seats.keep_up_to), is_ready, is_learner);
-            (!it.has_notice, has_room, progress, it.is_fit(), others_in(&it.domain) == 0)
+            let is_apart = [DOMAIN, HOST].map(|place| others_in(place, &Replica::from(*it)) == 0);
+            (!it.has_notice, has_room, progress, it.is_fit(), is_apart)
         });
         let has_rival = is_overdue(if has_notice || restarted.is_some() { 1 } else { 2 });
         ranked.into_iter().rev().take(1 + usize::from(has_rival)).map(Into::into).collect()

@@ -54,6 +54,8 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     pub domain: String,
+    /// Its name, if that is not its address.
+    pub host: Option<String>,
     pub logic: u64,
     /// Whom it is told of when it starts, if not of all machines.
     pub peers: Option<Vec<String>>,
@@ -153,7 +155,7 @@ impl Cluster {
             logic: machine.logic,
             address: address(n),
             domain: machine.domain.clone(),
-            host: address(n),
+            host: machine.host.clone().unwrap_or(address(n)),
             peers: machine.peers.clone().unwrap_or(peers),
             seed: self.rng.u64(..),
             token: machine.token.filter(|_| self.keeps_tokens),
