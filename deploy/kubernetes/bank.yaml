@@ -49,7 +49,7 @@ spec:
           ports: [{name: bank, containerPort: 7400}]
           # There is no liveness probe: to restart a replica that waits for the others would only cost it its vote.
           readinessProbe:
-            exec: {command: [allback, ready, --connect-timeout=5s]}
+            exec: {command: [allback, ready, --no-takeover, --connect-timeout=5s]}
             periodSeconds: 5
             timeoutSeconds: 15
           resources: {requests: {cpu: "2", memory: 7Gi}, limits: {memory: 7Gi}}

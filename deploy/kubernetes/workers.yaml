@@ -40,7 +40,7 @@ spec:
             - {name: loans, containerPort: 7501, protocol: UDP}
           # The pod is ready once this has succeeded. Each try asks every bank for its status, so a whole fleet must not keep asking.
           startupProbe:
-            exec: {command: [allback, ready, --connect-timeout=5s]}
+            exec: {command: [allback, ready, --no-takeover, --connect-timeout=5s]}
             periodSeconds: 5
             timeoutSeconds: 15
             failureThreshold: 720

@@ -13,20 +13,23 @@ pub struct Args {
     /// The machine, as `allback status` names it [default: this one]
     #[arg(env = "ALLBACK_HOST_LABEL")]
     host: Option<String>,
+    /// This machine takes over no seat from one with another name, so only its own replicas count
+    #[arg(long)]
+    no_takeover: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
 
-pub fn run(Args { host, client }: Args, out: Output) -> Result<Exit> {
+pub fn run(Args { host, no_takeover, client }: Args, out: Output) -> Result<Exit> {
     let host = host.unwrap_or_else(allback_net::host_name);
-    let (workers, replicas) = check(&Client::connect(client)?.status()?, &host)?;
+    let (workers, replicas) = check(&Client::connect(client)?.status()?, &host, no_takeover)?;
     let json = json!({ "host": host, "workers": workers, "replicas": replicas });
     out.print(json, format_args!("{host} is ready."))?;
     Ok(Exit::Success)
 }
 
 /// Counts the workers and the replicas on `host`. Fails unless each replica that may be there is known to be sound.
-fn check(status: &ClusterStatus, host: &str) -> Result<(usize, usize)> {
+fn check(status: &ClusterStatus, host: &str, no_takeover: bool) -> Result<(usize, usize)> {
     if let Some(bank) = status.unreachable.first() {
         bail!("bank {bank} does not answer, and may have a replica on {host:?}");
     }
@@ -50,6 +53,11 @@ fn check(status: &ClusterStatus, host: &str) -> Result<(usize, usize)> {
             ensure!(
                 !(has_spare_here && replica.voter),
                 "the spare on {host:?} has not taken the seat of {address}, which is not healthy"
+            );
+            ensure!(
+                no_takeover || !replica.voter,
+                "the seat at {address} is not healthy, and its next replica may be starting on \
+                 {host:?}. If it is not, pass --no-takeover"
             );
         }
     }

@@ -103,10 +103,13 @@ fn a_seat_that_is_down_holds_up_only_its_own_host_even_under_a_leader_that_never
     for n in 1..3 {
         machines.replicas.insert((0, n), replica(&turn, &machines.addresses, 0, n));
     }
-    eventually("another machine is ready", || machines.is_ready(1));
+    let is_ready =
+        |n| run(&mut machines.command(&format!("ready m{n} --no-takeover"))).code == Some(0);
+    eventually("another machine is ready", || is_ready(1));
     assert_eq!(machines.client.status().unwrap().banks[0].replicas[0].host, "m0");
-    assert!(!machines.is_ready(0));
-    eventually("the worker is back", || machines.is_ready(3));
+    assert!(!is_ready(0));
+    eventually("the worker is back", || is_ready(3));
+    run(&mut machines.command("ready m3")).assert_error("its next replica may be starting");
     run(&mut machines.command("drain m3 --wait --json")).json();
 }
 
