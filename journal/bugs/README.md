@@ -354,6 +354,7 @@ Each says what happened, what found it, and what fixed it.
 - [A client's task read the authority's key in a backup](task-read-the-key-in-a-backup.md).
 - [A seat went to a spare on another seat's machine](spare-shared-a-seats-machine.md).
 - [`ready` succeeded before a new machine's replica was up](ready-before-a-new-machines-replica.md).
+- [`stop --bank` made `up` kill its other banks unstopped](up-ended-half-stopped.md).
 - [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
 - [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
 - [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).

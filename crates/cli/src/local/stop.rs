@@ -38,12 +38,14 @@ impl Owner {
     pub fn stop(self, interrupts: &mut Interrupts) {
         let cluster = self.cluster();
         let stop = move || {
-            if !cluster.processes.has_stopped() {
+            let stop = |join, only| {
                 // A replica's credential is there even if the operator's has been revoked.
                 let credentials = cluster.credentials.as_ref().map(|all| all.join("replica"));
-                let options =
-                    ClientOptions { join: cluster.join, credentials, connect_timeout: PATIENCE };
-                return stop_cluster(&options, None).map(drop);
+                let options = ClientOptions { join, credentials, connect_timeout: PATIENCE };
+                stop_cluster(&options, only).map(drop)
+            };
+            if !cluster.processes.has_stopped() {
+                return stop(cluster.join.clone(), None);
             }
             // The other replicas have yet to tell `allback stop` that they exit.
             let (began, replicas) = (Instant::now(), cluster.count(Role::Bank));
@@ -52,7 +54,15 @@ impl Owner {
             {
                 thread::sleep(Duration::from_millis(10));
             }
-            Ok(())
+            // That stop may have been for only some of the banks.
+            let mut running = BTreeMap::<_, Vec<_>>::new();
+            for (node, pid) in cluster.nodes.iter().zip(cluster.processes.pids()) {
+                if node.role == Role::Bank && pid.is_some() {
+                    running.entry(BankId(node.bank as u16)).or_default().push(node.address.clone());
+                }
+            }
+            running.retain(|_, replicas| 2 * replicas.len() > cluster.join.len());
+            running.into_iter().try_for_each(|(bank, replicas)| stop(replicas, Some(bank)))
         };
         if let Err(error) = interrupts.race(stop) {
             note(format_args!(

@@ -174,6 +174,15 @@ fn banks_can_be_stopped_one_by_one() {
 }
 
 #[test]
+fn up_stops_its_other_banks_once_one_is_stopped() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 1");
+    up.run("stop --bank 0 --json").json();
+    assert_eq!(up.process.finish().code, Some(0));
+    assert_eq!(saved_in(&up.dir), 2);
+}
+
+#[test]
 fn a_stop_ends_without_a_replica_whose_disk_hangs() {
     let turn = Turn::take();
     let site = Site::start(&turn, 1);
