@@ -12,7 +12,7 @@ a model uses at most 8 threads, a run of seeds 16, and the end of a build one.
 | End-to-end | 7 | alone |
 | The black-box check | 5 | alone, with the tests' own build. `cargo build --bins` had left out the features that tests add to dependencies, and so compiled again. |
 | Python | 5 | alone |
-| The known issues | 3 | beside the other crates' tests, with 16 cores or more |
+| The known issues | 3 | alone, since they [held up other tests' disks](bugs/tests-waited-for-a-busy-disk.md) |
 
 What each change gains by itself was not measured. The steps that run alone are a floor of about 17 minutes.
 

@@ -73,14 +73,13 @@ niceness=10 beside run_programs $((($(nproc) + 3) / 4)) "$without_io"
 
 # The rest start real processes and hold them to deadlines, which they could miss on a machine that others fill.
 end_to_end='/end_to_end-[0-9a-f]+$'
+alone run_programs 1 -v "$models|$without_io|$end_to_end"
 alone run_programs 1 "$end_to_end"
 alone step check/quick.sh
 if [ -n "$has_python" ]; then
     alone step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh
-    # These mostly wait, and take a quarter of a large machine.
-    beside step known/run
-    (($(nproc) >= 16)) || gather
+    # These write gigabytes, behind which another test's sync would wait for many seconds.
+    alone step known/run
 fi
-beside run_programs 1 -v "$models|$without_io|$end_to_end"
 alone step cargo test --locked --workspace --doc
 finish "$@"

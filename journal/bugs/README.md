@@ -381,3 +381,4 @@ Each says what happened, what found it, and what fixed it.
 - [A client in a child of `multiprocessing` was refused](client-in-a-spawned-child.md).
 - [A sympy object arrived as another mathematical object](sympy-objects-arrived-changed.md).
 - [Terms that keep their hashes were still found in no set](kept-hashes-were-overlooked.md).
+- [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).

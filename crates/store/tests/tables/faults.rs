@@ -254,16 +254,25 @@ async fn an_order_to_a_paused_disk_does_not_keep_its_table_from_another() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let paused = Disk { id: DiskId(1), address, domain: "paused".into() };
-    for to in [paused, sound] {
-        for table in &tables {
-            nodes[0].store.handle(FromCatalog::Repair(table.id, to.clone(), Urgency::Rescue));
-        }
-    }
     let is_copied = |table: &Table| {
         let home = cluster.home.lock();
         home.catalog.get(table.id).unwrap().disks.len() == 4
     };
-    within(30, "the copies", || tables.iter().all(is_copied)).await;
+    // An order that its home does not repeat is called off.
+    let order = async {
+        loop {
+            for to in [&paused, &sound] {
+                for Table { id, .. } in tables.iter().filter(|table| !is_copied(table)) {
+                    nodes[0].store.handle(FromCatalog::Repair(*id, to.clone(), Urgency::Rescue));
+                }
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = order => {}
+        () = within(30, "the copies", || tables.iter().all(is_copied)) => {}
+    }
 }
 
 #[tokio::test]
