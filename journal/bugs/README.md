@@ -382,3 +382,14 @@ Each says what happened, what found it, and what fixed it.
 - [A sympy object arrived as another mathematical object](sympy-objects-arrived-changed.md).
 - [Terms that keep their hashes were still found in no set](kept-hashes-were-overlooked.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
+- [A serde alias hid a changed enum](alias-kept-the-shape.md).
+- [A task that could not be read was accepted](missing-variant-was-accepted.md).
+- [A result with a `Score` under a tag could not be read](score-under-a-tag.md).
+- [The retry of a refused flush dropped its children](retry-dropped-a-refused-flush.md).
+- [A checkpoint just within 1 MiB got every worker fenced](wrapped-heir-fenced-its-worker.md).
+- [A long task's sound work used up its tries](sound-work-used-up-the-tries.md).
+- [`on_failure` ended at a checkpoint, and nothing said so](on-failure-ended-unsaid.md).
+- [A wide task waited while another bank's worker was idle](wide-task-waited-beside-an-idle-bank.md).
+- [Wide tasks starved a job whose home had no workers](wide-tasks-starved-another-home.md).
+- [Wide goals ran though nobody wanted them](wide-goals-were-never-parked.md).
+- [A task waited for a larger worker that had never existed](outgrown-task-waited-for-nobody.md).

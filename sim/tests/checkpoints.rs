@@ -84,6 +84,31 @@ fn large_results_for_a_scope_count_with_their_checkpoint() {
     assert_eq!((report.done, report.scopes, report.resumed_runs), (1, 1, 1));
 }
 
+#[test]
+fn sound_work_after_an_early_error_does_not_use_up_a_tasks_tries() {
+    for early_errors in [1, 3] {
+        let mut world = two_banks(0);
+        let work = (0..30).flat_map(|_| [Step::Work(ms(1000)), Step::Checkpoint]);
+        let outage = Step::ErrUntil(world.now() + ms(36_000));
+        let steps = [Step::Err(early_errors)].into_iter().chain(work).chain([outage]);
+        let root = world.task(Vec::from_iter(steps));
+        world.submit(Mission::new(root));
+        assert_eq!(world.settle().done, 1);
+    }
+}
+
+#[test]
+fn a_task_that_errs_right_after_each_new_checkpoint_is_soon_given_up() {
+    for seed in 0..10 {
+        let mut world = two_banks(seed);
+        let root =
+            world.task(Vec::from_iter((0..400).flat_map(|_| [Step::Checkpoint, Step::Err(4)])));
+        world.submit(Mission::new(root));
+        world.run(ms(15_000));
+        assert_eq!(world.report().failed, 1, "seed {seed}");
+    }
+}
+
 /// Ten times it works for a second, makes a table, a child and a result, and saves.
 fn long_task(world: &mut World) -> TaskNo {
     let rounds = Vec::from_iter((0..10).flat_map(|_| {

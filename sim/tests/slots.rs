@@ -81,3 +81,37 @@ fn a_task_that_is_too_wide_waits_for_a_larger_worker_at_any_bank() {
     assert!(time_until_done(&mut world, wide) < ms(3000));
     world.settle();
 }
+
+#[test]
+fn a_wide_task_leaves_a_busy_worker_for_an_idle_one_of_another_bank() {
+    for (busy, idle) in [(0, 1), (1, 0)] {
+        let shape = Shape { banks: vec![1, 1], first_workers: 1, ..Shape::default() };
+        let mut world = world_of(vec![Some(busy), Some(idle)], shape);
+        submit(&mut world, 3, 1, |_| 90_000);
+        world.run_until(|world| world.report().runs == 4);
+        world.inject(Fault::Start(world.worker(1)));
+        world.run(ms(4000));
+        for _ in 0..12 {
+            let wide = submit(&mut world, 1, 2, |_| 100);
+            let time = time_until_done(&mut world, wide);
+            assert!(time < ms(2500), "{time:?}");
+        }
+        world.settle();
+    }
+}
+
+#[test]
+fn a_job_whose_home_has_no_workers_is_not_starved_by_wide_tasks() {
+    for slots in [2, 3, 4] {
+        let mut world = world_of(vec![Some(1)], Shape { banks: vec![1, 1], ..Shape::default() });
+        world.run(ms(4000));
+        let wide = submit(&mut world, 1200, slots, |_| 50);
+        for _ in 0..8 {
+            world.run(ms(1000));
+            let small = submit(&mut world, 0, 1, |_| 0);
+            let time = time_until_done(&mut world, small);
+            assert!(time < ms(2500) && !world.is_done(wide), "{time:?} beside {slots} slots");
+        }
+        world.settle();
+    }
+}

@@ -23,7 +23,7 @@ use serde::de::{self, DeserializeOwned};
 use self::finite::{Doubts, Finite, noting_doubts};
 use self::lost::Loss;
 use self::sorted::sorted;
-use crate::shape::{Layout, layout_of};
+use crate::shape::{Fit, Layout, layout_of};
 use crate::survey::Survey;
 use crate::table::{OpenPassage, for_comparison, with_tables};
 use crate::worker::large_stack;
@@ -34,6 +34,8 @@ const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
+const BUFFERED: &str = "Under `tag`, `flatten` or `untagged`, serde reads no 128-bit integer, and no value that has \
+    a compact form, such as an `IpAddr`: read such a result as a plain struct, or as JSON";
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
 pub(crate) fn encode_task<T: Task>(
@@ -52,7 +54,7 @@ pub(crate) fn append_task<T: Task>(
     payload: &mut Vec<u8>,
     tables: &mut Handles,
 ) -> Result<(), Error> {
-    let (start, passage, fits) = (payload.len(), OpenPassage::new(tables), Cell::new(true));
+    let (start, passage, fits) = (payload.len(), OpenPassage::new(tables), Cell::new(Fit::Proven));
     match task.as_dynamic() {
         Some(_) => codec::try_append(payload, task),
         None => codec::try_append(payload, &layout.check(task, &fits)),
@@ -60,8 +62,8 @@ pub(crate) fn append_task<T: Task>(
     .map_err(encoding)?;
     drop(passage);
     check_size(&payload[start..], tables)?;
-    if !fits.get() {
-        read_back(task, &payload[start..], tables)?;
+    if fits.get() != Fit::Proven {
+        read_back(task, fits.get(), &payload[start..], tables)?;
     }
     append_origins(payload, tables);
     Ok(())
@@ -99,10 +101,16 @@ pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles),
 /// Refuses a task if its run would get another value from `payload`. The encoding never reorders a list or a text,
 /// so another order in those is the type's own doing.
 #[inline(never)]
-fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
+fn read_back<T: Task>(
+    task: &T,
+    fit: Fit,
+    payload: &[u8],
+    tables: &mut Handles,
+) -> Result<(), Error> {
     let given = Survey::in_any_order(task).ok_or_else(misread::<T>)?;
     let read = reread(&given, payload, tables, |it: &T| Survey::in_any_order(it))?;
-    if read.is_none_or(|it| it == given.content) { Ok(()) } else { Err(misread::<T>()) }
+    let is_sound = read.map_or(fit != Fit::Disproven, |it| it == given.content);
+    if is_sound { Ok(()) } else { Err(misread::<T>()) }
 }
 
 /// The content that `survey` finds in the task that is read from `payload`, unless its type refuses or panics. That may be
@@ -161,7 +169,10 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
 ) -> Result<T, Error> {
     let payload = take_origins(payload, &tables);
     let (result, doubts) = noting_doubts(|| decode_cbor(payload, &mut tables));
-    let result = result?;
+    let result = result.map_err(|error| match error {
+        Error::Encoding(cause) if doubts.has_copied => encoding(format!("{cause}. {BUFFERED}")),
+        other => other,
+    })?;
     Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
     Ok(result)
 }

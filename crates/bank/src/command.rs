@@ -14,6 +14,13 @@ use allback_protocol::summary::Pass;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+/// Another bank has a worker with so many free slots. It gets the next wide task that cannot start here at once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Vacancy {
+    pub bank: BankId,
+    pub slots: u32,
+}
+
 /// What all replicas of a bank must agree on. It is fixed when the bank is created.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rules {
@@ -161,6 +168,7 @@ pub(crate) enum Command<'a> {
     },
     /// At the end of this entry, what waits in the lane becomes batches.
     Seal(Lane),
+    Vacancy(Vacancy),
     /// Another bank is short of work, and is to have this many tasks as they become spare.
     Owe {
         to: BankId,

@@ -138,6 +138,8 @@ impl<'de> Deserialize<'de> for Score {
             Int(i64),
             Float(f64),
             Word(String),
+            /// Under `tag`, `flatten` and `untagged`, serde calls every encoding human-readable.
+            Compact(#[serde(deserialize_with = "Score::deserialize")] Score),
         }
         if !deserializer.is_human_readable() {
             return Score::deserialize(deserializer);
@@ -145,6 +147,7 @@ impl<'de> Deserialize<'de> for Score {
         Ok(match Plain::deserialize(deserializer)? {
             Plain::Int(value) => Score::Int(value),
             Plain::Float(value) => Score::Float(value),
+            Plain::Compact(score) => score,
             Plain::Word(word) => Score::Float(word.parse().map_err(serde::de::Error::custom)?),
         })
     }

@@ -409,6 +409,8 @@ pub struct Load {
     pub tasks: u64,
     /// How many it could spare, or if negative, could use.
     pub spare: i64,
+    /// The most slots that are free on one worker.
+    pub widest: u32,
 }
 
 impl Load {
@@ -424,6 +426,7 @@ impl Load {
             idle: self.idle.saturating_add(other.idle),
             tasks: self.tasks.saturating_add(other.tasks),
             spare: self.spare.saturating_add(other.spare),
+            widest: self.widest.max(other.widest),
         }
     }
 }

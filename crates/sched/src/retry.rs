@@ -44,7 +44,7 @@ pub struct Risk {
 }
 
 /// The failed runs of one task.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tries {
     /// Where the last few were, the latest last.
     sites: Vec<Site>,
@@ -138,6 +138,14 @@ impl Tries {
     pub fn note_time(&mut self, bank: BankId, now_ms: u64) {
         let last = self.stamp.replace((bank, now_ms)).filter(|(at, _)| *at == bank);
         self.gap_ms += last.map_or(0, |(_, then)| now_ms.saturating_sub(then));
+    }
+
+    /// The task has saved progress. So its run was sound, and counts toward the span only with the pause before it.
+    /// Its job now has more to lose, and is asked anew how long the span is.
+    pub fn note_progress(&mut self, bank: BankId, now_ms: u64) {
+        self.note_time(bank, now_ms);
+        let pause_ms = (self.spanned_ms + self.first_pause_ms()).min(PAUSES_MS.1);
+        (self.gap_ms, self.stamp, self.span_ms) = (self.gap_ms.min(pause_ms), None, None);
     }
 
     /// Says whether the run that is about to be noted has ended its worker's process.

@@ -41,9 +41,9 @@ fn is_refused<T: Serialize + DeserializeOwned + 'static>(argument: T) -> bool {
 }
 
 fn is_proven(task: &impl Task) -> bool {
-    let (layout, fits) = (layout_of(task).unwrap(), Cell::new(true));
+    let (layout, fits) = (layout_of(task).unwrap(), Cell::new(Fit::Proven));
     for_comparison(|| postcard::to_stdvec(&layout.check(task, &fits))).unwrap();
-    fits.get()
+    fits.get() == Fit::Proven
 }
 
 fn table() -> TableRef {
@@ -81,6 +81,60 @@ fn a_task_is_refused_if_it_would_get_another_variant() {
         assert!(is_refused(Move::Left) && is_refused(vec![Move::Stay, Move::Left]));
     }
     assert!(is_refused((term(3000), Move::Left)));
+}
+
+#[test]
+fn a_task_is_refused_if_it_would_get_a_variant_that_does_not_exist() {
+    #[derive(Serialize, Deserialize)]
+    enum Move {
+        Stay,
+        #[serde(skip)]
+        _Undecided,
+        Left,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Shifted {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        hint: Option<u8>,
+        next: Move,
+        steps: u8,
+    }
+    assert!(!is_refused(Move::Stay) && is_refused(Move::Left));
+    assert!(!is_refused(Shifted { hint: Some(1), next: Move::Stay, steps: 9 }));
+    assert!(is_refused(Shifted { hint: None, next: Move::Stay, steps: 9 }));
+}
+
+#[test]
+fn a_tagged_result_keeps_its_score_and_says_how_to_read_what_serde_cannot() {
+    use std::net::IpAddr;
+
+    use crate::Score;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged<T> {
+        Found { value: T },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Untagged {
+        Best(Score),
+        Other(serde_json::Value),
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Plain<T> {
+        kind: String,
+        value: T,
+    }
+    for value in [Score::Int(3), Score::Float(0.5), Score::Float(f64::INFINITY)] {
+        let (tagged, untagged) = (Tagged::Found { value }, Untagged::Best(value));
+        assert_eq!(read::<Tagged<Score>>(&tagged).unwrap(), tagged);
+        assert_eq!(read::<Untagged>(&untagged).unwrap(), untagged);
+    }
+    let value = (u128::MAX, IpAddr::from([10, 0, 0, 1]));
+    let error = read::<Tagged<(u128, IpAddr)>>(&Tagged::Found { value }).unwrap_err();
+    assert!(error.to_string().contains("as a plain struct"), "{error}");
+    assert_eq!(read::<Plain<(u128, IpAddr)>>(&Tagged::Found { value }).unwrap().value, value);
 }
 
 #[test]

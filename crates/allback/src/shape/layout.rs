@@ -24,10 +24,19 @@ pub(super) const ENUM: Name = "[]";
 /// No value fits this.
 pub(super) static UNKNOWN: Layout = Layout { asks: "", parts: OnceLock::new() };
 
+/// How a value compares with a layout.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    /// It has a variant that its reader lacks, or lacks a field that its reader takes.
+    Disproven,
+    Unknown,
+    Proven,
+}
+
 impl Layout {
-    /// Serializes as `value` does, and clears `fits` if any part of that is not what this asks for.
+    /// Serializes as `value` does, and lowers `fits` if any part of that is not what this asks for.
     #[inline(always)]
-    pub fn check<'a, T>(&'static self, value: T, fits: &'a Cell<bool>) -> Checked<'a, T> {
+    pub fn check<'a, T>(&'static self, value: T, fits: &'a Cell<Fit>) -> Checked<'a, T> {
         Checked { inner: value, layout: self, fits }
     }
 
@@ -41,7 +50,7 @@ impl Layout {
 pub(crate) struct Checked<'a, T> {
     inner: T,
     layout: &'static Layout,
-    fits: &'a Cell<bool>,
+    fits: &'a Cell<Fit>,
 }
 
 /// A value with parts, while those are written.
@@ -51,13 +60,13 @@ pub(crate) struct Parts<'a, S> {
     written: usize,
     /// How many the reader will take.
     len: usize,
-    fits: &'a Cell<bool>,
+    fits: &'a Cell<Fit>,
 }
 
 #[inline(always)]
-fn require(fits: &Cell<bool>, holds: bool) {
+fn require(fits: &Cell<Fit>, holds: bool) {
     if !holds {
-        fits.set(false);
+        fits.set(fits.get().min(Fit::Unknown));
     }
 }
 
@@ -81,6 +90,9 @@ impl<'a, S> Checked<'a, S> {
 
     #[inline(always)]
     fn enter(self, at: u32, name: Name) -> Self {
+        if at as usize >= self.layout.parts().len() && self.layout.asks == ENUM {
+            self.fits.set(Fit::Disproven);
+        }
         Checked { layout: part(self.layout.parts(), at as usize, name), ..self }
     }
 
@@ -208,6 +220,9 @@ macro_rules! parts {
             #[inline(always)]
             fn end(self) -> Result<S::Ok, S::Error> {
                 require(self.fits, self.written == self.len);
+                if self.written < self.len {
+                    self.fits.set(Fit::Disproven);
+                }
                 self.whole.end()
             }
         }

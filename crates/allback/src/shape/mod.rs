@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::layout::Layout;
+pub(crate) use self::layout::{Fit, Layout};
 use self::trace::Graph;
 use crate::table::with_tables;
 use crate::{Error, Task};
@@ -52,6 +52,14 @@ fn known<T: Task>() -> Result<(Kind, &'static Layout), Error> {
 /// All that tells a type from others of its name.
 pub(crate) fn describe<T: Task>() -> Result<String, Error> {
     with_version::<T>(&graph::<T>())
+}
+
+/// How 6b514bc1 described the type, if that was different.
+pub(crate) fn describe_without_aliases<T: Task>() -> Result<Option<String>, Error> {
+    let mut graph = graph::<T>();
+    let current = with_version::<T>(&graph)?;
+    graph.forget_aliases();
+    Ok(Some(with_version::<T>(&graph)?).filter(|it| *it != current))
 }
 
 fn with_version<T: Task>(graph: &Graph) -> Result<String, Error> {
@@ -129,6 +137,11 @@ mod tests {
             shape_of! { struct T { a: Picky, b: u16 } },
             shape_of! { enum T { A(u8, u8), B(u8, u16) } },
             shape_of! { enum T { A(u8, u8), B(u8, u8) } },
+            shape_of! { enum T { A, B, C, D } },
+            shape_of! { enum T { #[serde(alias = "B")] A, C, D } },
+            shape_of! { enum T { A, #[serde(alias = "C")] B, D } },
+            shape_of! { enum T { #[serde(alias = "B", alias = "C")] A, D } },
+            shape_of! { enum T { #[serde(alias = "B")] A, #[serde(alias = "D")] C } },
         ];
         assert_eq!(shapes.iter().collect::<HashSet<_>>().len(), shapes.len(), "{shapes:#?}");
     }

@@ -4,6 +4,7 @@
 //! there are many, each steered to a part that has not been seen yet.
 
 use std::any::{TypeId, type_name};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -60,6 +61,8 @@ struct Node {
     exit: Option<usize>,
     /// Whether it is known to read just these parts, each at its position, whatever their values.
     is_certain: bool,
+    /// The labels that an alias has moved, with the positions that they really stand for.
+    moved: BTreeMap<usize, usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -82,6 +85,7 @@ impl Node {
             parent: (0, 0),
             exit: None,
             is_certain: true,
+            moved: BTreeMap::new(),
         }
     }
 }
@@ -93,6 +97,11 @@ impl Graph {
         self.write(self.nodes[0].parts[0], &mut text, &mut Vec::new(), &mut Vec::new());
         let is_whole = self.nodes.iter().all(|node| node.parts.iter().all(Option::is_some));
         (text, is_whole && !self.is_ambiguous)
+    }
+
+    /// Takes each alias for a variant of its own, as 6b514bc1 did in the kinds that it stored.
+    pub fn forget_aliases(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.moved.clear());
     }
 
     /// What is certain of the shape. It is never freed, so make it once for each type.
@@ -146,7 +155,7 @@ impl Graph {
         within: &mut Vec<usize>,
     ) {
         let Some(id) = id else { return to.push('?') };
-        let Node { form, name, labels, parts, .. } = &self.nodes[id];
+        let Node { form, name, labels, parts, moved, .. } = &self.nodes[id];
         if let Some(number) = told.iter().position(|&other| other == id) {
             return to.push_str(&format!("#{number}"));
         }
@@ -171,6 +180,10 @@ impl Graph {
             self.write(part, to, told, within);
         }
         to.push_str(close);
+        // Aliases of the last variant alone move no other.
+        if *form == Form::Enum && moved.values().any(|position| moved.contains_key(position)) {
+            to.push_str(&format!(" with aliases {moved:?}"));
+        }
         within.pop();
     }
 }
@@ -257,8 +270,13 @@ impl Parts<'_> {
         }?;
         // Aliases are among the labels, and move the later ones off their positions. Serde's own enum of the fields
         // or variants has the true position.
-        let position = FxBuildHasher.hash_one(std::mem::discriminant(&named));
-        graph.nodes[*node].is_certain &= position == FxBuildHasher.hash_one(*part as isize);
+        let hash = FxBuildHasher.hash_one(std::mem::discriminant(&named));
+        let position = (0..=*part).rfind(|&at| hash == FxBuildHasher.hash_one(at as isize));
+        let node = &mut graph.nodes[*node];
+        node.is_certain &= position == Some(*part);
+        if type_name::<S::Value>().ends_with("::__Field") {
+            node.moved.extend(position.filter(|at| at != part).map(|at| (*part, at)));
+        }
         Ok(named)
     }
 }

@@ -12,6 +12,8 @@ pub(super) struct Flushes {
     names: FxHashSet<u64>,
     /// The [version](super::NewProgram::run_as) of the code that gives those names, or zero.
     pub version: u32,
+    /// Such a run is not tried again. A rerun from a checkpoint would not know that name, and lose the children.
+    pub has_reused_a_name: bool,
 }
 
 impl Context {
@@ -26,13 +28,16 @@ impl Context {
         }
         self.check_mapped()?;
         let has_children = self.has_unflushed_children();
-        let Flushes { names, version } = &mut **self.flushes.get_or_insert_default();
+        let Flushes { names, version, has_reused_a_name } =
+            &mut **self.flushes.get_or_insert_default();
         if names.contains(&name) {
+            *has_reused_a_name |= has_children;
             return if has_children { Err(Error::FlushNameUsed(name)) } else { Ok(()) };
         } else if names.len() == MAX_FLUSHES {
             return Err(Error::OverLimit(Limit::Flushes));
         }
         names.insert(name);
+        *has_reused_a_name = false;
         let (version, children) = (*version, std::mem::take(self.children()));
         self.spending.keep_children(0, 0);
         self.tags.forget();

@@ -45,7 +45,17 @@ type RunFn = dyn Fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError> 
 
 impl Handlers {
     pub fn add<T: Task>(&mut self) {
-        let shape = shape::describe::<T>().unwrap_or_else(|error| panic!("{error}"));
+        self.add_shaped::<T>(shape::describe::<T>().unwrap_or_else(|error| panic!("{error}")));
+    }
+
+    pub fn add_with_stored_aliases<T: Task>(&mut self) {
+        if let Ok(Some(shape)) = shape::describe_without_aliases::<T>() {
+            self.add_shaped::<T>(shape);
+        }
+        self.add::<T>();
+    }
+
+    fn add_shaped<T: Task>(&mut self, shape: String) {
         self.insert(
             T::NAME,
             shape,
@@ -290,4 +300,28 @@ fn to_json<T: Task>(payload: &[u8], tables: &mut Handles) -> Option<String> {
     written
         .map_or_else(|error| error.is_io(), |()| true)
         .then(|| String::from_utf8_lossy(&start[..len]).into())
+}
+
+#[test]
+fn a_worker_reads_the_kind_that_6b514bc1_gave_an_enum_with_aliases_only_if_it_is_asked_to() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    enum Rule {
+        #[serde(alias = "Blast")]
+        Auto,
+        Cases,
+    }
+    impl Task for Rule {
+        const NAME: &'static str = "rule";
+
+        fn run(self, _: &mut Context) -> Result<(), TaskError> {
+            Ok(())
+        }
+    }
+    let stored = Kind::new("rule", "version 0 of [Auto: () | Blast: () | Cases: ()]");
+    let kinds = [stored, shape::kind_of::<Rule>().unwrap()];
+    let (mut plain, mut asked) = (Handlers::default(), Handlers::default());
+    plain.add::<Rule>();
+    asked.add_with_stored_aliases::<Rule>();
+    assert_eq!(kinds.map(|it| plain.name(it)), [None, Some("rule")]);
+    assert_eq!(kinds.map(|it| asked.name(it)), [Some("rule"); 2]);
 }

@@ -104,6 +104,15 @@ impl Worker {
         self
     }
 
+    /// The same, and it also reads the tasks that release 6b514bc1 or an earlier one has stored of this type,
+    /// if it has an enum with a `#[serde(alias)]`.
+    ///
+    /// Those look like the tasks of a version in which each alias was a variant. Use this only if no job has such.
+    pub fn task_with_stored_aliases<T: Task>(mut self) -> Self {
+        self.handlers.add_with_stored_aliases::<T>();
+        self
+    }
+
     /// Adds a task type that is known only at run time. Its tasks are [`DynamicTask`]s.
     ///
     /// # Panics

@@ -90,7 +90,8 @@ impl Bank {
             pool.deposit(ledger, share);
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
-        let (mut retried, mut heirs) = (Vec::new(), Heirs::new(commit.heirs));
+        let (mut retried, mut heirs) =
+            (Vec::new(), Heirs::new(commit.heirs, self.id, self.clock.now_ms()));
         for id in &commit.confirmed {
             identity.staged.entry(*id).and_modify(|staged| staged.set_counts(true));
         }

@@ -5,19 +5,27 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::TaskId;
+use allback_protocol::{BankId, TaskId};
 
 use super::task::{History, Task};
+
+type Payload = Box<[u8]>;
 
 /// Those of one commit.
 pub(super) struct Heirs {
     by_finished: BTreeMap<TaskId, TaskId>,
-    histories: BTreeMap<TaskId, Box<History>>,
+    /// Each with the payload that it belonged to, if that has failed.
+    histories: BTreeMap<TaskId, (Box<History>, Option<Payload>)>,
+    now: (BankId, u64),
 }
 
 impl Heirs {
-    pub fn new(heirs: Vec<(TaskId, TaskId)>) -> Heirs {
-        Heirs { by_finished: heirs.into_iter().collect(), histories: BTreeMap::new() }
+    pub fn new(heirs: Vec<(TaskId, TaskId)>, bank: BankId, now_ms: u64) -> Heirs {
+        Heirs {
+            by_finished: heirs.into_iter().collect(),
+            histories: BTreeMap::new(),
+            now: (bank, now_ms),
+        }
     }
 
     /// Takes the history of a task that has finished, if it has an heir.
@@ -27,12 +35,35 @@ impl Heirs {
             // Those describe the old payload.
             history.json_kind = None;
             history.flushed_as = 0;
-            self.histories.insert(heir, history);
+            history.began_with_slots = false;
+            let failed = (!history.tries.sites().is_empty()).then(|| task.payload.clone());
+            self.histories.insert(heir, (history, failed));
         }
     }
 
     /// Completes the task that is about to be logged as `id`.
     pub fn endow(&mut self, id: TaskId, task: Task) -> Task {
-        Task { history: self.histories.remove(&id).or(task.history), ..task }
+        let Some((mut history, failed)) = self.histories.remove(&id) else { return task };
+        if failed.is_some_and(|payload| payload != task.payload) {
+            history.tries.note_progress(self.now.0, self.now.1);
+        }
+        Task { history: Some(history), ..task }
     }
+}
+
+#[test]
+fn a_wide_task_that_has_taken_a_checkpoint_does_not_pass_for_untried() {
+    use allback_protocol::WorkerId;
+    use allback_protocol::kind::Kind;
+
+    let (bank, ids) = (BankId::FIRST, (TaskId::local(0), TaskId::local(1)));
+    let mut ledger = allback_credit::Ledger::new(bank, 64);
+    let [mut task, heir] = [(); 2].map(|()| {
+        Task::first(ledger.open(), Kind(0), Vec::new(), &[], WorkerId::reader(bank))
+            .with_extra_slots(1)
+    });
+    assert!(task.is_untried());
+    let mut heirs = Heirs::new(vec![ids], bank, 0);
+    heirs.take_from(ids.0, &mut task);
+    assert!(!heirs.endow(ids.1, heir).is_untried());
 }

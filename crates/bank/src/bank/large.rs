@@ -6,13 +6,19 @@
 use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
+use allback_protocol::message::Lane;
+use allback_protocol::size::Class;
+use allback_protocol::task::Place;
 use allback_sched::standing::Standings;
 
+use super::Bank;
+use super::channel::Item;
 use super::identities::{Identities, Identity};
-use super::job_part::JobParts;
-use super::queues::Queues;
 use super::task::Task;
-use super::windows::Windows;
+use crate::command::Vacancy;
+
+/// Long enough for a worker to give back a task. Later, that bank may be full or down.
+const VACANCY_MS: u64 = 500;
 
 /// How soon a worker could start a large task. The later are sooner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,22 +28,89 @@ pub(super) enum Prospect {
     AtOnce,
 }
 
-impl Identities {
+impl Bank {
     /// The workers on which a large task may be waiting for others to end, while another could start it now.
-    pub fn crowded(&self, standings: &Standings) -> Vec<WorkerId> {
-        let roomy = Vec::from_iter(self.live.values().filter(|it| it.free_slots() > 0));
+    pub(crate) fn crowded(&self) -> Vec<WorkerId> {
+        let roomy = Vec::from_iter(self.identities.live.values().filter(|it| it.free_slots() > 0));
         let has_room = |task: &Task, holder: &Identity| {
-            let risk = |it: &Identity| it.risk(task, standings).filter(|_| task.keeps_away());
-            roomy
-                .iter()
-                .any(|it| it.prospect(task) == Some(Prospect::AtOnce) && risk(it) <= risk(holder))
+            let risk = |it: &Identity| it.risk(task, &self.standings).filter(|_| task.keeps_away());
+            let suits = |it: &&Identity| {
+                it.prospect(task) == Some(Prospect::AtOnce) && risk(it) <= risk(holder)
+            };
+            roomy.iter().any(suits) || self.vacancy().is_some_and(|it| self.may_take(task, it))
         };
-        // A large task that lets small ones go first is not counted in its worker's load.
-        let crowded = self.live.iter().filter(|(_, it)| it.free_slots() <= 0);
-        crowded
+        (self.identities.full())
             .filter(|(_, it)| it.tasks.large().any(|task| has_room(task, it)))
             .map(|(&id, _)| id)
             .collect()
+    }
+
+    pub(crate) fn vacancy(&self) -> Option<Vacancy> {
+        let (vacancy, until_ms) = self.queues.vacancy?;
+        (self.clock.now_ms() < until_ms).then_some(vacancy)
+    }
+
+    pub(super) fn note_vacancy(&mut self, vacancy: Vacancy) {
+        self.queues.vacancy = Some((vacancy, self.clock.now_ms() + VACANCY_MS));
+    }
+
+    /// Whether a task that would fit there may be waiting.
+    pub(crate) fn could_fill(&self, vacancy: Vacancy) -> bool {
+        let mut held = self.identities.full().flat_map(|(_, it)| it.tasks.large());
+        self.queues.large().any(|(class, _)| self.fits(class, vacancy))
+            || held.any(|task| self.may_take(task, vacancy))
+    }
+
+    /// Where a task goes that has failed, or that has a guess at its memory, is not a matter of slots.
+    fn may_take(&self, task: &Task, vacancy: Vacancy) -> bool {
+        let needs = task.needs();
+        let has_failed = task.history.as_ref().is_some_and(|it| !it.tries.sites().is_empty());
+        let is_plain = !has_failed && !needs.is_suspect && needs.reserved_mib == 0;
+        is_plain && !task.born.away && self.fits(task.class(), vacancy)
+    }
+
+    fn fits(&self, class: Class, Vacancy { bank, slots }: Vacancy) -> bool {
+        class.size.is_some_and(|size| (2..=slots).contains(&size.slots()))
+            && self.directory.get(bank).is_some_and(|it| it.can_run(class))
+            && [self.id, bank].iter().all(|&it| self.removal(it).is_none())
+    }
+
+    pub(super) fn feed_large(&mut self) {
+        let mut queues = Vec::from_iter(self.queues.large());
+        // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
+        let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
+        queues.rotate_left(first);
+        for (_, tasks) in queues {
+            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows) {
+                let worker = self.identities.soonest_for(&task, &self.standings);
+                let prospect = worker.and_then(|it| self.identities.live[&it].prospect(&task));
+                if prospect != Some(Prospect::AtOnce)
+                    && let Some(vacancy) = self.vacancy().filter(|&it| self.may_take(&task, it))
+                {
+                    self.queues.vacancy = None;
+                    let item = Item::Task(Place::Anywhere, task);
+                    self.channels.with(vacancy.bank).push(Lane::Work, &item);
+                } else if let Some(worker) = worker {
+                    self.identities.committing(worker).tasks.deliver(task, false);
+                } else {
+                    tasks.put_back(&mut self.parts, task);
+                    break;
+                }
+            }
+        }
+    }
+}
+
+impl Identities {
+    pub fn most_free_slots(&self) -> u32 {
+        let takers =
+            self.live.values().filter(|it| it.demand.want > 0 && !it.standing.is_doubted());
+        takers.map(|it| it.free_slots().max(0) as u32).max().unwrap_or(0)
+    }
+
+    /// A large task that lets small ones go first is not counted in its worker's load.
+    fn full(&self) -> impl Iterator<Item = (&WorkerId, &Identity)> {
+        self.live.iter().filter(|(_, it)| it.free_slots() <= 0)
     }
 
     fn soonest_for(&self, task: &Task, standings: &Standings) -> Option<WorkerId> {
@@ -51,32 +124,13 @@ impl Identities {
         });
         ranked.max().map(|(.., worker)| worker)
     }
-
-    pub(super) fn feed_large(
-        &mut self,
-        queues: &Queues,
-        parts: &mut JobParts,
-        windows: &Windows,
-        standings: &Standings,
-        position: u64,
-    ) {
-        let mut queues = Vec::from_iter(queues.large());
-        // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
-        let first = allback_protocol::fleet::mix(position) as usize % queues.len().max(1);
-        queues.rotate_left(first);
-        for tasks in queues {
-            while let Some(task) = tasks.pop_ready(parts, windows) {
-                let Some(worker) = self.soonest_for(&task, standings) else {
-                    tasks.put_back(parts, task);
-                    break;
-                };
-                self.committing(worker).tasks.deliver(task, false);
-            }
-        }
-    }
 }
 
 impl Identity {
+    pub fn has_large_tasks(&self) -> bool {
+        self.tasks.large().next().is_some()
+    }
+
     /// How many slots would be left if all its tasks ran at once.
     fn free_slots(&self) -> i64 {
         let size = self.profile.size();

@@ -24,11 +24,14 @@ use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
 use super::task::Task;
 use super::windows::Windows;
+use crate::command::Vacancy;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
 /// So many kinds that no worker knows are sure to have queues of their own.
 const UNKNOWN_KINDS: usize = 64;
+/// Beyond so many, the sizes of workers are forgotten for the types that none knows any more.
+const SIZES_REMEMBERED: usize = 4096;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Queues {
@@ -41,9 +44,12 @@ pub(crate) struct Queues {
     sizes: Sizes,
     #[serde(default)]
     sizes_anywhere: Sizes,
-    /// The most memory that any of those has ever had.
+    /// The largest that those have ever been.
     #[serde(default)]
-    pub most_memory_mib: u32,
+    sizes_ever: Sizes,
+    /// All that a state of 6b514bc1 knows of that.
+    #[serde(default)]
+    most_memory_mib: u32,
     /// The types that all workers of this bank know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
@@ -61,6 +67,9 @@ pub(crate) struct Queues {
     is_stale: bool,
     #[serde(default)]
     pub(super) set_aside: SetAside,
+    /// With the time at which it lapses.
+    #[serde(default)]
+    pub(super) vacancy: Option<(Vacancy, u64)>,
 }
 
 impl Queues {
@@ -86,6 +95,13 @@ impl Queues {
     pub(super) fn can_run_anywhere(&self, Class { kind, size }: Class) -> bool {
         let is_known = || self.known_anywhere.contains(&kind);
         size.map_or_else(is_known, |size| self.sizes_anywhere.fit(kind, size))
+    }
+
+    /// Whether the cluster has ever had a worker that was large enough for such tasks, and knew their type.
+    pub fn has_ever_fitted(&self, Class { kind, size }: Class) -> bool {
+        size.is_some_and(|it| {
+            self.sizes_ever.fit(kind, it) || it.memory_mib <= self.most_memory_mib
+        })
     }
 
     /// Whether the cluster has workers that differ in their types.
@@ -132,7 +148,7 @@ impl Queues {
     /// The queues that have one class each.
     fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
         let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (kind.into(), tasks));
-        by_kind.chain(self.large.iter().map(|(&class, &tasks)| (class, tasks)))
+        by_kind.chain(self.large())
     }
 
     /// How many tasks wait here, not counting the parked. More workers would not help those.
@@ -186,8 +202,8 @@ impl Queues {
         by_kind.chain([(None, self.common)])
     }
 
-    pub(super) fn large(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.large.values().copied()
+    pub(super) fn large(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
+        self.large.iter().map(|(&class, &tasks)| (class, tasks))
     }
 
     pub(super) fn unpark(&mut self, job: JobId) {
@@ -375,8 +391,10 @@ impl Queues {
         let all = directory.routes().iter().map(|route| &route.sizes).chain([&self.sizes]);
         let before =
             std::mem::replace(&mut self.sizes_anywhere, all.flat_map(Sizes::iter).collect());
-        let memory = self.sizes_anywhere.iter().map(|(_, size)| size.memory_mib);
-        self.most_memory_mib = memory.fold(self.most_memory_mib, u32::max);
+        let is_full = self.sizes_ever.iter().count() > SIZES_REMEMBERED;
+        let is_kept = |&(kind, _): &_| !is_full || self.sizes_anywhere.of(kind).next().is_some();
+        let ever = self.sizes_ever.iter().filter(is_kept).chain(self.sizes_anywhere.iter());
+        self.sizes_ever = ever.collect();
         self.sizes_anywhere.iter().any(|(kind, size)| !before.fit(kind, size))
     }
 
@@ -440,4 +458,27 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
         }
         assert_eq!((queues.common().len(parts), queues.len(parts)), (common, 2));
     }
+}
+
+#[test]
+fn a_task_waits_for_a_larger_workers_return_only_if_that_had_its_type_and_its_slots() {
+    use allback_protocol::message::Profile;
+    use allback_protocol::size::{Memory, Size};
+
+    let (bank, kinds) = (BankId::FIRST, [Kind(0), Kind(1 << 32)]);
+    let mut queues = Queues::new(&mut JobParts::default());
+    for (kind, slots, mib) in [(0, 1, 500), (1, 4, 900), (0, 4, 200)] {
+        let types = [(kinds[kind], "task")].into_iter().collect();
+        let (nonce, host, pid, disk, inbox, killed) = Default::default();
+        let memory = Memory { limit_mib: Some(mib), killed };
+        let profile = Profile { nonce, host, pid, slots, disk, inbox, types, memory };
+        let mut identities = Identities::default();
+        identities.add(WorkerId { bank, serial: 0 }, profile, Default::default());
+        queues.count_sizes(&identities, &Directory::new(bank));
+    }
+    let has_fitted = |(extra_slots, memory_mib)| {
+        queues
+            .has_ever_fitted(Class { kind: kinds[0], size: Some(Size { extra_slots, memory_mib }) })
+    };
+    assert_eq!([(0, 201), (3, 201), (0, 501)].map(has_fitted), [true, false, false]);
 }

@@ -143,7 +143,7 @@ impl ReadyQueue {
     /// Takes a task with this label, unless an earlier run of it may have left something behind.
     pub(super) fn take_untried(self, parts: &mut JobParts, label: &Label) -> Option<Task> {
         let task = self.pop(parts, label.job, End::Of(level(label)))?;
-        if task.history.is_some() {
+        if !task.is_untried() {
             self.push(parts, task);
             return None;
         }

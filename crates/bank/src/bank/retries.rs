@@ -23,6 +23,8 @@ use super::task_report::{Failure, TaskReport};
 
 /// A worker is sent so many tasks to try again beyond twice what it wants. What it holds cannot go to disk.
 const SPARE_ROOM: u32 = 256;
+const NOT_NAMED_AGAIN: &str = "\n  It was not replaced, since its last runs did not get to a call of `on_failure`. \
+    A task that a checkpoint names must make that call itself.";
 
 /// What is next for a task that has failed, once it is out of the queue or channel that it is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +144,9 @@ impl Bank {
                 if history.tries.are_enough(self.rules.max_attempts) {
                     history.error +=
                         &format!(" ({} attempts)", history.errors.max(history.crashes));
+                    if history.replacement == Some(Replacement::Due) {
+                        history.error += NOT_NAMED_AGAIN;
+                    }
                     return self.go_on(Next::End, task);
                 }
                 history.error = first_line(&history.error);

@@ -84,7 +84,7 @@ impl Origin {
 }
 
 /// What earlier runs of a task did that a rerun must not forget.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History {
     pub errors: u32,
     /// How many workers were fenced while they held it.
@@ -108,6 +108,9 @@ pub(crate) struct History {
     /// What it needs of a worker, but for being a suspect. Few need anything, so its slots are kept here too.
     #[serde(default)]
     pub needs: Needs,
+    /// Whether it was made to hold the slots of a new task, which has not taken a checkpoint since.
+    #[serde(default)]
+    pub began_with_slots: bool,
     #[serde(default)]
     pub tries: Tries,
     #[serde(default)]
@@ -250,6 +253,12 @@ impl<J> Task<J> {
 }
 
 impl History {
+    fn of_slots(extra_slots: u16) -> History {
+        let mut history = History { began_with_slots: true, ..History::default() };
+        history.needs.least.extra_slots = extra_slots;
+        history
+    }
+
     fn record(&self) -> records::History {
         let &History {
             ref flushed,
@@ -272,6 +281,7 @@ impl History {
             // A clean-up is in no job that could be suspended.
             is_cleanup: _,
             is_set_apart: _,
+            began_with_slots: _,
         } = self;
         let is_suspect = crashes > 0 || crashes_beside >= SUSPECT_CRASHES_BESIDE;
         records::History {
@@ -318,9 +328,16 @@ impl Task {
 
     pub fn with_extra_slots(mut self, extra_slots: u16) -> Task {
         if extra_slots > 0 {
-            self.history.get_or_insert_default().needs.least.extra_slots = extra_slots;
+            self.history = Some(History::of_slots(extra_slots).into());
         }
         self
+    }
+
+    /// Whether no earlier run can have left anything behind.
+    pub fn is_untried(&self) -> bool {
+        self.history
+            .as_deref()
+            .is_none_or(|it| *it == History::of_slots(it.needs.least.extra_slots))
     }
 
     /// The first task of a job.

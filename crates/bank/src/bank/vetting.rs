@@ -11,6 +11,9 @@ use allback_protocol::{AccountId, TaskId, codec};
 
 use super::identities::{Identity, ShareSource};
 
+/// A task that takes a continuation's place is told how its scope closed, in at most so many bytes beside its own.
+const CLOSING_BYTES: usize = 32;
+
 /// Why a commit is refused and its sender fenced. A correct worker never causes one.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Breach {
@@ -69,7 +72,8 @@ fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
     let too_large =
         |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
     for spawn in spawns(commit) {
-        if too_large(spawn.payload, &spawn.tables) {
+        let wrapping = if spawn.label.kind.has_results() { CLOSING_BYTES } else { 0 };
+        if too_large(spawn.payload.get(wrapping..).unwrap_or_default(), &spawn.tables) {
             return Err(Breach::Oversized);
         }
         pool.want(spawn.label.job);

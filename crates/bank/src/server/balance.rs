@@ -11,7 +11,7 @@ use allback_sched::tuning::{
 
 use super::ServerState;
 use super::leader::Leader;
-use crate::command::Command;
+use crate::command::{Command, Vacancy};
 
 impl Leader {
     pub fn handle_load(&mut self, state: &mut ServerState, from: BankId, load: Load, now: Time) {
@@ -41,6 +41,7 @@ impl Leader {
         );
         self.peers.keep_wanted(&state.bank, &mut survey.excess, now);
         self.balance.idle = survey.idle;
+        survey.load.widest = state.bank.identities.most_free_slots();
         let owed = self.owe_other_banks(state, &survey, now);
         let told = self.tell_load(survey.load, now);
         let queued =
@@ -50,6 +51,19 @@ impl Leader {
         let looked = (self.workers.len() + self.peers.len()) as u32;
         self.balance.pace.spend(LOOK_COST * looked + TELL_COST * told, SURVEY_SAVINGS, now);
         self.balance.is_stale = false;
+    }
+
+    /// Once a tick: finds another bank that could start one of this bank's wide tasks at once.
+    pub fn find_vacancy(&mut self, state: &mut ServerState, now: Time) {
+        if state.bank.vacancy().is_some() {
+            return;
+        }
+        let roomy = self.peers.iter().filter(|(_, peer)| peer.is_open(now) && peer.load.widest > 1);
+        let Some((&bank, peer)) = state.random.choice(Vec::from_iter(roomy)) else { return };
+        let vacancy = Vacancy { bank, slots: peer.load.widest };
+        if state.bank.could_fill(vacancy) {
+            self.proposals.push(&Command::Vacancy(vacancy));
+        }
     }
 
     /// Those of the other banks that trade.

@@ -29,8 +29,10 @@ impl Leader {
                 continue;
             }
             let mut summary = summary.clone();
-            // Chains in all its slots leave nothing waiting, and yet no room for another job.
-            if summary.stocks.is_empty() && !identity.load().has_free_slot() {
+            // Chains in all its slots leave nothing waiting, and yet no room for another job. So do large tasks,
+            // of which the next wait at the bank.
+            let is_full = !identity.load().has_free_slot() || identity.has_large_tasks();
+            if summary.stocks.is_empty() && is_full {
                 let running = identity.tasks.values().map(|task| (task.job(), task.priority)).min();
                 summary.stocks.extend(running.map(|(job, floor)| JobSummary {
                     job,

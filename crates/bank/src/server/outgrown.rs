@@ -25,8 +25,7 @@ impl Outgrown {
         let since = |class| (class, self.0.get(&class).copied().unwrap_or(now));
         self.0 = bank.queues.outgrown().map(since).collect();
         for (&class, &since) in &self.0 {
-            let has_fitted =
-                class.size.is_some_and(|it| it.memory_mib <= bank.queues.most_memory_mib);
+            let has_fitted = bank.queues.has_ever_fitted(class);
             if now >= since + if has_fitted { PATIENCE_FOR_A_RETURN } else { PATIENCE } {
                 proposals.push(&Command::FailOutgrown(class));
             }

@@ -170,6 +170,7 @@ impl Leader {
             self.relocate_workers(state, now);
             self.mix(state, now);
             self.peers.offer_strays(state, now);
+            self.find_vacancy(state, now);
             self.workers.move_large_tasks(state);
             self.move_late_runs(state, now);
             self.outgrown.tend(&state.bank, &mut self.proposals, now);

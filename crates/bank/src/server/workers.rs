@@ -270,7 +270,7 @@ impl Leader {
 impl Workers {
     /// Has large tasks go where they can start at once.
     pub fn move_large_tasks(&self, state: &mut ServerState) {
-        for worker in state.bank.identities.crowded(&state.bank.standings) {
+        for worker in state.bank.crowded() {
             if let Some(link) = self.0.get(&worker).and_then(|attendance| attendance.link()) {
                 state.links.send(link, &FromBank::ShedLarge);
             }

@@ -75,6 +75,12 @@ enum Odd {
     Sum,
     Misuse,
     SaveAndErr,
+    NameReplacementAndSave,
+    /// Flushes so many children, each under the same name, and saves after each.
+    Deal(u8),
+    RefutedWithMuchLeft,
+    SaveAllThatFits,
+    Padded(String),
     Limited {
         counts: bool,
     },
@@ -126,6 +132,22 @@ impl Task for Odd {
                 cx.checkpoint(&self)?;
                 Err("no luck")?
             }
+            Odd::NameReplacementAndSave => {
+                cx.on_failure(&Odd::Leaf)?;
+                Odd::SaveAndErr.run(cx)?
+            }
+            Odd::Deal(children) => (0..children).rev().try_for_each(|left| {
+                cx.spawn(&Odd::Leaf).and(cx.flush(0))?;
+                cx.checkpoint(&Odd::Deal(left))
+            })?,
+            Odd::RefutedWithMuchLeft => {
+                cx.scope(&Odd::SaveAllThatFits, |cx| cx.spawn(&Odd::Cancel))?
+            }
+            Odd::SaveAllThatFits => {
+                let mut lengths = (0..=allback::limits::MAX_PAYLOAD_BYTES).rev();
+                assert!(lengths.any(|it| cx.checkpoint(&Odd::Padded("x".repeat(it))).is_ok()));
+            }
+            Odd::Padded(_) => {}
             Odd::Limited { counts } => {
                 cx.limit(Duration::MAX, &Odd::Leaf)?;
                 counts.then(|| cx.add("leaves", 1));
@@ -202,6 +224,8 @@ fn a_task_keeps_its_goal_its_tries_and_a_limit_that_cannot_double_anything() {
     assert_eq!(done(&submit("idle", Odd::Limited { counts: false })).counters["leaves"], 1);
     assert_eq!(done(&submit("busy", Odd::Limited { counts: true })).counters["leaves"], 1);
     assert!(failure(&submit("hopeless", Odd::SaveAndErr)).contains("no luck"));
+    assert!(failure(&submit("unnamed", Odd::NameReplacementAndSave)).contains("`on_failure`"));
+    assert!(failure(&submit("dealer", Odd::Deal(2))).contains("has flushed the name 0 already"));
 }
 
 #[test]
@@ -211,4 +235,7 @@ fn what_takes_a_continuations_place_is_told_how_its_scope_ended() {
     let job = up.client().submit("refuted", &Odd::Refuted).unwrap();
     done(&job);
     assert_eq!(Vec::from_iter(job.results::<bool>().map(Result::unwrap)), [true]);
+    let large = up.client().submit("large", &Odd::RefutedWithMuchLeft).unwrap();
+    assert!(large.wait_timeout(Duration::from_secs(60)).unwrap().verdict.is_some());
+    done(&large);
 }
