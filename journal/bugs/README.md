@@ -393,3 +393,5 @@ Each says what happened, what found it, and what fixed it.
 - [Wide tasks starved a job whose home had no workers](wide-tasks-starved-another-home.md).
 - [Wide goals ran though nobody wanted them](wide-goals-were-never-parked.md).
 - [A task waited for a larger worker that had never existed](outgrown-task-waited-for-nobody.md).
+- [A run that had been told to stop still flushed](stopped-run-flushed.md).
+- [A checkpoint without effects ended a time limit](limit-ended-at-a-bare-checkpoint.md).

@@ -78,7 +78,7 @@ impl Context {
             return Ok(());
         }
         // What was worked out from damaged bytes must not outlast its run.
-        self.check_mapped()?;
+        self.check_sound()?;
         let bound = Some(Box::new(Bound { name: name.into(), sense, score }));
         let mut offer = Emitted { bound, ..payload::encode_result(result)? };
         self.watch(self.identity.check(&offer.tables))?;

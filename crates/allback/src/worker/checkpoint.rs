@@ -41,11 +41,8 @@ impl Context {
     pub fn checkpoint(&mut self, rest: &impl Task) -> Result<(), Error> {
         if self.spending.open_scopes > 0 {
             return Err(Error::CheckpointInScope);
-        } else if self.was_told_to_stop {
-            // It has left some of its work undone, which `rest` would take to be done.
-            return self.watch(Err(Error::Cancelled));
         }
-        self.check_mapped()?;
+        self.check_sound()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
         if self.has_unflushed_children() && self.has_ever_flushed() {
             return Err(Error::UnflushedAtCheckpoint);
@@ -53,6 +50,7 @@ impl Context {
         // The heir's own type says which version may run it.
         self.flushes.iter_mut().for_each(|flushes| flushes.version = 0);
         let mut effects = std::mem::take(&mut self.effects);
+        effects.has_sent_ahead &= self.spending.sent_children > 0 || self.spending.has_emitted();
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
         self.label = Label { kind: heir.label.kind, ..self.label };
         heir.label = self.label;

@@ -26,7 +26,7 @@ impl Context {
         if self.spending.open_scopes > 0 {
             return Err(Error::FlushInScope);
         }
-        self.check_mapped()?;
+        self.check_sound()?;
         let has_children = self.has_unflushed_children();
         let Flushes { names, version, has_reused_a_name } =
             &mut **self.flushes.get_or_insert_default();

@@ -94,6 +94,10 @@ impl Spending {
         self.sent_children = self.sent_children.min(children as u32);
     }
 
+    pub fn has_emitted(&self) -> bool {
+        self.results_bytes > 0
+    }
+
     /// All its children and results have left for good.
     pub fn note_checkpoint(&mut self) {
         self.keep_children(0, 0);

@@ -81,6 +81,7 @@ enum Odd {
     RefutedWithMuchLeft,
     SaveAllThatFits,
     Padded(String),
+    LimitedAfterALargeFlush,
     Limited {
         counts: bool,
     },
@@ -148,6 +149,11 @@ impl Task for Odd {
                 assert!(lengths.any(|it| cx.checkpoint(&Odd::Padded("x".repeat(it))).is_ok()));
             }
             Odd::Padded(_) => {}
+            Odd::LimitedAfterALargeFlush => {
+                (0..40).try_for_each(|_| cx.spawn(&Odd::Padded("x".repeat(100_000))))?;
+                cx.flush(0)?;
+                Odd::Limited { counts: false }.run(cx)?
+            }
             Odd::Limited { counts } => {
                 cx.limit(Duration::MAX, &Odd::Leaf)?;
                 counts.then(|| cx.add("leaves", 1));
@@ -223,6 +229,7 @@ fn a_task_keeps_its_goal_its_tries_and_a_limit_that_cannot_double_anything() {
     assert_eq!(done(&submit("misuse", Odd::Misuse)).counters["leaves"], 1);
     assert_eq!(done(&submit("idle", Odd::Limited { counts: false })).counters["leaves"], 1);
     assert_eq!(done(&submit("busy", Odd::Limited { counts: true })).counters["leaves"], 1);
+    assert_eq!(done(&submit("flushed", Odd::LimitedAfterALargeFlush)).counters["leaves"], 1);
     assert!(failure(&submit("hopeless", Odd::SaveAndErr)).contains("no luck"));
     assert!(failure(&submit("unnamed", Odd::NameReplacementAndSave)).contains("`on_failure`"));
     assert!(failure(&submit("dealer", Odd::Deal(2))).contains("has flushed the name 0 already"));

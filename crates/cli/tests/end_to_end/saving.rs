@@ -7,7 +7,7 @@ use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
-use crate::tasks::Gate;
+use crate::tasks::{Do, Gate};
 
 /// Every task of these tests.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub enum Putter {
     Wrapped(u64, Option<TableRef>),
     /// Puts 1.1 MB inside a table of this size, for another worker to emit.
     Wrap(usize),
-    /// Puts 1.1 MB inside 3 MB, and simply returns if it is told to stop.
+    /// Puts 1.1 MB inside 3 MB, and flushes a child and returns if it is told to stop.
     Obeys,
     /// Emits a table of this size.
     Emit(usize),
@@ -65,7 +65,7 @@ impl Task for Putter {
                 thread::sleep(Duration::from_secs(1));
                 let inner = cx.put(vec![1; 1_100_000])?;
                 match cx.put_with(vec![1; 3_000_000], &[inner]) {
-                    Err(allback::Error::Cancelled) => {}
+                    Err(allback::Error::Cancelled) => _ = cx.spawn(&Do::Count).and(cx.flush(0)),
                     table => cx.emit(&table?)?,
                 }
             }
@@ -187,7 +187,8 @@ fn a_run_that_stops_because_its_put_said_so_does_not_count() {
     let up = Up::with_test_tasks(&turn, flags);
     let job = up.client().submit("job", &Putter::Obeys).unwrap();
     // The put gives up after 5 s without room.
-    assert_eq!(job.wait_timeout(Duration::from_secs(15)).unwrap().verdict, None);
+    let status = job.wait_timeout(Duration::from_secs(15)).unwrap();
+    assert_eq!((status.verdict, status.tally.finished), (None, 0));
 }
 
 fn cancel_without_room(task: &Putter) {
