@@ -395,3 +395,7 @@ Each says what happened, what found it, and what fixed it.
 - [A task waited for a larger worker that had never existed](outgrown-task-waited-for-nobody.md).
 - [A run that had been told to stop still flushed](stopped-run-flushed.md).
 - [A checkpoint without effects ended a time limit](limit-ended-at-a-bare-checkpoint.md).
+- [A task read its worker's variable, though the client had changed it](environment-guard-was-missed.md).
+- [Settings of z3 and mpmath stayed behind](z3-settings-stayed-behind.md).
+- [What the client had cloudpickled was of another class in a task](clients-cloudpickle-had-another-class.md).
+- [A script whose top read a pickle of its own class was refused](scripts-top-could-not-unpickle.md).

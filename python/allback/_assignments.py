@@ -27,8 +27,7 @@ class Target(NamedTuple):
     origin: str
     # Whether an import of the text runs the statement.
     is_at_top: bool
-    # Of a call: the names of its arguments, and the texts that stand where such names may.
-    keys: tuple[str, ...] | None
+    is_call: bool
 
     @property
     def called(self) -> object:
@@ -57,7 +56,7 @@ def targets(text: str | bytes) -> list[Target]:
     except (SyntaxError, ValueError, RecursionError):
         return []
     origins: dict[str, str] = {}
-    found: list[tuple[ast.expr, bool, tuple[str, ...] | None]] = []
+    found: list[tuple[ast.expr, bool, bool]] = []
     unread: list[tuple[ast.AST, bool]] = [(tree, True)]
     for node, is_at_top in unread:
         match node:
@@ -66,23 +65,19 @@ def targets(text: str | bytes) -> list[Target]:
             case ast.ImportFrom(str(module), names):
                 origins |= {it.asname or it.name: f"{module}.{it.name}" for it in names}
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
-                found.append((node, is_at_top, None))
+                found.append((node, is_at_top, False))
             case ast.Expr(ast.Call(ast.Name("setattr"), [holder, ast.Constant(str(name)), _])):
-                found.append((ast.Attribute(holder, name), is_at_top, None))
-            case ast.Expr(ast.Call(function, args, keywords)):
-                names_given = [*(getattr(it, "value", None) for it in args[::2])]
-                names_given += (it.arg for it in keywords)
-                found.append(
-                    (function, is_at_top, tuple(it for it in names_given if type(it) is str))
-                )
+                found.append((ast.Attribute(holder, name), is_at_top, False))
+            case ast.Expr(ast.Call(function)):
+                found.append((function, is_at_top, True))
             case ast.FunctionDef() | ast.AsyncFunctionDef():
                 is_at_top = False
             case ast.If(ast.Compare(ast.Name("__name__"))):
                 is_at_top = False
         unread += ((it, is_at_top) for it in ast.iter_child_nodes(node))
     return [
-        Target(*chain, origins.get(chain[0], chain[0]), is_at_top, keys)
-        for node, is_at_top, keys in found
+        Target(*chain, origins.get(chain[0], chain[0]), is_at_top, is_call)
+        for node, is_at_top, is_call in found
         if (chain := _chain(node))
     ]
 

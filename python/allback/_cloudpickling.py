@@ -1,12 +1,23 @@
-"""What a task's own use of cloudpickle makes of the script's functions and classes."""
+"""What a program's own use of cloudpickle makes of the script's functions and classes."""
 
 import functools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
-from . import _modules, _parts
+from . import _modules
+
+TRACKER = "_DYNAMIC_CLASS_TRACKER_BY_ID"
+
+
+class Tracked(NamedTuple):
+    """The number by which the pickles of one copy of cloudpickle name a class."""
+
+    pickler: str
+    number: str
+    module: str
+    path: str
 
 
 def send_by_value(script: str) -> None:
@@ -23,7 +34,41 @@ def send_by_value(script: str) -> None:
             space["_dynamic_class_reduce"] = functools.partial(_reduce_class, usual, script)
 
     if script and type(sys.modules[script]) is ModuleType:
-        _modules.after_import(lambda name: name.rpartition(".")[2] == "cloudpickle", register)
+        _modules.after_import(_is_cloudpickle, register)
+
+
+def tracked() -> list[Tracked]:
+    """In a client: the classes that it has pickled by value."""
+    found = []
+    for name in filter(_is_cloudpickle, modules := _modules.loaded()):
+        for number, cls in [*_modules.variables(modules[name]).get(TRACKER, {}).items()]:
+            if _find(cls.__module__, cls.__qualname__) is cls:
+                found.append(Tracked(name, number, cls.__module__, cls.__qualname__))
+    return found
+
+
+def track(classes: Sequence[Tracked]) -> None:
+    """In a job: has the client's pickles lead to the job's classes, as they lead to its own in the client."""
+
+    def register(name: str) -> None:
+        for it in classes:
+            if it.pickler == name and (cls := _find(it.module, it.path)) is not None:
+                vars(sys.modules[name])[TRACKER][it.number] = cls
+
+    if classes:
+        _modules.after_import(_is_cloudpickle, register)
+
+
+def _is_cloudpickle(module: str) -> bool:
+    return module.rpartition(".")[2] == "cloudpickle"
+
+
+def _find(module: str, path: str) -> Any:
+    """That class, if there is one. It touches no poison."""
+    found: Any = sys.modules.get(module)
+    for name in path.split("."):
+        found = vars(found).get(name) if issubclass(type(found), ModuleType | type) else None
+    return found if issubclass(type(found), type) else None
 
 
 def _reduce_class(usual: Callable[[type], Any], script: str, cls: type) -> Any:
@@ -48,5 +93,4 @@ def _own(script: str, path: str) -> Any:
     is_main = sys.modules.get(script) is sys.modules["__main__"]
     if not (is_main or (_modules.script() and _modules.name_main() == script)):
         return None
-    found = _parts.attribute(script, path)
-    return found if issubclass(type(found), type) else None
+    return _find(script, path)

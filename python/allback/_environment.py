@@ -1,55 +1,137 @@
 """The variables of the environment that a client has changed in ways that `_settings` does not see.
 
-They may be secrets, as from a file `.env`, so only digests travel. A task fails if it reads one that differs.
+They may be secrets, as from a file `.env`, so only digests travel. A task fails if it reads one that differs, or
+runs a command that the client's changes to `PATH` have made another.
 """
 
 import hashlib
 import os
+import re
+import shutil
 import sys
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from . import _modules, _poison
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
+SHELLS = "sh", "bash", "dash", "zsh"
+EXPANDED = re.compile(r"\$\{?(\w+)")
 
 
-def changes(imports: _modules.Imports, words: set[str]) -> dict[str, bytes]:
-    """In a client: a digest of each that it has changed since its start, and that the job's code names."""
-    if any(NAME in names for names in imports.stays_behind.values()):
-        return {}
-    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-    first = dict(it.partition("=")[::2] for it in entries if it)
-    named = words & {*first, *os.environ}
-    return {name: _digest(name) for name in named if first.get(name) != os.environ.get(name)}
+def changes(imports: _modules.Imports, texts: Iterator[str]) -> dict[str, bytes]:
+    """In a client: a digest of each that it has changed since its start.
+
+    Of one that is not among the job's `texts` only a byte travels, which fits one guess in 256.
+    """
+    first = _first(imports)
+    changed = {it for it in {*first, *os.environ} if first.get(it) != os.environ.get(it)}
+    names = (name for text in texts for name in (text, *EXPANDED.findall(text)))
+    named = changed.intersection(names) if changed else ()
+    return {name: _digest(name) if name in named else _hint(name) for name in changed}
 
 
-def guard(clients: dict[str, bytes], before_imports: dict[str, str]) -> None:
-    """In a job's process, after its imports. What those have set is right, though a path in it differs."""
+def commands(imports: _modules.Imports) -> list[str]:
+    """In a client: those that lead to another program than at its start."""
+    paths = [it.get("PATH", os.defpath) for it in (_first(imports), os.environ)]
+    found: list[dict[str, str]] = [{}, {}]
+    for path, programs in zip(paths, found, strict=True) if paths[0] != paths[1] else ():
+        for folder in map(os.path.realpath, reversed(path.split(os.pathsep))):
+            with suppress(OSError):
+                files = (it for it in os.scandir(folder) if it.is_file() and os.access(it, os.X_OK))
+                programs.update((it.name, it.path) for it in files)
+    moved = {name for name, _ in found[0].items() ^ found[1].items()}
+    return sorted(
+        name for name in moved if len({os.path.realpath(it.get(name, "/")) for it in found}) > 1
+    )
+
+
+def guard(
+    clients: dict[str, bytes], others: Collection[str], before_imports: dict[str, str]
+) -> None:
+    """In a job's process, after its imports. What those have set is right, though a path in it differs.
+
+    `others` are the client's `commands`.
+    """
+    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
     differing = {
-        name: os.environ.get(name)
+        name: data.get(os.fsencode(name))
         for name, digest in clients.items()
-        if digest != _digest(name) and os.environ.get(name) == before_imports.get(name)
+        if digest not in (_digest(name), _hint(name))
+        and os.environ.get(name) == before_imports.get(name)
     }
+    # One that goes through the whole environment asks for these very objects, and may need none of them.
+    listed = {name: os.fsdecode(os.fsencode(name)) for name in differing}
+
+    def is_workers(name: str) -> bool:
+        return name in differing and data.get(os.fsencode(name)) == differing[name]
 
     class Guarded(os._Environ):  # type: ignore[type-arg]
+        def __iter__(self) -> Iterator[str]:
+            return (listed.get(name, name) for name in super().__iter__())
+
         def __getitem__(self, name: str) -> Any:
-            is_unset = name in differing and self._data.get(os.fsencode(name)) == values[name]  # type: ignore[attr-defined]
-            caller = is_unset and _modules.users_caller(sys._getframe(1))
-            # One that copies the whole environment does not name it.
-            if caller and name in caller.f_code.co_consts:
-                _poison.fail(
-                    f"the client has changed `os.environ[{name!r}]`, and this worker's differs. "
-                    f"Pass it as an argument, or say `__stays_behind__ = {[NAME]}`"
-                )
+            if is_workers(name) and _is_users_read(name, name is listed[name], others):
+                _refuse(name)
             return super().__getitem__(name)
 
-    values = {name: it and os.fsencode(it) for name, it in differing.items()}
+    def audit(event: str, args: tuple[Any, ...]) -> None:
+        if event == "subprocess.Popen" or event == "os.system":
+            program, words, _, given = args if args[1:] else ("sh", args, None, None)
+            for name in filter(is_workers, _read_by(os.fsdecode(program), words, others)):
+                if given is None or given.get(listed[name]) == before_imports.get(name):
+                    _refuse(name)
+
     if differing:
         os.environ.__class__ = Guarded
+    # A hook slows each call of `id`.
+    if any(clients[name][1:] or (name == "PATH" and others) for name in differing):
+        sys.addaudithook(audit)
+
+
+def _is_users_read(name: str, is_listed: bool, others: Collection[str]) -> bool:
+    """A package may read what it has set for itself in the client."""
+    frame: Any = sys._getframe(2)
+    while frame.f_back and frame.f_code in (os._Environ.get.__code__, os.path.expandvars.__code__):
+        frame = frame.f_back
+    if frame.f_code is shutil.which.__code__:
+        return os.fsdecode(frame.f_locals["cmd"]) in others
+    caller = _modules.users_caller(frame)
+    # Python has only one object for each single letter.
+    return caller is not None and (
+        not is_listed or (len(name) == 1 and name in caller.f_code.co_consts)
+    )
+
+
+def _read_by(program: str, words: Any, others: Collection[str]) -> list[str]:
+    """The variables on which a command is seen to depend."""
+    text = " ".join(map(os.fsdecode, words)) if os.path.basename(program) in SHELLS else ""
+    is_other = any(it in others for it in (program, *re.findall(r"[\w./+-]+", text)))
+    return EXPANDED.findall(text) + ["PATH"] * is_other
+
+
+def _refuse(name: str) -> NoReturn:
+    _poison.fail(
+        f"the client has changed `os.environ[{name!r}]`, and this worker's differs. Set it at the "
+        f"top of a module, pass it as an argument, or say `__stays_behind__ = {[NAME]}`"
+    )
+
+
+def _first(imports: _modules.Imports) -> dict[str, str]:
+    """The environment against which changes count."""
+    if any(NAME in names for names in imports.stays_behind.values()):
+        return dict(os.environ)
+    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+    return dict(it.partition("=")[::2] for it in entries if it)
 
 
 def _digest(name: str) -> bytes:
     """It is too short to tell a password from the many others that have it."""
     return hashlib.sha256(ascii([name, os.environ.get(name)]).encode()).digest()[:4]
+
+
+def _hint(name: str) -> bytes:
+    return _digest(name)[:1] if name in os.environ else b""

@@ -72,6 +72,8 @@ class Plan(NamedTuple):
     environment: dict[str, bytes] | None = None
     # That of the first task's arguments.
     size: int = -1
+    other_commands: Sequence[str] = ()
+    tracked_classes: Sequence[_cloudpickling.Tracked] = ()
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -163,11 +165,12 @@ def _load_clients(copy: str, launch: Launch) -> None:
         plan.late.restore(finder)
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
-    _environment.guard(plan.environment or {}, environment)
+    _environment.guard(plan.environment or {}, {*plan.other_commands}, environment)
     spelling.apply_to_arguments(plan.size)
     _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
     _cloudpickling.send_by_value(plan.imports.script)
+    _cloudpickling.track(plan.tracked_classes)
 
 
 def import_in(

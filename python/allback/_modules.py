@@ -172,6 +172,14 @@ class Finder:
 
 
 class _Loader(SourceFileLoader):
+    # The script. Its top may read a pickle that names `__main__`.
+    main = ""
+
+    def exec_module(self, module: ModuleType) -> None:
+        if self.name == _Loader.main:
+            sys.modules["__main__"] = module
+        super().exec_module(module)
+
     def get_code(self, name: str) -> CodeType:
         """Never from cached bytecode, which can be stale, and has its sets in another order."""
         return self.source_to_code(text_of(self.path), self.path)
@@ -304,7 +312,7 @@ def load(modules: list[str], finder: Finder) -> None:
 
 def _import(names: list[str], main: str) -> None:
     global is_loading
-    is_loading = True
+    is_loading, _Loader.main = True, main
     for name in names:
         # Modules that import each other may do so only if another of them comes first.
         with suppress(*() if name == main else (ImportError, AttributeError, KeyError)):

@@ -20,7 +20,7 @@ from functools import partial, reduce
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from . import _assignments, _contents, _effects, _modules, _parts
+from . import _assignments, _contents, _effects, _modules, _parts, _z3
 from ._assignments import Step
 from ._parts import ABSENT, ATOMS
 from ._variables import Variables
@@ -82,6 +82,27 @@ def _of_locale(locale: Any) -> dict[int, str] | None:
     return {it: name for it in kinds if (name := locale.setlocale(it)) != "C"} or None
 
 
+def _of_mpmath(mpmath: Any) -> dict[tuple[str, str], Any] | None:
+    usual = {("iv", "prec"): 53, ("mp", "trap_complex"): False}
+    usual |= {(it, "pretty"): False for it in ("mp", "iv", "fp")}
+    values = {(it, name): getattr(getattr(mpmath, it), name) for it, name in usual}
+    return {k: v for k, v in values.items() if v != usual[k]} or None
+
+
+def _set_attributes(module: Any, values: dict[tuple[str, str], Any]) -> None:
+    for (holder, name), value in values.items():
+        setattr(getattr(module, holder), name, value)
+
+
+def _of_gmpy(gmpy: Any) -> dict[str, Any] | None:
+    """What has a trap is a flag, and only tells what has happened."""
+    now, usual = gmpy.get_context(), gmpy.context()
+    values = {it: getattr(now, it) for it in dir(now) if not hasattr(now, f"trap_{it}")}
+    return {
+        k: v for k, v in values.items() if isinstance(v, int) and v != getattr(usual, k)
+    } or None
+
+
 # How to get and how to set what no assignment shows. None stands for what need not travel.
 KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
     "_locale.names": (_of_locale, lambda it, names: [*map(it.setlocale, names, names.values())]),
@@ -90,6 +111,9 @@ KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
     "warnings.errors": (_of_warnings, _set_warnings),
     "decimal.context": (_of_decimals, _set_decimals),
     "mpmath.precision": (lambda it: it.mp.prec, lambda it, n: setattr(it.mp, "prec", n)),
+    "mpmath.contexts": (_of_mpmath, _set_attributes),
+    "gmpy2.context": (_of_gmpy, lambda it, values: _parts.assign(it.get_context(), values)),
+    "z3.printers": (_z3.of_printers, lambda it, values: _set_attributes(it.z3printer, values)),
     "numpy.errors": (lambda it: it.geterr(), lambda it, how: it.seterr(**how)),
     "numpy.printing": (
         lambda it: {k: v for k, v in it.get_printoptions().items() if _is_plain(v)},
@@ -106,14 +130,14 @@ KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
 }
 NOT_COMPARED = _effects.OF_THE_PROCESS | {name.partition(".")[0] for name in KNOWN}
 # Each thread has its own of these.
-OF_THREADS = "decimal", "numpy"
+OF_THREADS = "decimal", "gmpy2", "numpy"
 
 
 def here(variables: Variables, words: set[str]) -> list[Setting]:
     """Those of this client, for a job whose code has these `words`."""
     assigned = sorted(_assigned(variables, words), key=lambda it: not it.is_imports)
     found = {(it.module, it.steps): it for it in assigned}
-    settings = [*found.values(), *_compiled(variables), *_known()]
+    settings = [*found.values(), *_of_z3(variables.imports), *_compiled(variables), *_known()]
     return sorted(settings, key=lambda it: it.steps[-1][0] in COMPARED)
 
 
@@ -181,12 +205,8 @@ def _resolve(
         if issubclass(type(it), ModuleType):
             module, way = it.__name__, ()
         it, way = _take(it, step), (*way, step)
-    if target.keys is None:
+    if not target.is_call:
         yield Setting(module, way, it)
-    elif type(it) is FunctionType and it.__module__ == "z3.z3":
-        for key in target.keys if it.__name__ in ("set_param", "set_option") else ():
-            with suppress(Exception):
-                yield _of_z3(key)
     elif target.called == "seed" and module in _effects.GENERATORS:
         # One that the client has drawn from may well be only for its own use.
         if seed := _effects.unused_seed(module):
@@ -207,13 +227,14 @@ def _stored_by(setter: Any) -> dict[str, Any]:
     return values if _is_plain([*values.values()]) else {}
 
 
-def _of_z3(key: str) -> Setting:
-    """Its printers keep some options themselves, and the solver would complain of those."""
-    printing = sys.modules["z3.z3printer"]
-    for name in "_PP", "_Formatter":
-        if hasattr(printer := getattr(printing, name), key):
-            return Setting(printing.__name__, ((".", name), (".", key)), getattr(printer, key))
-    return Setting("z3", (("z3", key),), _take(sys.modules["z3"], ("z3", key)))
+def _of_z3(imports: _modules.Imports) -> Iterator[Setting]:
+    """One that was set before this package was imported is among the words of the user's texts."""
+    if _z3.CORE in sys.modules:
+        texts = [os.fsdecode(it) for _, it in _assignments.texts(imports) if _z3.CAME_FIRST]
+        text = "\n".join(texts)
+        more = _z3.KEY.findall(text) if "set_param" in text or "set_option" in text else []
+        for key, value in _z3.parameters(sys.modules["z3"], {*more}).items():
+            yield Setting("z3", (("z3", key),), value)
 
 
 def _place(it: Any, variables: Variables) -> tuple[str, tuple[Step, ...]] | None:

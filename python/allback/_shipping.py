@@ -12,16 +12,19 @@ import sys
 import zipfile
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import (
     _clean,
+    _cloudpickling,
     _code,
     _environment,
     _hashes,
     _importing,
     _job,
+    _lookups,
     _native,
     _packages,
     _paths,
@@ -137,7 +140,7 @@ def gather(
     # Those that no code names must not make it another job.
     variables.digest_flags()
     state = State.of(variables, clean, reached)
-    versions = _packages.versions()
+    versions, values = _packages.versions(), (variables.all[key].value for key in reached)
     plan = _job.Plan(
         imports,
         state,
@@ -149,8 +152,10 @@ def gather(
         sorted(arguments.absolute_paths),
         late,
         settings,
-        _environment.changes(imports, words),
+        _environment.changes(imports, chain(words, arguments.texts, _lookups.texts_in(values))),
         arguments.size,
+        _environment.commands(imports),
+        _cloudpickling.tracked(),
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

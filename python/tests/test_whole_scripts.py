@@ -68,6 +68,24 @@ if __name__ == "__main__":
     DEPTH = 9
     compare()
 """,
+    "an object that the client has given to cloudpickle": """
+import cloudpickle, dataclasses
+@dataclasses.dataclass(frozen=True)
+class Term: n: int
+@allback.task
+def look(cx): return Term(1) in cloudpickle.loads(LEMMAS)
+if __name__ == "__main__":
+    LEMMAS = cloudpickle.dumps({Term(1)})
+    compare()
+""",
+    "a top that reads a pickle of its own class": """
+import pickle
+class Term: n = 3
+KNOWN = pickle.loads(b"c__main__\\nTerm\\n)R.")
+@allback.task
+def look(cx): return KNOWN.n
+if __name__ == "__main__": compare()
+""",
     "a path in two variables": """
 import glob
 def modules(): return sorted(glob.glob(os.path.dirname(os.path.abspath(__file__)) + "/*.py"))
