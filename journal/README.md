@@ -151,6 +151,7 @@ All the decisions follow by subject.
 - [Past runs of that check](past-checks.md), with every failure.
 - [Past runs of the simulator](past-simulations.md), and the planted bugs that only stories catch.
 - [Documents that disagreed](documents-that-disagreed.md): which side was right, and the promises that had gone unsaid.
+- [Suspected bugs, tried](suspected-bugs.md): which showed on real programs, which are stated limits, and which are untried.
 - [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
