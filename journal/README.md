@@ -57,6 +57,7 @@ All the decisions follow by subject.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
+- [Room](room.md): one account of a bank's bytes, and one order of responses to a full disk.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [Holdings](holdings.md): one sum and a count for all that waits, so that a cancellation reads no task.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.

@@ -356,6 +356,12 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` succeeded before a new machine's replica was up](ready-before-a-new-machines-replica.md).
 - [`stop --bank` made `up` kill its other banks unstopped](up-ended-half-stopped.md).
 - [Replicas with notice left in their seats, beside healthy spares](new-leader-saw-no-spare.md).
+- [One task's children, or the results of failed jobs, filled a bank's disks](uncounted-state-filled-a-disk.md).
+- [Jobs failed for room that was there, or could have been](jobs-failed-for-room-that-was-there.md).
+- [A frontier that would have fitted on disk failed its job](frontier-stayed-in-memory.md).
+- [Results that were sent ahead filled a replica's memory](early-results-filled-the-memory.md).
+- [What was owed after an outage stalled a leader](sums-stalled-a-leader.md).
+- [A retirement filled the first bank's disk](retirement-filled-a-disk.md).
 - [A replica exited with 0 and kept its seat](replica-exited-with-0-in-its-seat.md).
 - [A seat waited for a successor that was of no use](seat-waited-for-the-wrong-successor.md).
 - [A name that was out of date left a bank without a leader](stale-name-between-replicas.md).

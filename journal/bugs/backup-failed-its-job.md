@@ -10,4 +10,6 @@
 
 **Test.** `files_that_the_next_snapshot_frees_hasten_it_and_are_no_shortage`.
 
+[The rules for a full disk](../room.md) have changed since.
+
 **Cost.** A replica that is nearly full lists its blobs ten times a second, and says that it is short up to 0.2 s later.

@@ -13,5 +13,4 @@ displaced, and so sorted anew a part at a time. Not chosen: a limit on such kind
 
 **Cost.** A bank's snapshot has two new fields. Of a job's tasks in the shared queue, `status` and `explain` name one, and do not count the others.
 
-**Still open,** and older than the fix. A tester of the fix found that [a frontier of hundreds of known types](../../known/banks/frontier_of_many_types.sh) stays in memory if not all workers know them, since each queue is too small for a file.
-A lower threshold was not tried: an entry writes one file, and each counts for 1 MiB on disk.
+A tester of the fix found an older bug: [a frontier of hundreds of known types](frontier-stayed-in-memory.md) stayed in memory if not all workers knew them.

@@ -217,6 +217,10 @@ pub(crate) enum Command<'a> {
     FailOutgrown(Class),
     /// A replica is short of room, and the cuts of jobs that are being suspended take some.
     DropCuts,
+    /// Whether new jobs are refused from now on, for want of room on the disks.
+    RefuseJobs(bool),
+    /// How much the frontier may take in memory, if it can go to disk.
+    FrontierLimit(Option<usize>),
 }
 
 /// What a bank has no more of.

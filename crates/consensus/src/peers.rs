@@ -165,6 +165,8 @@ impl Peers {
         }
         let is_news = (&me.leader, me.fitness, me.has_notice, &me.leavers)
             != (&self.me.leader, self.me.fitness, self.me.has_notice, &self.me.leavers);
+        let room = |it: &Presence| (it.is_short_of_room, it.is_out_of_room);
+        let is_news = is_news || room(&me) != room(&self.me);
         let urgent = is_news || me != self.me && me.leader.is_none();
         self.me = me;
         if urgent {
@@ -444,6 +446,7 @@ mod tests {
             gone: BTreeSet::new(),
             is_short_of_room: false,
             is_out_of_room: false,
+            spare_disk_bytes: None,
             is_swamped: false,
             is_writing: false,
             awaits_roll_call: false,

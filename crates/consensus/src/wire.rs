@@ -107,6 +107,7 @@ pub struct Presence {
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,
     pub is_out_of_room: bool,
+    pub spare_disk_bytes: Option<u64>,
     /// Whether a snapshot arrives faster than its disk takes it, so that the sender is to pause.
     pub is_swamped: bool,
     /// Whether it has no leader and waits for its disk, perhaps in order to vote.

@@ -176,6 +176,11 @@ impl WorkerDemand {
     pub fn most_waiting(self) -> usize {
         crate::limits::MAX_WAITING.max(4 * self.want as usize)
     }
+
+    /// So many may wait on it, however large they are.
+    pub fn least_waiting(self) -> usize {
+        2 * self.width as usize
+    }
 }
 
 /// Something that a worker or client asks of its bank.

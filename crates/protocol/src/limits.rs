@@ -61,7 +61,9 @@ pub const MAX_RESERVED_IDS: u32 = 256;
 pub const DEFAULT_FRONTIER_MB: u32 = 2048;
 /// The same for those that wait on its disk.
 pub const DEFAULT_FRONTIER_DISK_MB: u32 = 32 << 10;
-/// What a file of them counts at least. Each is mapped, and Linux allows 65,530 mappings.
+/// A bank takes no new job that would leave less than this free on the disks of its replicas.
+pub const LEAST_FREE_BYTES: usize = 64 << 20;
+/// What a file of waiting tasks counts at least. Each is mapped, and Linux allows 65,530 mappings.
 pub const MIN_BLOB_BYTES: usize = 1 << 20;
 /// What a task counts toward that, besides its payload.
 pub const FRONTIER_TASK_BYTES: usize = 64;
@@ -161,6 +163,8 @@ pub enum Limit {
     Cleanups,
     /// See [`MAX_TASKS_REFERENCES`].
     TasksReferences,
+    /// See [`LEAST_FREE_BYTES`].
+    Room,
 }
 
 impl Limit {
@@ -235,6 +239,11 @@ impl Limit {
                 Count(MAX_TASKS_REFERENCES),
                 "references inside the tables that tasks have put at one bank",
                 "drop such tables, share inner ones instead of repeating their lists, or add banks",
+            ),
+            Limit::Room => (
+                Bytes(LEAST_FREE_BYTES),
+                "that must stay free on the disks of a bank's replicas",
+                "delete finished jobs, or make room there",
             ),
             Limit::Cleanups => (
                 Bytes(MAX_CLEANUP_BYTES),
@@ -320,6 +329,7 @@ mod tests {
             TasksReferences,
             Cleanups,
             Goals,
+            Room,
         ]) {
             let (amount, what, _) = limit.words();
             assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");

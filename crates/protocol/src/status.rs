@@ -250,6 +250,8 @@ pub struct ReplicaStatus {
     pub is_short_of_room: bool,
     /// Whether so little is left that the state must not grow any more.
     pub is_out_of_room: bool,
+    /// About how much more its disk can take before it is short of room, if it has said.
+    pub spare_disk_bytes: Option<u64>,
     /// How far it has come with leaving, if it has been given notice.
     pub leaving: Option<Leaving>,
 }

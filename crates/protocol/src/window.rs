@@ -22,6 +22,10 @@ pub struct WindowNews {
     /// None of the tasks of these start, whatever they have made.
     #[serde(default)]
     pub paused: Vec<(JobId, Pause)>,
+    /// The tasks that wait on a worker may count for so much toward its bank's frontier, unless they are very few.
+    /// The rest wait at the bank, where they can go to disk.
+    #[serde(default)]
+    pub waiting_bytes: Option<usize>,
 }
 
 /// What a pause means for the runs that have begun. None of them is stopped.

@@ -210,6 +210,8 @@ pub enum Request {
         is_short: bool,
         /// It cannot take any more growth of the state.
         is_out: bool,
+        /// About how much more it can take before it is nearly full.
+        spare_bytes: u64,
     },
 }
 
@@ -227,7 +229,10 @@ impl Request {
             Request::HastenSnapshot => consensus.hasten_snapshot(),
             Request::Notice => consensus.give_notice(),
             Request::Hints(addresses) => consensus.set_hints(addresses),
-            Request::Room { is_short, is_out } => consensus.set_room(is_short, is_out),
+            Request::Room { is_short, is_out, spare_bytes } => {
+                consensus.set_room(is_short, is_out);
+                consensus.set_spare_disk(spare_bytes);
+            }
         }
     }
 }

@@ -8,18 +8,19 @@ use std::thread;
 use std::time::Duration;
 
 use allback_bank::Server;
+use allback_protocol::limits::LEAST_FREE_BYTES;
 use allback_protocol::link::Time;
 
 use crate::error::At;
-use crate::folder::blob_files_bytes;
+use crate::folder::{blob_files_bytes, log_files_bytes};
 use crate::stop::Space;
 use crate::{Error, Request};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The log of a bank with small state, and what a job can add until the leader has heard.
 const RESERVE_BYTES: u64 = 512 << 20;
-/// The next snapshot, and the log until that is saved, take this many times the state.
-const RESERVE_STATES: u64 = 4;
+/// The next snapshot, and the log until that is saved, take this many times its size.
+const RESERVE_SNAPSHOTS: u64 = 2;
 /// When the state has lost so much, and half of itself, a snapshot is worth the files that it frees.
 const SHED_BYTES: u64 = 256 << 20;
 /// The same on a disk that is short of room, where the next job would else begin beside the files of the last.
@@ -29,10 +30,27 @@ const SHED_BYTES_IF_SHORT: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 struct Disk {
     free: u64,
-    /// The size of all files of blobs, whether or not the state still has those.
-    files: Option<u64>,
+    files: Option<Sizes>,
     /// That takes long to find out, so it is only done with less than this free.
     counts_below: u64,
+}
+
+/// What the state takes, or what its files do, which may have much that it has lost.
+#[derive(Clone, Copy)]
+struct Sizes {
+    /// On the disk, that is the log and its snapshot.
+    memory: u64,
+    blobs: u64,
+}
+
+/// How a disk stands.
+struct Standing {
+    /// About what the next snapshot frees.
+    stale: u64,
+    /// What is free beyond the reserve.
+    spare: u64,
+    is_short: bool,
+    is_out: bool,
 }
 
 pub(crate) struct Room {
@@ -41,6 +59,7 @@ pub(crate) struct Room {
     /// The least that has been in stale files since a snapshot was last hastened for those.
     least_stale: u64,
     look_at: Time,
+    spare_bytes: u64,
     is_short: bool,
     is_out: bool,
     /// The most that the state has taken since a snapshot was last hastened for that.
@@ -61,7 +80,10 @@ impl Room {
             while let Some(disk) = shared.upgrade() {
                 if let Some(free) = free_bytes_at(&dir) {
                     let counts = free < lock(&disk).counts_below;
-                    let files = counts.then(|| blob_files_bytes(&dir));
+                    let files = counts.then(|| Sizes {
+                        memory: log_files_bytes(&dir),
+                        blobs: blob_files_bytes(&dir),
+                    });
                     // Files that have gone meanwhile must count as one or the other.
                     let free = files.and_then(|_| free_bytes_at(&dir)).unwrap_or(free);
                     let mut disk = lock(&disk);
@@ -76,6 +98,7 @@ impl Room {
             disk,
             least_stale: 0,
             look_at: Time::ZERO,
+            spare_bytes: 0,
             is_short: false,
             is_out: false,
             most_state: 0,
@@ -87,30 +110,32 @@ impl Room {
         if now < self.look_at {
             return None;
         }
-        self.look_at = now + LOOK_EVERY;
         let (disk, bank) = (*lock(&self.disk), server.bank());
         let free = disk.free;
         let state = bank.bytes() as u64;
         if self.has_shed(state) {
             return Some(Request::HastenSnapshot);
         }
-        let reserve = RESERVE_BYTES + RESERVE_STATES * state;
+        let sizes = Sizes { memory: state, blobs: bank.blob_bytes() };
+        let near = 2 * (RESERVE_BYTES + RESERVE_SNAPSHOTS * state);
         let unsaved = || server.blobs().iter().map(|it| it.unsaved_bytes() as u64).sum::<u64>();
-        let unsaved = if free < reserve + bank.blob_bytes() { unsaved() } else { 0 };
-        lock(&self.disk).counts_below = reserve + unsaved;
-        // The files of a cut that was dropped, for one, stay until the next snapshot. No job must fail for those.
-        let stale = disk.files.map(|it| (it + unsaved).saturating_sub(bank.blob_bytes()));
-        if self.has_more_stale(stale.unwrap_or(0)) {
+        let unsaved = if free < near + sizes.blobs { unsaved() } else { 0 };
+        let Standing { stale, spare, is_short, is_out } = disk.standing(sizes, unsaved);
+        lock(&self.disk).counts_below = near + unsaved;
+        if self.has_more_stale(stale, state) {
             return Some(Request::HastenSnapshot);
         }
-        let is_short = lacks_room(free, stale, reserve, unsaved);
-        let is_out = free < RESERVE_BYTES.min(state);
-        let is_news = (is_short, is_out) != (self.is_short, self.is_out);
+        self.look_at = now + if disk.files.is_some() { LOOK_EVERY / 4 } else { LOOK_EVERY };
+        // Only its first bits are told, so that it is seldom news.
+        let unit = (spare / 8).next_power_of_two();
+        let spare_bytes = spare / unit * unit;
+        let is_news =
+            (is_short, is_out, spare_bytes) != (self.is_short, self.is_out, self.spare_bytes);
         if (is_short && !self.is_short) || (is_out && !self.is_out) {
             tracing::warn!("this replica's disk is nearly full: {} MiB are free", free >> 20);
         }
-        (self.is_short, self.is_out) = (is_short, is_out);
-        is_news.then_some(Request::Room { is_short, is_out })
+        (self.is_short, self.is_out, self.spare_bytes) = (is_short, is_out, spare_bytes);
+        is_news.then_some(Request::Room { is_short, is_out, spare_bytes })
     }
 
     /// A stop needs room for the portable state, and for the log that is made of that.
@@ -128,16 +153,31 @@ impl Room {
         has_shed
     }
 
-    fn has_more_stale(&mut self, bytes: u64) -> bool {
-        let has_more = bytes > self.least_stale + SHED_BYTES_IF_SHORT;
+    /// Whether so many stale `bytes` are worth another snapshot of the `state`.
+    fn has_more_stale(&mut self, bytes: u64, state: u64) -> bool {
+        let has_more = bytes > self.least_stale + SHED_BYTES_IF_SHORT.max(state / 2);
         self.least_stale = if has_more { bytes } else { self.least_stale.min(bytes) };
         has_more
     }
 }
 
-/// `stale` files count as free, once it is known how large they are. But a snapshot must be written before they go.
-fn lacks_room(free: u64, stale: Option<u64>, reserve: u64, unsaved: u64) -> bool {
-    free.saturating_add(stale.unwrap_or(u64::MAX).min(reserve / 2)) < reserve + unsaved
+impl Disk {
+    /// So many bytes of the `state`'s blobs are `unsaved`.
+    fn standing(self, state: Sizes, unsaved: u64) -> Standing {
+        let files =
+            self.files.unwrap_or(Sizes { blobs: state.blobs.saturating_sub(unsaved), ..state });
+        // Much of the state takes several times more in memory than written out, and all of it came by the log.
+        let snapshots = RESERVE_SNAPSHOTS * state.memory.min(files.memory);
+        let stale = (files.blobs + unsaved).saturating_sub(state.blobs)
+            + files.memory.saturating_sub(state.memory);
+        let reserve = RESERVE_BYTES + snapshots;
+        // A job that fails takes its part of the snapshot with it, so a large one need not fit.
+        let is_out = self.free < unsaved + RESERVE_BYTES.min(LEAST_FREE_BYTES as u64 + snapshots);
+        // No job must fail for stale files. But a snapshot has to be written before they go.
+        let is_short = self.free.saturating_add(stale.min(reserve / 2)) < reserve + unsaved;
+        let spare = self.free.saturating_sub(reserve + unsaved);
+        Standing { stale, spare, is_short: is_short || is_out, is_out }
+    }
 }
 
 fn lock(disk: &Mutex<Disk>) -> MutexGuard<'_, Disk> {
@@ -161,12 +201,25 @@ fn a_snapshot_is_hastened_once_each_time_that_a_large_state_halves() {
 
 #[test]
 fn files_that_the_next_snapshot_frees_hasten_it_and_are_no_shortage() {
-    let lacks = |free, stale| lacks_room(free, stale, 500, 100);
-    assert!(!lacks(600, Some(0)) && lacks(599, Some(0)));
-    assert!(!lacks(550, Some(400)) && !lacks(550, None));
-    assert!(lacks(300, Some(4000)) && lacks(300, None), "that snapshot must have room");
+    let lacks = |free: u64, stale: u64| {
+        let files = Some(Sizes { memory: 0, blobs: stale << 20 });
+        let disk = Disk { free: free << 20, files, counts_below: 0 };
+        disk.standing(Sizes { memory: 0, blobs: 88 << 20 }, 88 << 20).is_short
+    };
+    assert!(!lacks(600, 0) && lacks(599, 0) && !lacks(550, 400));
+    assert!(lacks(300, 4000), "that snapshot must have room");
 
     let mut room = Room::watch(std::env::temp_dir()).unwrap();
-    let hastens = [5, 400, 400, 0, 100].map(|mb: u64| room.has_more_stale(mb << 20));
+    let hastens = [5, 400, 400, 0, 100].map(|mb: u64| room.has_more_stale(mb << 20, 0));
     assert_eq!(hastens, [false, true, false, false, true]);
+}
+
+#[test]
+fn the_reserve_goes_by_what_the_state_takes_on_the_disk() {
+    let is_short = |free: u64, written: u64| {
+        let files = Some(Sizes { memory: written << 20, blobs: 0 });
+        let disk = Disk { free: free << 20, files, counts_below: 0 };
+        disk.standing(Sizes { memory: 900 << 20, blobs: 0 }, 0).is_short
+    };
+    assert!(!is_short(3800, 200) && !is_short(1000, 200) && is_short(2000, 900));
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::bound::Bound;
+use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::mark::{Mark, RunMarks};
 use allback_protocol::task::{Counters, Label, Output, Place, Spawn, TableIds, Tally};
 use smallvec::SmallVec;
@@ -69,6 +70,12 @@ impl Call {
     #[inline]
     pub fn bytes(&self) -> usize {
         encoded_bytes(&self.payload, self.tables.len())
+    }
+
+    /// About what it counts toward its bank's frontier.
+    #[inline]
+    pub(crate) fn frontier_bytes(&self) -> usize {
+        FRONTIER_TASK_BYTES + self.payload.len() + FRONTIER_SHARE_BYTES * self.tables.len()
     }
 
     pub(crate) fn spawn(&self) -> Spawn<'_> {

@@ -237,6 +237,8 @@ fn stage(
     staged.unconfirmed += usize::from(goes_ahead);
     staged.has_ended |= goes_ahead && has_ended;
     if !goes_ahead || account != job || results.is_none() {
+        staged.results.get_or_insert((job, 0)).1 +=
+            results.as_ref().map_or(0, TaskReport::results_bytes);
         match (staged.reports.last_mut(), results) {
             // A scope takes all of a task's results or none.
             (Some(first), Some(more)) if account != job && first.share.account() == account => {

@@ -51,6 +51,11 @@ pub(crate) struct Cleanup {
 }
 
 impl Containers {
+    /// Roughly the memory that they take, without the tables that they refer to.
+    pub fn bytes(&self) -> usize {
+        (self.of_clients + self.of_tasks) * size_of::<(Share, Extent)>()
+    }
+
     /// Says what a table contains, if that is the question and is kept here. It never changes, so even a
     /// deposed leader may tell.
     pub fn answer(&self, question: &ToCatalog, catalog: &Catalog) -> Option<(TableId, Answer)> {

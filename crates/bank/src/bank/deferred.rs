@@ -10,6 +10,7 @@ use allback_protocol::{AccountId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
+use super::outputs::Stowed;
 use super::task_report::TaskReport;
 use super::{Bank, chores};
 
@@ -26,6 +27,9 @@ pub(super) struct Budget(usize);
 pub(super) struct DeferredWork {
     /// The lists take turns, so that a short one does not wait for a huge one.
     items: VecDeque<VecDeque<Deferred>>,
+    /// The size of their results and children, but for those that an earlier release has left.
+    #[serde(default)]
+    bytes: usize,
     /// Jobs and scopes whose credit is all back. They do not wait behind a million tables.
     closing: VecDeque<AccountId>,
     /// Tables, and scopes whose continuations have been dropped. No verdict waits for those.
@@ -49,6 +53,12 @@ pub(super) enum Deferred {
     Abandon(Bundle),
     /// Let go of their blobs. A replica that is restored from a snapshot never has them.
     Unmap(#[serde(skip)] Vec<Blob>),
+    /// Take home or undo a report whose results have waited in a file.
+    Unstow {
+        report: TaskReport,
+        results: Stowed,
+        counts: bool,
+    },
 }
 
 impl Budget {
@@ -70,9 +80,28 @@ impl Budget {
     }
 }
 
+impl Deferred {
+    fn bytes(&self) -> usize {
+        match self {
+            Deferred::Send(report) | Deferred::Undo(report) => report.results_bytes(),
+            Deferred::Discard(children) => children.bytes(),
+            Deferred::Unstow { .. }
+            | Deferred::GiveBack(_)
+            | Deferred::Spend(_)
+            | Deferred::Abandon(_)
+            | Deferred::Unmap(_) => 0,
+        }
+    }
+}
+
 impl DeferredWork {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn add(&mut self, items: impl IntoIterator<Item = Deferred>) {
         let items: VecDeque<_> = items.into_iter().collect();
+        self.bytes += items.iter().map(Deferred::bytes).sum::<usize>();
         if !items.is_empty() {
             self.items.push_back(items);
         }
@@ -104,7 +133,9 @@ impl DeferredWork {
     /// Whether any results or children of `job` are here.
     pub fn has_any_of(&self, job: JobId) -> bool {
         self.items.iter().flatten().any(|item| match item {
-            Deferred::Send(report) | Deferred::Undo(report) => report.job == Some(job),
+            Deferred::Send(report) | Deferred::Undo(report) | Deferred::Unstow { report, .. } => {
+                report.job == Some(job)
+            }
             Deferred::Discard(children) => children.memory_size().is_some_and(|it| it.0 == job),
             Deferred::GiveBack(_)
             | Deferred::Spend(_)
@@ -140,9 +171,9 @@ impl DeferredWork {
     pub fn visit_shares(&self, mut visit: impl FnMut(&Share)) {
         for item in self.items.iter().flatten() {
             match item {
-                Deferred::Send(report) | Deferred::Undo(report) => {
-                    report.shares().for_each(&mut visit)
-                }
+                Deferred::Send(report)
+                | Deferred::Undo(report)
+                | Deferred::Unstow { report, .. } => report.shares().for_each(&mut visit),
                 Deferred::Discard(_)
                 | Deferred::Spend(_)
                 | Deferred::Abandon(_)
@@ -155,6 +186,7 @@ impl DeferredWork {
     fn next_item(&mut self) -> Option<Deferred> {
         let mut list = self.items.pop_front()?;
         let item = list.pop_front();
+        self.bytes = self.bytes.saturating_sub(item.as_ref().map_or(0, Deferred::bytes));
         self.items.extend((!list.is_empty()).then_some(list));
         item
     }
@@ -195,6 +227,7 @@ pub(super) fn work_off(bank: &mut Bank, budget: &mut Budget) {
     {
         let (items, bytes) = match &item {
             Deferred::Send(report) | Deferred::Undo(report) => size(report),
+            Deferred::Unstow { .. } => (1, 0),
             Deferred::Discard(_) => (UNREAD_UNITS, 0),
             Deferred::GiveBack(shares) => (shares.len(), 0),
             Deferred::Spend(sums) | Deferred::Abandon(sums) => (sums.len().min(SHARES_PER_ITEM), 0),
@@ -216,6 +249,16 @@ pub(super) fn work_off(bank: &mut Bank, budget: &mut Budget) {
                 spend(bank, bundle, Deferred::Abandon, Bank::abandon_scope)
             }
             Deferred::Unmap(blobs) => drop(blobs),
+            Deferred::Unstow { report, results, counts: true } => {
+                let report = TaskReport { outputs: bank.jobs.files.unstow(results), ..report };
+                let (items, bytes) = size(&report);
+                budget.spend(items, bytes);
+                bank.send_home(report);
+            }
+            Deferred::Unstow { report, results, counts: false } => {
+                bank.jobs.files.discard(results);
+                report.discard(&mut bank.ledger);
+            }
         }
     }
 }

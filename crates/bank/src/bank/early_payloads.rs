@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::Item;
 use super::early_results::RunId;
+use super::sizes::MemorySize;
 use super::{Bank, Halt};
 
 /// What all other banks together may have sent to one. Each has an equal part.
@@ -48,6 +49,9 @@ pub(super) struct EarlyPayloads {
     /// Which copies have a payload with this hash.
     numbers: BTreeMap<(BankId, JobId, GoalKey), Vec<(RunId, u32)>>,
     received: BTreeMap<(BankId, RunId), Vec<Bytes>>,
+    /// Their size, but for those that an earlier release has received.
+    #[serde(default)]
+    received_bytes: BTreeMap<(BankId, RunId), MemorySize>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +86,12 @@ impl EarlyPayloads {
     pub fn part_from(&mut self, bank: BankId) {
         self.forget_sent_to(bank);
         self.received.retain(|(from, _), _| *from != bank);
+        self.received_bytes.retain(|(from, _), _| *from != bank);
+    }
+
+    /// The size of the copies that are here.
+    pub fn sizes(&self) -> impl Iterator<Item = MemorySize> {
+        self.received_bytes.values().copied()
     }
 
     pub fn remembered(&self) -> usize {
@@ -169,11 +179,22 @@ pub(super) fn tidy(bank: &mut Bank) {
     }
 }
 
-pub(super) fn receive(bank: &mut Bank, from: BankId, run: RunId, message: PayloadMessage) {
-    let received = &mut bank.early_payloads.received;
+pub(super) fn receive(
+    bank: &mut Bank,
+    from: BankId,
+    (job, run): (JobId, RunId),
+    message: PayloadMessage,
+) {
+    let EarlyPayloads { received, received_bytes, .. } = &mut bank.early_payloads;
     match message {
-        PayloadMessage::Copy(payload) => received.entry((from, run)).or_default().push(payload),
-        PayloadMessage::Forget => _ = received.remove(&(from, run)),
+        PayloadMessage::Copy(payload) => {
+            received_bytes.entry((from, run)).or_insert((job, 0)).1 += payload.len();
+            received.entry((from, run)).or_default().push(payload);
+        }
+        PayloadMessage::Forget => {
+            received_bytes.remove(&(from, run));
+            received.remove(&(from, run));
+        }
         PayloadMessage::Lean(number, mut item) => {
             let copy = received.get(&(from, run)).and_then(|all| all.get(number as usize));
             if let Some((task, copy)) = item.goal_mut().zip(copy) {

@@ -7,11 +7,13 @@
 //! Such results wait here, with their shares, for a last report that says whether the run counts. That
 //! one holds a share too, so a job cannot be done if it is lost with its bank.
 //!
+//! Beyond a few files' worth, they wait on the disk.
+//!
 //! Runs that will never count may fill the room here. Others cannot wait for that, since those may be waiting
 //! for them. So the home says that it is **full**, and runs keep their results. It still takes what is under way, which
 //! the [windows](super::windows) bound. Only the results of runs that have ended can fail a job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{JOB_ALLOWANCE_BYTES, Limit};
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deferred::Deferred;
 use super::job_part::{Has, JobParts};
+use super::outputs::{OutputFiles, Stowed, file_bytes};
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -28,6 +31,9 @@ const FULL_LIMITS: usize = 2;
 /// The runs that have ended may have this many times as much here as makes it full. More than once, since
 /// the home may not have heard yet that some were lost with their workers.
 const SLACK: usize = 2;
+
+/// Those of all jobs may take as much memory as so many files of results: by default 64 MB.
+const FILES_IN_MEMORY: usize = 16;
 
 /// Names a run. A task that runs again has a new id, even on the same worker.
 pub(super) type RunId = (WorkerId, TaskId);
@@ -55,6 +61,21 @@ struct OfRun {
     bytes: usize,
     #[serde(default)]
     has_ended: bool,
+    /// The later reports, each with its results, which are in a file.
+    #[serde(default)]
+    stowed: VecDeque<(TaskReport, Stowed)>,
+    /// Their part of `bytes`.
+    #[serde(default)]
+    stowed_bytes: usize,
+}
+
+impl OfRun {
+    /// The items that file its results in order, or undo them.
+    fn end(self, counts: bool) -> impl Iterator<Item = Deferred> {
+        let later = move |(report, results)| Deferred::Unstow { report, results, counts };
+        let first = if counts { Deferred::Send } else { Deferred::Undo };
+        self.reports.into_iter().map(first).chain(self.stowed.into_iter().map(later))
+    }
 }
 
 impl EarlyResults {
@@ -66,16 +87,40 @@ impl EarlyResults {
         of_run.has_ended |= has_ended;
     }
 
+    /// The same with its results in a file.
+    fn stow(
+        &mut self,
+        run: RunId,
+        mut report: TaskReport,
+        has_ended: bool,
+        files: &mut OutputFiles,
+    ) {
+        let (of_run, bytes) = (self.by_run.entry(run).or_default(), report.results_bytes());
+        let results = files.stow(std::mem::take(&mut report.outputs));
+        of_run.stowed.push_back((report, results));
+        of_run.bytes += bytes;
+        of_run.stowed_bytes += bytes;
+        of_run.has_ended |= has_ended;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_run.is_empty()
     }
 
     /// Takes out the oldest report of any run, for the successor of a bank that retires.
-    pub(super) fn pop(&mut self) -> Option<(RunId, TaskReport)> {
+    pub(super) fn pop(&mut self, files: &mut OutputFiles) -> Option<(RunId, TaskReport)> {
         let mut entry = self.by_run.first_entry()?;
-        let (run, report) = (*entry.key(), entry.get_mut().reports.remove(0));
-        entry.get_mut().bytes -= report.results_bytes();
-        if entry.get().reports.is_empty() {
+        let (run, of_run) = (*entry.key(), entry.get_mut());
+        let report = if of_run.reports.is_empty() {
+            let (report, results) = of_run.stowed.pop_front()?;
+            let report = TaskReport { outputs: files.unstow(results), ..report };
+            of_run.stowed_bytes -= report.results_bytes();
+            report
+        } else {
+            of_run.reports.remove(0)
+        };
+        of_run.bytes -= report.results_bytes();
+        if of_run.reports.is_empty() && of_run.stowed.is_empty() {
             entry.remove();
         }
         Some((run, report))
@@ -87,24 +132,33 @@ impl EarlyResults {
         run: RunId,
         counts: bool,
     ) -> impl Iterator<Item = Deferred> + use<> {
-        let reports = self.by_run.remove(&run).unwrap_or_default().reports;
-        reports.into_iter().map(if counts { Deferred::Send } else { Deferred::Undo })
+        self.by_run.remove(&run).unwrap_or_default().end(counts)
     }
 
     /// Undoes the runs of a bank from which nothing more will come.
     pub(super) fn part_from(&mut self, bank: BankId) -> impl Iterator<Item = Deferred> {
         let lost = self.by_run.extract_if(.., move |(worker, _), _| worker.bank == bank);
-        lost.flat_map(|(_, of_run)| of_run.reports).map(Deferred::Undo)
+        lost.flat_map(|(_, of_run)| of_run.end(false))
     }
 
     pub fn bytes(&self) -> usize {
         self.by_run.values().map(|it| it.bytes).sum()
     }
 
+    /// The part of that which is in files.
+    pub fn stowed_bytes(&self) -> usize {
+        self.by_run.values().map(|it| it.stowed_bytes).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes() - self.stowed_bytes()
+    }
+
     /// Every share here, with the worker whose run it waits for.
     pub fn shares(&self) -> impl Iterator<Item = (WorkerId, &Share)> {
         self.by_run.iter().flat_map(|(&(worker, _), of_run)| {
-            of_run.reports.iter().flat_map(TaskReport::shares).map(move |share| (worker, share))
+            let reports = of_run.reports.iter().chain(of_run.stowed.iter().map(|it| &it.0));
+            reports.flat_map(TaskReport::shares).map(move |share| (worker, share))
         })
     }
 }
@@ -119,6 +173,7 @@ impl JobParts {
         has_ended: bool,
         rules: &Rules,
         ledger: &mut Ledger,
+        files: &mut OutputFiles,
     ) {
         let job = report.share.account();
         let earlier = self.get(job).and_then(|part| part.early_results.by_run.get(&run));
@@ -139,7 +194,16 @@ impl JobParts {
             let error = format!("the job went {}", Limit::AllJobs);
             report.failure = Some(Failure { errors: 0, error });
         }
-        self.change(job, |part| part.early_results.add(run, report, has_ended));
+        let stows = earlier.is_some_and(|it| !it.stowed.is_empty())
+            || self.early_results_in_memory() > FILES_IN_MEMORY * file_bytes(rules);
+        self.change(job, |part| match stows {
+            true => part.early_results.stow(run, report, has_ended, files),
+            false => part.early_results.add(run, report, has_ended),
+        });
+    }
+
+    pub fn early_results_in_memory(&self) -> usize {
+        self.with(Has::EarlyResults).map(|(_, part)| part.early_results.memory_bytes()).sum()
     }
 
     pub fn early_results_bytes(&self) -> usize {

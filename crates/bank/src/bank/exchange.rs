@@ -76,8 +76,8 @@ impl Bank {
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
-            Item::Payload(_, run, message) => {
-                super::early_payloads::receive(self, from, run, message)
+            Item::Payload(job, run, message) => {
+                super::early_payloads::receive(self, from, (job, run), message)
             }
             Item::Owners(job, owners) => self.parts.change(job, |it| it.goals.owners = owners),
             Item::ForgetGoals(job) => _ = self.forget_goals(job),

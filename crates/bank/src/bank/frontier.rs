@@ -20,20 +20,19 @@ use super::spill::Spill;
 use super::task_report::{Ending, Failure, TaskReport};
 use crate::command::Shortage;
 
-/// About what a table takes in the catalog and the ledger.
-const TABLE_BYTES: usize = 256;
 /// Runs that are told to keep their children still send the rest of a scope that they have sent in part. Beyond
 /// this much their job fails after all, or the replicas would run out of memory.
 const UNDER_WAY_BYTES: usize = 1 << 30;
 
 /// Every place at a bank where unfinished tasks are, for adding up what each job has there.
+#[derive(Clone, Copy)]
 pub(crate) struct Frontier<'a> {
     identities: &'a Identities,
     parts: &'a JobParts,
     cancelled: &'a Cancelled,
 }
 
-impl Frontier<'_> {
+impl<'a> Frontier<'a> {
     /// What the tasks count against the limit on memory, those of jobs that are ending included until they are scrap.
     pub fn bytes(&self) -> usize {
         let held = self.held().map(SizesByJob::total).chain([self.parts.frontier_bytes()]);
@@ -103,17 +102,17 @@ impl Frontier<'_> {
         jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
     }
 
-    fn sizes(&self) -> impl Iterator<Item = MemorySize> {
+    pub(super) fn sizes(self) -> impl Iterator<Item = MemorySize> {
         let parts = self.parts.iter().map(|(job, part)| (job, part.frontier_bytes()));
         let held = self.held().flat_map(SizesByJob::iter);
         parts.filter(|&(_, bytes)| bytes > 0).chain(held).chain(self.other_sizes())
     }
 
-    fn held(&self) -> impl Iterator<Item = &SizesByJob> {
+    fn held(self) -> impl Iterator<Item = &'a SizesByJob> {
         self.identities.live.values().map(|identity| identity.tasks.sizes())
     }
 
-    fn other_sizes(&self) -> impl Iterator<Item = MemorySize> {
+    fn other_sizes(self) -> impl Iterator<Item = MemorySize> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
         let child_batches = staged.flat_map(|staged| &staged.children);
         let spills = self.parts.spills().map(|(job, spill)| (job, spill.memory_bytes()));
@@ -122,18 +121,6 @@ impl Frontier<'_> {
 }
 
 impl Bank {
-    /// Roughly the memory that the state takes.
-    pub fn bytes(&self) -> usize {
-        self.frontier().bytes()
-            + self.parts.scrap.bytes()
-            + self.shared.bytes()
-            + self.jobs.bytes()
-            + self.loads.bytes()
-            + self.parts.early_results_bytes()
-            + self.channels.bytes()
-            + self.catalog.len() * TABLE_BYTES
-    }
-
     /// The size of the parts of the state that are kept on disk.
     pub fn blob_bytes(&self) -> u64 {
         self.blob_stores().map(Blobs::bytes).sum()
@@ -152,15 +139,6 @@ impl Bank {
     pub(crate) fn frontier(&self) -> Frontier<'_> {
         let Bank { identities, parts, cancelled, .. } = self;
         Frontier { identities, parts, cancelled }
-    }
-
-    /// The job that has the most on disk, as tasks, seen keys, lemmas and results, unless that is next to nothing.
-    pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
-        let frontier = self.frontier();
-        let kept = self.lemmas.disk_sizes().chain(self.jobs.files.disk_sizes());
-        let kept = kept.filter(|&(job, _)| self.jobs.is_open(job));
-        let all = frontier.disk_sizes().chain(self.goals.disk_sizes()).chain(kept);
-        Some(frontier.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
     }
 
     /// What must go with a snapshot that is taken now, in order of id.
@@ -215,6 +193,9 @@ impl Bank {
                 self.id
             ),
         };
+        if let Shortage::Room { .. } = shortage {
+            self.jobs.refuse_results(job);
+        }
         // The failure holds a share, so the dropped tasks cannot make the job look done.
         let Some(share) = self.share_of_job(job) else {
             // A job's home may have its results and none of its tasks.

@@ -69,7 +69,8 @@ impl Bank {
         match report.early.take().expect("only such reports are sent ahead") {
             early @ (Early::Results(run) | Early::Last(run)) => {
                 let has_ended = matches!(early, Early::Last(_));
-                self.parts.add_early_results(run, report, has_ended, &self.rules, &mut self.ledger)
+                let Bank { parts, rules, ledger, jobs, .. } = self;
+                parts.add_early_results(run, report, has_ended, rules, ledger, &mut jobs.files)
             }
             Early::End { run, counts } => {
                 let job = report.share.account();

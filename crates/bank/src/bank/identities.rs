@@ -23,6 +23,7 @@ use super::events::Stamp;
 use super::remote_call::RemoteCalls;
 
 use super::held_tasks::HeldTasks;
+use super::sizes::MemorySize;
 use super::standing::Standing;
 use super::task::Task;
 use super::task_report::TaskReport;
@@ -86,6 +87,9 @@ pub(super) struct Staged {
     #[serde(default)]
     pub has_ended: bool,
     pub reports: Vec<TaskReport>,
+    /// The job of those, and the size of their results.
+    #[serde(default)]
+    pub results: Option<MemorySize>,
     /// If results were sent ahead: the report that is to tell their home how the run has ended.
     pub end: Option<TaskReport>,
 }
@@ -140,6 +144,11 @@ pub(super) enum ShareSource {
 impl Identities {
     pub fn with_nonce(&self, nonce: u64) -> Option<WorkerId> {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
+    }
+
+    /// The results that wait here for the ends of their tasks.
+    pub(super) fn staged_results(&self) -> impl Iterator<Item = MemorySize> {
+        self.live.values().flat_map(|it| it.staged.values()).filter_map(|staged| staged.results)
     }
 
     /// Who is in the bucket that a key maps to.

@@ -25,6 +25,7 @@ use super::marks;
 use super::offers::Offers;
 use super::outputs::{OutputFiles, Outputs};
 use super::resume::Resumed;
+use super::sizes::MemorySize;
 use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
@@ -47,6 +48,9 @@ pub(crate) struct Jobs {
     last_began_ms: u64,
     /// Those whose bounds this entry has changed. Empty between entries.
     news: Vec<JobId>,
+    /// Whether new ones are, since the disks have no room for them.
+    #[serde(default)]
+    pub are_refused: bool,
 }
 
 /// A job, from its submission until it is deleted.
@@ -67,6 +71,9 @@ pub(crate) struct Job {
     shared: SharedTally,
     /// What `outputs` count for toward the limits.
     results_bytes: usize,
+    /// It fails for want of room on a disk, so it takes no more results.
+    #[serde(default)]
+    lacks_room: bool,
     /// The tables that `outputs` refer to.
     tables: BTreeMap<TableId, Share>,
     /// When it was submitted, by the bank's [own clock](super::steady_clock).
@@ -164,6 +171,7 @@ impl Job {
             outputs: _,
             offers: _,
             results_bytes: _,
+            lacks_room: _,
             tables: _,
             phase: _,
             began_ms: _,
@@ -284,6 +292,9 @@ impl Job {
         self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
+        if self.lacks_room && more > 0 {
+            return Some(Limit::Room);
+        }
         if report.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
             return Some(Limit::JobResults);
         }
@@ -335,6 +346,18 @@ impl Jobs {
     /// Roughly the memory that they and their latest results take.
     pub fn bytes(&self) -> usize {
         self.bytes.saturating_sub(self.files.counted_bytes())
+    }
+
+    /// The same for each that has no verdict.
+    pub(super) fn open_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let open = self.by_id.iter().rev().filter(|(_, job)| job.verdict().is_none());
+        open.take(self.running)
+            .map(|(&id, job)| (id, job.bytes().saturating_sub(self.files.counted_bytes_of(id))))
+    }
+
+    /// The next result of this job fails it, and none is kept.
+    pub(super) fn refuse_results(&mut self, id: JobId) {
+        self.by_id.entry(id).and_modify(|job| job.lacks_room = true);
     }
 
     /// A job's results from number `from` on.
@@ -403,6 +426,8 @@ impl Jobs {
             Err(Refusal::Oversized)
         } else if self.bytes > rules.jobs_bytes {
             Err(Refusal::OverLimit(Limit::AllJobs))
+        } else if self.are_refused {
+            Err(Refusal::OverLimit(Limit::Room))
         } else if self.running >= MAX_RUNNING_JOBS {
             Err(Refusal::OverLimit(Limit::RunningJobs))
         } else {
@@ -431,6 +456,7 @@ impl Jobs {
             offers,
             shared,
             results_bytes,
+            lacks_room: false,
             tables,
             began_ms: None,
             resumed: None,

@@ -278,6 +278,39 @@ fn nothing_of_a_run_that_counts_is_dropped_for_what_runs_that_go_on_have_sent() 
     assert_eq!(story.bank.jobs.get(jobs[7]).unwrap().outputs().len(), 2);
 }
 
+#[test]
+fn results_that_are_sent_ahead_wait_in_files_and_come_out_in_order() {
+    let mut story = Story::new(Rules { run_keys: 1000, ..Rules::default() });
+    let jobs = [0, 1].map(|name| story.submit(name));
+    let (finished, sizes) = (Vec::from_iter((0..2).map(TaskId::delivered)), 100_000..100_050);
+    for bytes in sizes.clone() {
+        let part = |(&parent, account)| Part {
+            parent,
+            account,
+            children: Vec::new(),
+            outputs: vec![output(bytes)],
+            goes_ahead: true,
+            has_ended: false,
+            cancels: false,
+        };
+        story.commit(Commit {
+            staged: finished.iter().zip(jobs).map(part).collect(),
+            ..Commit::default()
+        });
+    }
+    assert!(codec::encode(&story.bank).len() < 1_000_000);
+
+    story.commit(Commit { confirmed: vec![finished[0]], finished, ..Commit::default() });
+    while story.bank.is_behind() {
+        story.bank.apply(&[]);
+    }
+    assert_eq!(jobs.map(|job| story.bank.jobs.verdict(job)), [Some(&Verdict::Done); 2]);
+    assert!(story.bank.jobs.outputs_since(jobs[0], 0).map(|it| it.payload.len()).eq(sizes));
+    assert_eq!(story.bank.jobs.outputs_since(jobs[1], 0).count(), 0);
+    story.ask([Request::Delete(jobs[0])]);
+    assert_eq!(story.bank.blob_bytes(), 0);
+}
+
 /// Has a job of 100,000 tasks, most of which are on disk.
 fn large_frontier() -> (Story, JobId) {
     let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
@@ -292,6 +325,21 @@ fn large_frontier() -> (Story, JobId) {
         story.bank.apply(&[]);
     }
     (story, share.account())
+}
+
+#[test]
+fn a_worker_that_asks_for_thousands_of_tasks_gets_few_if_they_are_large() {
+    let mut story = Story::new(Rules::default());
+    story.apply(Command::FrontierLimit(Some(16 << 20)));
+    let (bank, born) = (&mut story.bank, story.worker);
+    let mut share = bank.ledger.open();
+    for _ in 0..1000 {
+        let task = Task::first(bank.ledger.split(&mut share), KIND, Vec::new(), &[0; 50_000], born);
+        bank.place_here(Place::Anywhere, task);
+    }
+    bank.identities.live.get_mut(&born).unwrap().demand = WorkerDemand { width: 1, want: 4096 };
+    (0..5).for_each(|_| _ = bank.apply(&[]));
+    assert_eq!(bank.identities.live[&born].tasks.len(), (2 << 20) / 50_064);
 }
 
 /// This worker lacks the type, so the tasks cannot stay in the common queue.

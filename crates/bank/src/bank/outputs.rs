@@ -27,8 +27,6 @@ const LEAST_PART_OF_A_FILE: usize = 4000;
 const SMALL_FILE_BYTES: usize = 256 << 10;
 /// About how much more than its encoding a result counts for toward the limits.
 const SURCHARGE_BYTES: usize = 56;
-/// Fewer results than this are not what has filled a disk.
-const MUCH_ON_DISK_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outputs {
@@ -70,6 +68,13 @@ struct FiledPage {
     /// A part is in memory until its file is written, and again when it is merged. Earlier releases kept none.
     #[serde(default)]
     checksum: Option<u32>,
+}
+
+/// Results that wait in a file, and are not yet known to count.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Stowed {
+    part: PartId,
+    checksum: u32,
 }
 
 impl Outputs {
@@ -168,6 +173,24 @@ impl OutputFiles {
         }
     }
 
+    pub(super) fn stow(&mut self, outputs: Vec<Output>) -> Stowed {
+        let mut bytes = Vec::new();
+        outputs.iter().for_each(|output| codec::append(&mut bytes, output));
+        bytes.shrink_to_fit();
+        Stowed { checksum: crc32fast::hash(&bytes), part: self.parts.add(bytes) }
+    }
+
+    pub(super) fn unstow(&mut self, stowed: Stowed) -> Vec<Output> {
+        let bytes = self.parts.consult(stowed.part).read_all();
+        output_page::check(&bytes, stowed.checksum);
+        self.discard(stowed);
+        codec::decode_each(&bytes).map(|output| output.expect("it was encoded here")).collect()
+    }
+
+    pub(super) fn discard(&mut self, stowed: Stowed) {
+        self.parts.remove(stowed.part);
+    }
+
     pub(super) fn forget(&mut self, job: JobId, latest: &Outputs) {
         self.in_memory.change(job, latest.noted_bytes, 0);
         let Some(filed) = self.by_job.remove(&job) else { return };
@@ -180,10 +203,14 @@ impl OutputFiles {
         self.counted_bytes
     }
 
-    /// About what each job has on disk, unless all together have little.
+    /// The same for one job.
+    pub(super) fn counted_bytes_of(&self, job: JobId) -> usize {
+        self.by_job.get(&job).map_or(0, |filed| filed.counted_bytes)
+    }
+
+    /// About what each job has on disk.
     pub(super) fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
-        let jobs = self.by_job.iter().take_while(|_| self.blobs().bytes() >= MUCH_ON_DISK_BYTES);
-        jobs.map(|(&job, filed)| (job, filed.counted_bytes))
+        self.by_job.iter().map(|(&job, filed)| (job, filed.counted_bytes))
     }
 
     pub(super) fn blobs(&self) -> &Blobs {
@@ -195,7 +222,7 @@ impl OutputFiles {
     }
 }
 
-fn file_bytes(rules: &Rules) -> usize {
+pub(super) fn file_bytes(rules: &Rules) -> usize {
     rules.run_keys as usize * FILE_BYTES_PER_KEY
 }
 

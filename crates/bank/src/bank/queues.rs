@@ -28,6 +28,10 @@ use crate::command::Vacancy;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
+/// Even those go to disk once half the limit on the frontier waits, down to this size. Each file takes memory too.
+const SMALLEST_BYTES: usize = 8 << 10;
+/// What it costs to make a file, besides its tasks.
+const FILE_UNITS: usize = 128;
 /// So many kinds that no worker knows are sure to have queues of their own.
 const UNKNOWN_KINDS: usize = 64;
 /// Beyond so many, the sizes of workers are forgotten for the types that none knows any more.
@@ -63,6 +67,9 @@ pub(crate) struct Queues {
     displaced: Vec<ReadyQueue>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
+    /// How much the whole frontier may take in memory, if tasks go to disk.
+    #[serde(default)]
+    pub frontier_limit: Option<usize>,
     /// Whether a worker or a route has changed in this entry.
     is_stale: bool,
     #[serde(default)]
@@ -326,26 +333,39 @@ impl Queues {
 
     /// Whether [`Queues::spill`] would move tasks to disk.
     pub(super) fn must_spill(&self, parts: &JobParts, cancelled: &Cancelled) -> bool {
-        self.next_to_spill(parts, cancelled).is_some()
+        !self.next_to_spill(parts, cancelled).is_empty()
     }
 
-    /// Moves one run of tasks to disk, if too many wait in memory. Or else frees some of the disk that is taken by
+    /// Moves tasks to disk, if too many wait in memory. Or else frees some of the disk that is taken by
     /// tasks which have been read.
     pub(super) fn spill(
         &self,
         parts: &mut JobParts,
         cancelled: &Cancelled,
-        budget: Budget,
+        mut budget: Budget,
         turn: u64,
     ) {
-        if let Some((job, queue)) = self.next_to_spill(parts, cancelled) {
+        let next = self.next_to_spill(parts, cancelled);
+        for &(bytes, job, queue) in &next {
             // No worker is about to ask for tasks that are set aside. They are spread over dozens of queues, and
             // half of one at a time would make many small runs, each of which takes memory too.
-            let keep_one_in = if self.set_aside.iter().any(|it| it == queue) { 8 } else { 2 };
-            parts.change_queue(job, queue, |tasks, members| {
-                tasks.move_to_disk(budget, keep_one_in, members)
+            let is_scattered = next.len() > 1 || self.set_aside.iter().any(|it| it == queue);
+            let left = parts.change_queue(job, queue, |tasks, members| {
+                tasks.move_to_disk(
+                    Budget::new(budget.left()),
+                    if is_scattered { 8 } else { 2 },
+                    members,
+                );
+                tasks.bytes()
             });
-        } else if let Some((job, queue)) = parts.spilled_in_turn(turn)
+            // A small task costs twice what its bytes do.
+            budget.spend(FILE_UNITS, 2 * bytes.saturating_sub(left));
+            if budget.is_spent() {
+                break;
+            }
+        }
+        if next.is_empty()
+            && let Some((job, queue)) = parts.spilled_in_turn(turn)
             && !self.is_displaced(queue)
             && !parts.is_still(job)
         {
@@ -353,23 +373,32 @@ impl Queues {
         }
     }
 
-    /// The job that has more in one queue than any has in any, and that queue.
+    /// How much each job has in each queue that is due, the most first. That is only one, unless memory is getting scarce.
     fn next_to_spill(
         &self,
         parts: &JobParts,
         cancelled: &Cancelled,
-    ) -> Option<(JobId, ReadyQueue)> {
-        let most = self.spill_above.filter(|&most| parts.queued_bytes() > most)?;
-        let (mut total, mut largest) = (0, None);
+    ) -> Vec<(usize, JobId, ReadyQueue)> {
+        let Some(most) = self.spill_above.filter(|&most| parts.queued_bytes() > most) else {
+            return Vec::new();
+        };
+        let (mut total, mut all) = (0, Vec::new());
         for queue in self.staying() {
             for (job, tasks) in queue.jobs(parts).filter(|(job, _)| !cancelled.contains(job)) {
                 total += tasks.bytes() + tasks.cleanup_bytes();
-                if tasks.bytes() >= most / SMALLEST_PART && tasks.holdings().len() >= 2 {
-                    largest = largest.max(Some((tasks.bytes(), job, queue)));
-                }
+                all.extend((tasks.holdings().len() >= 2).then_some((tasks.bytes(), job, queue)));
             }
         }
-        largest.filter(|_| total > most).map(|(_, job, queue)| (job, queue))
+        let is_scarce = self.frontier_limit.is_some_and(|limit| total > limit / 2);
+        match all.iter().max().filter(|_| total > most) {
+            Some(&largest) if largest.0 >= most / SMALLEST_PART && !is_scarce => vec![largest],
+            Some(_) if is_scarce => {
+                all.retain(|&(bytes, ..)| bytes >= SMALLEST_BYTES.min(most / SMALLEST_PART));
+                all.sort_unstable_by(|a, b| b.cmp(a));
+                all
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Says whether any is new.

@@ -15,6 +15,9 @@ use super::channel::{Channels, Item};
 use super::directory::Directory;
 use super::task_report::TaskReport;
 
+/// After an outage, millions of sums may be owed to one bank. So many go at a time.
+const SENT_AT_ONCE: usize = 32_000;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sums {
     /// None of these is empty.
@@ -25,6 +28,17 @@ pub(super) struct Sums {
 struct Owed {
     counts: BTreeMap<AccountId, TaskReport>,
     returns: BTreeMap<(AccountId, Issuer), Return>,
+}
+
+impl Owed {
+    fn len(&self) -> usize {
+        self.counts.len() + self.returns.len()
+    }
+
+    fn pop(&mut self) -> Option<Item> {
+        let counts = self.counts.pop_first().map(|(_, report)| Item::TaskReport(Box::new(report)));
+        counts.or_else(|| Some(Item::Return(self.returns.pop_first()?.1)))
+    }
 }
 
 impl Sums {
@@ -53,19 +67,25 @@ impl Sums {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.by_bank.values().map(Owed::len).sum()
+    }
+
     /// The banks for which something waits, and can be sent.
     pub fn due(&self, directory: &Directory) -> impl Iterator<Item = BankId> {
         self.by_bank.keys().copied().filter(|&bank| can_send(bank, directory))
     }
 
-    /// Sends that, and the credit that the ledger has for other banks.
+    /// Sends some of that, and the credit that the ledger has for other banks.
     pub fn send(&mut self, ledger: &mut Ledger, directory: &Directory, channels: &mut Channels) {
-        for (bank, owed) in self.by_bank.extract_if(.., |&bank, _| can_send(bank, directory)) {
+        for (&bank, owed) in self.by_bank.iter_mut().filter(|it| can_send(*it.0, directory)) {
+            let is_last = [bank, directory.own()].iter().any(|&it| directory.removal(it).is_some());
             let mut channel = channels.with(bank);
-            let counts = owed.counts.into_values().map(|report| Item::TaskReport(Box::new(report)));
-            let items = counts.chain(owed.returns.into_values().map(Item::Return));
-            items.for_each(|item| channel.push(Lane::Credit, &item));
+            let items = std::iter::from_fn(|| owed.pop());
+            let most = if is_last { usize::MAX } else { SENT_AT_ONCE };
+            items.take(most).for_each(|item| channel.push(Lane::Credit, &item));
         }
+        self.by_bank.retain(|_, owed| owed.len() > 0);
         for (issuer, returns) in ledger.take_returns() {
             if can_send(issuer, directory) {
                 let mut channel = channels.with(issuer);
@@ -89,4 +109,18 @@ impl Sums {
 fn can_send(to: BankId, directory: &Directory) -> bool {
     directory.get(to).is_none_or(|route| route.reachable)
         || directory.removal(directory.own()).is_some()
+}
+
+#[test]
+fn very_many_sums_are_sent_a_part_at_a_time() {
+    let (mut bank, mut other) = (super::Bank::new(BankId(1)), Ledger::new(BankId::FIRST, 64));
+    for _ in 0..2 * SENT_AT_ONCE + 1 {
+        bank.sums.add_counts(TaskReport::empty(other.open()), &mut bank.ledger);
+    }
+    for left in [SENT_AT_ONCE + 1, 1, 0] {
+        assert!(bank.has_unsealed(Lane::Credit));
+        bank.sums.send(&mut bank.ledger, &bank.directory, &mut bank.channels);
+        assert_eq!(bank.sums.len(), left);
+    }
+    assert_eq!(bank.sums.due(&bank.directory).count(), 0);
 }

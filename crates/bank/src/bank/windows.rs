@@ -18,12 +18,15 @@ use super::channel::{Channels, Item};
 use super::deferred::BYTES_PER_UNIT;
 use super::directory::Directory;
 use super::job_part::Has;
+use super::queues::workers;
 
 /// A channel may always have this much, since nobody knows what a link carries after a rest or an outage.
 /// The slowest that is no fault needs half a second for it.
 const LEAST_CHANNEL_BYTES: usize = 1 << 20;
 /// The goals and waits that have arrived may be the work of so many entries.
 const ARRIVED_ENTRIES: usize = 16;
+/// All that waits on a worker comes back in the entry that fences it.
+const MOST_WAITING_BYTES: usize = 32 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Windows {
@@ -115,10 +118,16 @@ pub(super) fn review(bank: &mut Bank) {
         full: bank.parts.full_jobs(&bank.rules),
         paused: Vec::new(),
         crowded: Vec::new(),
+        waiting_bytes: None,
     };
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));
     }
     bank.windows.conclude(bank.id, bank.pauses.jobs().collect(), &bank.channels, &bank.directory);
     bank.windows.news.paused = bank.suspensions.paused(bank.clock.now_ms());
+    bank.windows.news.waiting_bytes = bank.queues.frontier_limit.map(|limit| {
+        // Every worker is told of each change, so it changes only when their number doubles or halves.
+        let workers = workers(&bank.identities).count().next_power_of_two();
+        (limit / 4 / workers).min(MOST_WAITING_BYTES)
+    });
 }

@@ -15,7 +15,6 @@ use super::attendance::Workers;
 use super::cancellations::RecentCancellations;
 use super::duplicate_banks::DuplicateBanks;
 use super::duplicate_disks::{DuplicateDisks, KnownWorkers};
-use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::news::Feeds;
 use super::outgrown::Outgrown;
@@ -24,6 +23,7 @@ use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
 use super::removals::HandOverWatch;
+use super::room::RoomWatch;
 use super::stalls::Stalls;
 use crate::Bank;
 use crate::command::Command;
@@ -45,7 +45,7 @@ pub(super) struct Leader {
     pub planner: Planner,
     /// While the banks have uneven numbers of workers: when to ask some to move.
     pub relocate_at: Option<Time>,
-    pub frontier: FrontierWatch,
+    pub room: RoomWatch,
     pub homes: super::homes::HomesWatch,
     pub outgrown: Outgrown,
     pub stalls: Stalls,

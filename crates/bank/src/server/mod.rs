@@ -34,6 +34,7 @@ mod queries;
 mod readers;
 mod relocation;
 mod removals;
+mod room;
 mod spread;
 mod stalls;
 mod stragglers;

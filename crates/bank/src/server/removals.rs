@@ -6,6 +6,7 @@ use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::{Estate, FromBank, ToBank};
+use allback_protocol::status::ReplicaStatus;
 
 use super::attendance::Workers;
 use super::leader::Leader;
@@ -19,6 +20,8 @@ use crate::command::Command;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The pause before the next try. By its end, a leader whose disk hangs has stepped down.
 const REST: Duration = Duration::from_secs(10);
+/// So little may come even out of what a disk keeps in reserve.
+const SMALL_ESTATE_BYTES: u64 = 4 << 20;
 
 /// Notices a third bank that talks, but does not get its part of a hand-over done.
 #[derive(Default)]
@@ -149,6 +152,7 @@ fn has_room_for(estate: Estate, state: &ServerState) -> bool {
     let Rules { jobs_bytes, lemma_bytes, .. } = state.bank.rules;
     if !fits(estate.jobs_bytes, own.jobs_bytes, jobs_bytes)
         || !fits(estate.lemma_bytes, own.lemma_bytes, lemma_bytes)
+        || !fits_on_disks(estate, &state.replicas)
     {
         return false;
     }
@@ -163,4 +167,14 @@ fn has_room_for(estate: Estate, state: &ServerState) -> bool {
         // A task that was packed on disk counts for more in memory, and nobody knows for how much.
         None => estate.memory_bytes <= in_memory && estate.disk_bytes == 0,
     }
+}
+
+/// The same for the room on the disks of the `replicas`. No job could be failed for what finished ones bring.
+fn fits_on_disks(estate: Estate, replicas: &[ReplicaStatus]) -> bool {
+    let Estate { memory_bytes, disk_bytes, jobs_bytes, lemma_bytes, reaches_all: _ } = estate;
+    let all = [memory_bytes, disk_bytes, jobs_bytes, lemma_bytes]
+        .into_iter()
+        .fold(0, u64::saturating_add);
+    let mut spares = replicas.iter().filter(|it| it.voter).filter_map(|it| it.spare_disk_bytes);
+    all <= SMALL_ESTATE_BYTES || spares.all(|spare| all <= spare / 2)
 }

@@ -39,7 +39,7 @@ impl Leader {
             reports: Default::default(),
             planner: Planner::default(),
             relocate_at: None,
-            frontier: Default::default(),
+            room: Default::default(),
             homes: Default::default(),
             outgrown: Default::default(),
             stalls: Default::default(),
@@ -156,7 +156,7 @@ impl Leader {
             state.links.waiting().into_iter().for_each(|link| self.consider(state, link, now));
             self.count_leases(state, listened);
             self.workers.move_workers(state);
-            self.frontier.tend(state, &mut self.proposals);
+            super::frontier::tend(&mut self.room, state, &mut self.proposals);
             self.homes.tend(state, &mut self.proposals, now);
             self.feeds.publish(&state.bank, &self.workers, &state.links, now);
             self.update_disk_lists(&state.bank, now);

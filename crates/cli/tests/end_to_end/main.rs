@@ -66,6 +66,7 @@ mod slots;
 mod slow_disks;
 mod slow_links;
 mod slurm;
+mod small_disks;
 mod spill;
 mod stalls;
 mod starts;

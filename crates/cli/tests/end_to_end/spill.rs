@@ -195,3 +195,27 @@ fn fill_a_disk(turn: &Turn, setting: &str, task_bytes: usize) {
     eventually("it has room", || bank(&client).replicas.iter().all(|it| !it.is_short_of_room));
     assert_eq!(up.pids("bank"), replicas);
 }
+
+#[test]
+fn large_tasks_do_not_pile_up_on_workers_where_they_could_not_go_to_disk() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --replicas 1 --workers 2 --slots 1 ALLBACK_FRONTIER_MB=128";
+    let up = Up::with_test_tasks(&turn, flags);
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    gate.open();
+    let root = Breadth { number: 0, widths: vec![2; 14], ballast: "x".repeat(20_000), gate };
+    assert_eq!(done(&client.submit("breadth", &root).unwrap()).counters["leaves"], 1 << 14);
+}
+
+#[test]
+fn the_tasks_of_very_many_small_jobs_go_to_disk() {
+    const PROVER: &str = r#"echo allback 2 root
+        while read -r _ id _; do printf "$id spawn unknown : %01000d\n" $(seq 50); echo $id done; done"#;
+    let turn = Turn::take();
+    let flags = "--banks 1 --replicas 1 --workers 1 --slots 1 ALLBACK_FRONTIER_MB=16";
+    let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", PROVER]);
+    let client = up.client();
+    (0..500).for_each(|n| _ = client.submit_json(&format!("job-{n}"), "root", "0").unwrap());
+    eventually("all wait", || total(&client, |bank| bank.tasks_surplus) == 500 * 50);
+    assert!(bank(&client).frontier_bytes < 16 << 20);
+}

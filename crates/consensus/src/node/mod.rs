@@ -77,6 +77,7 @@ pub struct Consensus {
     is_behind: bool,
     is_short_of_room: bool,
     is_out_of_room: bool,
+    spare_disk_bytes: Option<u64>,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
     /// Whether anything has happened that may bear on leaders, seats or links.
@@ -156,6 +157,7 @@ impl Consensus {
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
                 is_out_of_room: false,
+                spare_disk_bytes: None,
                 is_swamped: false,
                 is_writing: false,
                 awaits_roll_call: false,
@@ -190,6 +192,7 @@ impl Consensus {
             is_behind: false,
             is_short_of_room: false,
             is_out_of_room: false,
+            spare_disk_bytes: None,
             is_dirty: true,
             is_stirred: true,
             diverged: None,
@@ -260,6 +263,11 @@ impl Consensus {
     /// sees both in [`Output::Replicas`]. While it is short, snapshots come sooner.
     pub fn set_room(&mut self, is_short: bool, is_out: bool) {
         (self.is_short_of_room, self.is_out_of_room, self.is_dirty) = (is_short, is_out, true);
+    }
+
+    /// Says how much more this replica's disk can take before it is short of room.
+    pub fn set_spare_disk(&mut self, bytes: u64) {
+        (self.spare_disk_bytes, self.is_dirty) = (Some(bytes), true);
     }
 
     /// Names more replicas to introduce itself to, in place of those of the last call.
@@ -425,6 +433,7 @@ impl Consensus {
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_out_of_room: self.is_out_of_room,
+            spare_disk_bytes: self.spare_disk_bytes,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
             awaits_roll_call: !self.has_taken_seats(),

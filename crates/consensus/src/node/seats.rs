@@ -357,6 +357,7 @@ impl Consensus {
             healthy: self.is_healthy(there),
             is_short_of_room: there.is_short_of_room,
             is_out_of_room: there.is_out_of_room,
+            spare_disk_bytes: there.spare_disk_bytes,
             leaving: leavers.and_then(|it| it.get(&there.name.id)).copied(),
         };
         let silent = |seat: &Replica| ReplicaStatus {

@@ -76,6 +76,12 @@ pub fn of_log(dir: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(paths)
 }
 
+/// The size of the log and its snapshots, without their blobs.
+pub(crate) fn log_files_bytes(dir: &Path) -> u64 {
+    let of = |prefix| numbers(dir, prefix).into_iter().flatten().map(move |n| file(dir, prefix, n));
+    of(LOG).chain(of(SNAPSHOT)).filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+}
+
 pub fn file(dir: &Path, prefix: &str, number: u64) -> PathBuf {
     dir.join(format!("{prefix}{number:012}"))
 }

@@ -30,6 +30,7 @@ use allback_protocol::blob::DamagedBlob;
 pub(crate) use self::blobs::files_bytes as blob_files_bytes;
 pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
+pub(crate) use self::files::log_files_bytes;
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 pub(crate) use self::past::is_copy;
 pub(crate) use self::portable::save as save_portable;
@@ -342,10 +343,11 @@ impl Folder {
             let Some(snapshot) = snapshot else { return Ok(None) };
             // The log needs room meanwhile, and can do without this snapshot. A later one may be smaller.
             let size = snapshot.data.len() as u64;
-            if free_bytes_at(&dir).is_some_and(|free| free < size + size / 2) {
+            let unsaved: u64 = snapshot.blobs.iter().map(|it| it.unsaved_bytes() as u64).sum();
+            if free_bytes_at(&dir).is_some_and(|free| free < size + size / 2 + unsaved) {
                 tracing::warn!(
                     "this replica's disk has no room for a snapshot of {} MiB",
-                    size >> 20
+                    (size + unsaved) >> 20
                 );
                 return Ok(None);
             }

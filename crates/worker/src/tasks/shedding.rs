@@ -1,7 +1,8 @@
 //! Waiting tasks leave: for the bank, or for another worker.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
+use allback_protocol::commit::WorkerDemand;
 use allback_protocol::mark::Mark;
 use allback_protocol::summary::Pass;
 use allback_protocol::task::{Label, Place};
@@ -121,11 +122,23 @@ impl Shedding<'_> {
         self.tasks.room.release(|_| true).into_iter().for_each(|at| self.give_up(at));
     }
 
+    /// Gives the bank what is too much to wait here, by number or by size.
+    pub fn spill(&mut self, demand: WorkerDemand) {
+        self.spill_by_number(demand.most_waiting());
+        // Weighing looks at every task, so a fair part of them should be new.
+        if let Some(most) = self.tasks.windows.news().waiting_bytes
+            && self.tasks.unweighed_bytes > most / 4
+        {
+            self.tasks.unweighed_bytes = 0;
+            self.spill_by_size(most, demand.least_waiting());
+        }
+    }
+
     /// Gives the bank what waits here beyond `most` tasks: the worst of the job that has the most.
     ///
     /// A bank keeps a worker's tasks unpacked, and takes them all back in the entry that fences it.
     /// Millions of them would cost it gigabytes, and stall it for seconds.
-    pub fn spill(&mut self, most: usize) {
+    pub(super) fn spill_by_number(&mut self, most: usize) {
         if self.tasks.queue.len() <= most {
             return;
         }
@@ -135,6 +148,27 @@ impl Shedding<'_> {
             let mut largest = sizes.peek_mut().expect("tasks wait");
             largest.0 -= 1;
             let at = self.tasks.queue.pop_worst_of(largest.1).expect("it was counted");
+            self.give_up(at);
+        }
+    }
+
+    /// The same beyond `most` bytes, but `least` tasks stay.
+    fn spill_by_size(&mut self, most: usize, least: usize) {
+        let mut by_job = BTreeMap::<JobId, usize>::new();
+        for (_, task) in self.tasks.held.iter().filter(|(_, it)| it.state == State::Waiting) {
+            *by_job.entry(task.call.label.job).or_default() += task.call.frontier_bytes();
+        }
+        let mut total: usize = by_job.values().sum();
+        let mut sizes = BinaryHeap::from_iter(by_job.into_iter().map(|(job, bytes)| (bytes, job)));
+        while total > most
+            && self.tasks.queue.len() > least
+            && let Some((of_job, job)) = sizes.pop()
+        {
+            // Tasks of several slots wait outside the queue.
+            let Some(at) = self.tasks.queue.pop_worst_of(job) else { continue };
+            let bytes = self.tasks.held[at].call.frontier_bytes().min(of_job);
+            total -= bytes;
+            sizes.push((of_job - bytes, job));
             self.give_up(at);
         }
     }

@@ -58,6 +58,7 @@ impl Starting<'_> {
         let (mark, payload) = (delivery.mark, Payload::from_slice(payload));
         let call = Call { label, mark, place: Place::Anywhere, tables, payload };
         self.tasks.tables.carry(&call.tables);
+        self.tasks.unweighed_bytes += call.frontier_bytes();
         if is_reader {
             self.tasks.read_stats.note_reader(&label, &call.tables);
         }

@@ -117,7 +117,7 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     for (n, (of, priority)) in (0..).zip([(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)]) {
         deliver(&mut tasks, n, label(job(of), priority));
     }
-    tasks.shedding().spill(3);
+    tasks.shedding().spill_by_number(3);
     assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
 }
 
@@ -128,7 +128,7 @@ fn a_worker_keeps_no_more_readers_than_other_tasks() {
         deliver(&mut tasks, n, label(job(0), 0));
         tasks.held[n as usize].is_reader = true;
     }
-    tasks.shedding().spill(3);
+    tasks.shedding().spill_by_number(3);
     assert_eq!(tasks.queue.len(), 3);
 }
 

@@ -122,7 +122,7 @@ impl Committer<'_> {
         }
         self.worker.tasks.shedding().shed_shut();
         self.worker.readers().poll_takers(now);
-        self.worker.tasks.shedding().spill(commit.demand.most_waiting());
+        self.worker.tasks.shedding().spill(commit.demand);
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         self.worker.told = Told { demand, load: self.worker.load(), reserved_ids, cleared };
         commit.extra_load = self.extra_load() + self.worker.tasks.room().waiting_for_slots() as i32;

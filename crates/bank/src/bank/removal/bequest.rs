@@ -119,7 +119,8 @@ fn next_piece(bank: &mut Bank) -> Option<Piece> {
     {
         return Some(Piece::Parked(task));
     } else if let Some(&job) = bank.parts.jobs_with(Has::EarlyResults).first()
-        && let Some((run, report)) = bank.parts.change(job, |part| part.early_results.pop())
+        && let Some((run, report)) =
+            bank.parts.change(job, |part| part.early_results.pop(&mut bank.jobs.files))
     {
         return Some(Piece::EarlyResults(run, report.into()));
     }
@@ -174,7 +175,8 @@ pub(super) fn accept(bank: &mut Bank, piece: Piece) {
             bank.deferred.add([Deferred::Undo(*report)])
         }
         Piece::EarlyResults(run, report) => {
-            bank.parts.add_early_results(run, *report, false, &bank.rules, &mut bank.ledger)
+            let Bank { parts, rules, ledger, jobs, .. } = bank;
+            parts.add_early_results(run, *report, false, rules, ledger, &mut jobs.files)
         }
         Piece::Outputs(job, more) => {
             let outputs = &mut arriving.entry(job).or_default().outputs;

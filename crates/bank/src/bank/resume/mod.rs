@@ -93,7 +93,11 @@ impl Loads {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.by_job.values().map(|load| load.bytes()).sum()
+        self.sizes().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub(super) fn sizes(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.by_job.iter().map(|(&job, load)| (job, load.bytes()))
     }
 }
 
