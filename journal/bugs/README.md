@@ -286,6 +286,11 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` succeeded while one of the host's replicas was down](ready-with-a-replica-down.md).
 - [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
 - [Workers left on the strength of a disk that hung](released-on-a-hung-disk.md).
+- [The kernel's kill of another process was blamed on a task](neighbours-kill-was-blamed-on-a-task.md).
+- [SIGKILL to a prover behind a shell cost its task a try](kill-behind-a-shell-cost-a-try.md).
+- [The kernel's cache of names counted as used memory, and some of a task's did not](memory-was-miscounted.md).
+- [A resume recorded copies whose disks had gone](import-recorded-lost-copies.md).
+- [Idle copies in memory kept a large table from being mapped](idle-copies-kept-a-lock-out.md).
 - [A lone large table was lost beside idle, quick successors](rescue-kept-to-a-slow-successor.md).
 - [One rolling restart filled the disks](restarts-filled-the-disks.md).
 - [A script's variables were lost to joblib, and its top to a late thread](script-had-another-name.md).

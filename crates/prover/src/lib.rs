@@ -207,6 +207,8 @@ pub enum Error {
         last_words: String,
         /// Whether it ended by a signal that comes from outside, such as SIGKILL.
         was_killed: bool,
+        /// The signal that ended it, or the program that it wraps.
+        signal: Option<i32>,
     },
     /// It had more memory than so many bytes, and was killed.
     #[error("the prover went over the limit of {} MiB of memory", .0 >> 20)]
@@ -304,7 +306,9 @@ impl Error {
 
     /// Spares the task any blame, unless it or its prover is at fault.
     fn excuse(&self, cx: &mut Context) {
-        if let Error::Worker(allback::Error::Cancelled)
+        if let Error::Ended { signal: Some(libc::SIGKILL), .. } = self {
+            cx.note_kill();
+        } else if let Error::Worker(allback::Error::Cancelled)
         | Error::Ended { was_killed: true, .. }
         | Error::LostFiles
         | Error::Unfit(_) = self

@@ -25,7 +25,6 @@ use rustix::net::{
     RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recv, send, sendmsg,
 };
 
-use crate::Error;
 use crate::child::Child;
 use crate::copy::Name;
 use crate::message::{self, Problem, Types};
@@ -36,6 +35,7 @@ use crate::python::serve::Link;
 use crate::python::wire::GREETING;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
+use crate::{Error, family};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -79,6 +79,8 @@ pub(crate) struct Process {
     /// It is another socket, or it would cease to block when the prover has its input do so.
     output: BufReader<UnixStream>,
     pipeline: Option<Pipeline>,
+    /// Whether it had children when it greeted, as a script does that starts the prover without `exec`.
+    is_wrapper: bool,
     /// What it has been told, and the socket has had no room for.
     unsent: VecDeque<u8>,
     /// Has an event whenever the prover has read or written something.
@@ -196,6 +198,7 @@ impl Process {
         } else {
             process.start_took = began.elapsed();
             process.pipeline = Pipeline::of(process.pid());
+            process.is_wrapper = family::of(process.pid()).len() > 1;
             process.types =
                 message::parse_greeting(&line).map_err(|problem| match launch.is_own {
                     true => Error::other_greeting(&line),
@@ -366,6 +369,7 @@ impl Process {
             output,
             unsent: VecDeque::new(),
             pipeline: None,
+            is_wrapper: false,
             stirrings,
             link: None,
             numbers: NUMBERS.cycle(),
@@ -451,7 +455,11 @@ impl Process {
             thread::sleep(Duration::from_micros(200));
         }
         let (status, signal) = match self.has_exited().then(|| self.kill()) {
-            Some(Ok(status)) => (status.to_string(), status.signal()),
+            Some(Ok(status)) => {
+                // A shell passes its command's signal on as an exit code.
+                let passed_on = status.code().filter(|&code| self.is_wrapper && code > 128);
+                (status.to_string(), status.signal().or(passed_on.map(|code| code - 128)))
+            }
             Some(Err(error)) => (error.to_string(), None),
             None => ("it closed its output".into(), None),
         };
@@ -461,7 +469,7 @@ impl Process {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
-        Error::Ended { status, last_words, was_killed }
+        Error::Ended { status, last_words, was_killed, signal }
     }
 
     /// Ends all that it has started, and says how the prover itself ended.

@@ -55,15 +55,6 @@ impl From<StoreError> for Unplaced {
     }
 }
 
-pub(crate) async fn save(
-    node: Arc<StoreState>,
-    table: TableId,
-    bytes: TableBytes,
-    putter: Option<Putter>,
-) -> Result<Copies, Unplaced> {
-    Ok(Placed::new(node, table, bytes, putter).await?.copies)
-}
-
 /// The copies that a put has made, and all that it needs to make them again.
 pub(crate) struct Placed {
     copies: Copies,

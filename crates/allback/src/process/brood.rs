@@ -4,6 +4,7 @@
 //! that limit since 2.4, but hands it down through `fork`, `exec`, `setsid` and `env -i`, and lets anyone
 //! read it of their own processes. See journal/leftover-processes.md.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::mem::ManuallyDrop;
@@ -14,7 +15,9 @@ use std::process::Command;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, kill_process, prlimit};
 
@@ -22,6 +25,8 @@ use super::companion;
 
 /// The low bits of a mark number one worker's broods. The others are drawn at random for that worker.
 const SERIALS: u64 = (1 << 24) - 1;
+/// All of the machine's processes are asked for their marks no more often than this.
+const CENSUS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A command's process and all of its descendants. They are killed when this is dropped, or the worker ends.
 #[derive(Debug)]
@@ -55,10 +60,11 @@ impl Drop for Brood {
     }
 }
 
+static OWN_MARK: OnceLock<u64> = OnceLock::new();
+
 /// The first time, marks this process, and starts the one that sweeps up after it.
 pub(super) fn own_mark() -> u64 {
-    static OWN: OnceLock<u64> = OnceLock::new();
-    *OWN.get_or_init(|| {
+    *OWN_MARK.get_or_init(|| {
         let mark = (RandomState::new().hash_one(()) >> 2 | 1 << 62) & !SERIALS;
         // Only root could raise a hard limit on locks, so that is no reason to turn the machine down.
         if let Err(cause) = set_mark(None, Some(mark)).and_then(|()| start_sweeper(mark)) {
@@ -101,6 +107,29 @@ fn sweep(marks: RangeInclusive<u64>) {
             }
         });
     }
+}
+
+/// The processes that have the mark of `pid`, if that is a brood's. The youngest may be missing.
+pub(crate) fn kin(pid: u32) -> Vec<u32> {
+    type Census = BTreeSet<(u64, i32)>;
+    static LAST: Mutex<Option<(Instant, Census)>> = Mutex::new(None);
+    let mark_of = |number| Pid::from_raw(number).map_or(0, mark_of);
+    let Some(&own) = OWN_MARK.get() else { return Vec::new() };
+    let (marks, mark) = (own + 1..=own + SERIALS, mark_of(pid as i32));
+    if !marks.contains(&mark) {
+        return Vec::new();
+    }
+    let mut last = LAST.lock();
+    last.take_if(|(taken, _)| taken.elapsed() >= CENSUS_INTERVAL);
+    let (_, census) = last.get_or_insert_with(|| {
+        let mut census = Census::new();
+        companion::for_each_number(c"/proc", |number, _| {
+            census.extend(Some((mark_of(number), number)).filter(|it| marks.contains(&it.0)));
+        });
+        (Instant::now(), census)
+    });
+    let listed = census.range((mark, 0)..(mark + 1, 0)).map(|&(_, number)| number);
+    listed.filter(|&number| mark_of(number) == mark).map(|number| number as u32).collect()
 }
 
 /// It is 0 for a process that is gone, or another user's.

@@ -1,6 +1,6 @@
 //! What a worker owes its machine: to leave no process behind, and not to be stopped by its own output.
 
-mod brood;
+pub(crate) mod brood;
 mod companion;
 pub(crate) mod memory;
 mod relay;

@@ -140,6 +140,79 @@ fn provers_take_turns_with_their_children_and_only_one_that_fits_nowhere_fails()
 }
 
 #[test]
+fn shared_memory_without_a_file_counts_and_so_does_a_process_whose_parent_has_ended() {
+    const HIDER: &str = r#"
+import mmap, os, sys, time
+print("allback 2 shared orphan", flush=True)
+if input().split()[2] == "shared":
+    memory = mmap.mmap(-1, 400 << 20)
+    for _ in range(400):
+        memory.write(b"x" * (1 << 20))
+elif not os.fork():
+    if os.fork():
+        os._exit(0)
+    memory = b"x" * (400 << 20)
+time.sleep(1000)
+"#;
+    let turn = Turn::take();
+    let up = Up::with_program(&turn, FLAGS, &[ALLBACK, "worker", "--", "python3", "-c", HIDER]);
+    for way in ["shared", "orphan"] {
+        let reason = failure(&up.client().submit_json(way, way, "0").unwrap());
+        assert!(reason.contains("a worker with 300 MiB"), "{reason}");
+    }
+}
+
+#[test]
+fn an_excused_error_is_not_taken_for_the_kernels_kill_of_another_process() {
+    // A file stands in for the kernel's counters, and the prover has one more kill counted in each run.
+    const SHELL: &str = r#"echo allback 2 prove give_up
+        while read -r _ id type _; do
+            read -r _ kills <"$0"
+            if [ $type = give_up ]; then echo "$id done"; continue; fi
+            echo "$id limit 3600 give_up : 0"
+            if [ $kills = 104 ]; then echo "$id add proved 1"; echo "$id done"; continue; fi
+            echo "oom_kill $((kills + 1))" 1<>"$0"
+            echo "$id excuse"; echo "$id error : no licence"
+        done"#;
+    const MOUNT: &str = r#"mount --bind "$0" /proc/vmstat && exec "$@""#;
+    let turn = Turn::take();
+    let counters = turn.path("vmstat");
+    std::fs::write(&counters, "oom_kill 100\n").unwrap();
+    let counters = counters.to_str().unwrap();
+    let inside = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT, counters];
+    if !Command::new(inside[0]).args(&inside[1..]).arg("true").status().is_ok_and(|it| it.success())
+    {
+        return eprintln!("skipped: this machine gives no namespaces");
+    }
+    let worker = [&inside[..], &[ALLBACK, "worker", "--", "sh", "-c", SHELL, counters]].concat();
+    let up = Up::with_program(&turn, FLAGS, &worker);
+    let status = done(&up.client().submit_json("job", "prove", "0").unwrap());
+    assert_eq!(status.counters.get("proved"), Some(&1));
+}
+
+#[test]
+fn a_prover_that_is_killed_behind_a_shell_is_not_charged_but_one_that_only_exits_so_is() {
+    const SHELL: &str = r#"echo allback 2 killed exits
+        while read -r _ id type _; do
+            [ $type = exits ] && exit 137
+            for n in $(seq 14); do mkdir "$0$n" 2>/dev/null && kill -KILL $$; done
+            echo "$id done"
+        done"#;
+    for (wrapper, task) in [(r#""$@"; exit $?"#, "killed"), (r#"exec "$@""#, "exits")] {
+        let turn = Turn::take();
+        let marks = turn.path("killed");
+        let prover = ["sh", "-c", wrapper, "-", "sh", "-c", SHELL, marks.to_str().unwrap()];
+        let up =
+            Up::with_program(&turn, FLAGS, &[&[ALLBACK, "worker", "--"], &prover[..]].concat());
+        let job = up.client().submit_json("job", task, "0").unwrap();
+        match task {
+            "killed" => drop(done(&job)),
+            _ => assert!(failure(&job).contains("137")),
+        }
+    }
+}
+
+#[test]
 fn a_small_prover_is_not_charged_for_the_buffers_of_its_large_puts() {
     const SHELL: &str = r#"echo allback 2 make
         while read -r _ id _; do

@@ -214,3 +214,33 @@ async fn a_lock_is_given_up_only_when_it_has_no_reader_and_a_copy_without_one_is
     assert!(locks.lock(&copy).is_none() && !is_locked());
     assert!(cache.get(copy.table).is_none() && locks.was_refused_lately());
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn an_idle_copy_in_memory_makes_way_for_a_lock() {
+    use super::{Claim, InHand, Need, Wanted};
+
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), vec![7; 4 << 20]);
+    let (cache_dir, cache_name) = (Some(folder.path().into()), Some(fastrand::u64(..).to_string()));
+    let options =
+        crate::Options { memory_budget: 32 << 20, cache_dir, cache_name, ..Default::default() };
+    let mut cache = super::Cache::new(&options, crate::Role::Disk).unwrap();
+    cache.locks = Some(Arc::new(Locks { left: || 0, ..Locks::default() }));
+    cache.budget.disk = 1 << 30;
+    let mut filler = super::claim_now(&cache, 0, bytes.len() as u64).await.unwrap();
+    let (idle, manifest) = (filler.copy().table, Arc::new(crate::manifest::Manifest::of(&bytes)));
+    filler.set_manifest(&manifest);
+    for chunk in bytes.chunks(crate::manifest::CHUNK_BYTES) {
+        filler.take(1).append(chunk.to_vec().into()).await.unwrap();
+    }
+    let outcome = filler.finish().await;
+    assert!(outcome.is_ok());
+    cache.settle(filler, Ok(())).await;
+    assert_eq!(cache.tables(), [idle]);
+
+    let table = allback_protocol::TableId::new(idle.home(), 1);
+    let wanted = Wanted { table, len: 64 << 20, job: None };
+    let claim = cache.claim(wanted, manifest.digest(table), InHand::default(), Need::Now).await;
+    assert!(matches!(claim, Claim::NoRoom(_)));
+    assert_eq!(cache.tables(), []);
+}

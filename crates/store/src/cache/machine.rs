@@ -327,6 +327,11 @@ impl Machine {
         self.make_way(Tier::Memory, self.memory_limit(budget), now);
     }
 
+    /// Has idle copies in memory make way for a lock of `len` bytes, which must leave as many free.
+    pub fn make_way_for_a_lock(&mut self, len: u64, now: Uptime) {
+        self.make_way(Tier::Memory, self.used(Tier::Memory).saturating_sub(2 * len), now);
+    }
+
     fn make_way(&mut self, tier: Tier, limit: u64, now: Uptime) {
         if self.used(tier) > limit && !self.evict(tier, 0, limit, now, now) {
             (self.evict_until[tier as usize], self.crowded_until) = (now, now + CROWDED);

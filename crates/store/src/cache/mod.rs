@@ -559,6 +559,9 @@ impl Cache {
                     Err(Claim::passing("other workers are making room".into()))
                 }
                 Some(Placement::Nowhere) | None => {
+                    if lacks_lock && !is_behind && need != Need::Optional {
+                        machine.make_way_for_a_lock(len, now);
+                    }
                     let is_at_fault =
                         |it: &DiskTrouble| !it.is_full || machine.used(Tier::Disk) == 0;
                     let is_hopeless = !is_behind && trouble.as_ref().is_some_and(is_at_fault);

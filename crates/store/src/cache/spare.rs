@@ -8,7 +8,7 @@ use std::path::Path;
 pub struct Pool {
     /// How much there is.
     pub all: u64,
-    /// What is free, or holds pages of files that the kernel may drop.
+    /// What is free, or holds pages and names of files that the kernel may drop.
     pub left: u64,
     locked: u64,
 }
@@ -69,7 +69,9 @@ fn limited_groups(root: &Path, line: &str) -> Option<Vec<Pool>> {
         let all = all.min(above.unwrap_or(all));
         let bytes = |name| figure(figures.as_ref()?, &format!("{prefix}{name}"));
         let of_files: u64 = ["active_file", "inactive_file"].into_iter().filter_map(bytes).sum();
-        let left = all.saturating_sub(used.saturating_sub(of_files));
+        // The first version tells only all that the kernel has for the group. When that is much, it is mostly names.
+        let of_names = bytes("slab_reclaimable").or_else(|| number("memory.kmem.usage_in_bytes"));
+        let left = all.saturating_sub(used.saturating_sub(of_files + of_names.unwrap_or(0)));
         Some(Pool { all, left, locked: bytes("unevictable").unwrap_or(0) })
     };
     Some(Path::new(group).ancestors().filter_map(pool).collect())
@@ -113,4 +115,23 @@ fn a_limit_above_a_containers_own_group_counts() {
     fs::write(folder.join("memory.stat"), "hierarchical_memory_limit 50\n").unwrap();
     let pools = limited_groups(root.path(), "4:cpu,memory:/pod/container");
     assert_eq!(pools, Some(vec![Pool { all: 50, left: 30, locked: 0 }]));
+}
+
+#[test]
+fn the_kernels_cache_of_names_is_left_to_take() {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir(root.path().join("memory")).unwrap();
+    for (name, text) in [
+        ("memory.max", "100"),
+        ("memory.current", "99"),
+        ("memory.stat", "slab_unreclaimable 5\nslab_reclaimable 60\n"),
+        ("memory/memory.limit_in_bytes", "100"),
+        ("memory/memory.usage_in_bytes", "99"),
+        ("memory/memory.kmem.usage_in_bytes", "60"),
+    ] {
+        fs::write(root.path().join(name), text).unwrap();
+    }
+    for line in ["0::/", "4:memory:/"] {
+        assert_eq!(limited_groups(root.path(), line).unwrap()[0].left, 61);
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use allback_place::{Content, OBJECT_BYTES, Object, Piece, PlaceError, Storage};
 use allback_protocol::TableId;
-use allback_protocol::tables::{Answer, Copies, ToCatalog};
+use allback_protocol::tables::{Answer, ToCatalog};
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Mutex;
@@ -16,9 +16,10 @@ use super::{Done, Errand, MAX_TABLES, MoveError, Order, Span};
 use crate::blocking::blocking;
 use crate::manifest::CHUNK_BYTES;
 use crate::node::StoreState;
+use crate::put::Placed;
 use crate::source::Source;
 use crate::wire::{Failure, Refusal};
-use crate::{StoreError, TableBytes, put, rent};
+use crate::{StoreError, TableBytes, rent};
 
 /// How many tables of one errand are read, or saved, at once.
 const TABLES_AT_ONCE: usize = 8;
@@ -64,7 +65,11 @@ pub(super) async fn run(
         Errand::Load(tables, objects) => {
             let reader = PieceReader { storage, objects, last: Mutex::new(None) };
             let loads = Vec::from_iter(tables.iter().map(|(id, it)| load(node, &reader, *id, it)));
-            stream::iter(loads).buffered(TABLES_AT_ONCE).try_collect().await.map(Done::Loaded)
+            let placed: Vec<_> = stream::iter(loads).buffered(TABLES_AT_ONCE).try_collect().await?;
+            // The disks of the first tables may have gone while the last were saved.
+            let checks = Vec::from_iter(placed.iter().map(Placed::checked));
+            let copies = stream::iter(checks).buffered(crate::nested::AT_ONCE).try_collect().await;
+            Ok(Done::Loaded(copies.map_err(|it| it.error)?))
         }
     }
 }
@@ -133,7 +138,7 @@ async fn load(
     reader: &PieceReader<'_>,
     table: TableId,
     content: &Content,
-) -> Result<Copies, MoveError> {
+) -> Result<Placed, MoveError> {
     let bytes: TableBytes = match &content.pieces[..] {
         [] => Bytes::new().into(),
         [only] => reader.read(only).await?.into(),
@@ -152,7 +157,7 @@ async fn load(
     if manifest.digest(table).likeness.0 != content.likeness {
         return Err(reader.misled().into());
     }
-    Ok(put::save(node.clone(), table, bytes, None).await.map_err(|it| it.error)?)
+    Ok(Placed::new(node.clone(), table, bytes, None).await.map_err(|it| it.error)?)
 }
 
 /// Keeps the object that it read last. An errand has many tables of one object, or one table of many.

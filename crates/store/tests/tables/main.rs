@@ -8,6 +8,7 @@ mod cluster;
 mod copies;
 mod faults;
 mod fetching;
+mod importing;
 mod keeping;
 mod partners;
 mod relay;

@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Seat;
+use crate::process::brood::kin;
 use crate::process::memory::{children, joint_memory};
 
 /// Whose a process is, with its descendants.
@@ -50,6 +51,7 @@ impl Children {
         self.provers.extend(provers);
         let before = std::mem::take(&mut self.families);
         self.find(seats);
+        self.find_orphans();
         self.provers.retain(|&pid| self.families.contains_key(&Owner::Prover(pid)));
         for (owner, family) in &mut self.families {
             family.bytes = joint_memory(&family.pids, grain);
@@ -136,6 +138,20 @@ impl Children {
             let owner = if self.provers.contains(&pid) { Owner::Prover(pid) } else { owner };
             self.families.entry(owner).or_default().pids.push(pid);
             unread.extend(children(pid).into_iter().map(|(_, child)| (child, owner)));
+        }
+    }
+
+    /// Adds what provers have started through a parent that has since ended.
+    fn find_orphans(&mut self) {
+        for &prover in &self.provers {
+            let Some(family) = self.families.get_mut(&Owner::Prover(prover)) else { continue };
+            let mut orphans = kin(prover);
+            orphans.retain(|pid| !family.pids.contains(pid));
+            family.pids.extend(&orphans);
+            // A worker that is the first process of its container has become their parent.
+            if let Some(strays) = self.families.get_mut(&Owner::Nobody) {
+                strays.pids.retain(|pid| !orphans.contains(pid));
+            }
         }
     }
 }

@@ -78,6 +78,7 @@ pub(super) struct Gauges {
     watch: OnceLock<Thread>,
     is_asleep: AtomicBool,
     restart: tokio::sync::watch::Sender<bool>,
+    /// So many of the machine's kills are old, or were put down to a run.
     kernel_kills: AtomicU64,
     will: Mutex<Option<Will>>,
 }
@@ -188,10 +189,16 @@ impl Gauges {
         }
     }
 
-    /// Whether the kernel has killed any process for lack of memory since this was last asked.
+    /// Whether the kernel has just killed a process for lack of memory, for which no run has answered yet.
     pub fn has_kernel_killed(&self) -> bool {
         let kills = will::kernel_kills();
-        self.kernel_kills.swap(kills, Relaxed) < kills
+        self.kernel_kills.fetch_max(kills, Relaxed) < kills
+    }
+
+    /// The first so many `kills` on this machine have hit neither a run nor the worker.
+    fn dismiss_kills(&self, kills: u64) {
+        self.kernel_kills.fetch_max(kills, Relaxed);
+        self.will.lock().iter_mut().for_each(|will| will.survive(kills));
     }
 
     /// Returns once only a new process can free the memory.

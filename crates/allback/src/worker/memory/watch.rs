@@ -12,6 +12,7 @@ use tokio::runtime;
 
 use super::children::Children;
 use super::threads::Threads;
+use super::will::kernel_kills;
 use super::{Gauges, OWN_BYTES, Seat};
 use crate::node::Identity;
 use crate::worker::failure;
@@ -27,6 +28,8 @@ const SLEEP_WHILE_GROWING: Duration = Duration::from_millis(50);
 const MACHINE_INTERVAL: Duration = Duration::from_secs(10);
 /// The allocator is asked to give memory back no more often than this.
 const TRIM_INTERVAL: Duration = Duration::from_millis(500);
+/// A run learns of its process's death sooner than this. A kill that none has claimed by then was somebody else's.
+const KILL_MEMORY: Duration = Duration::from_secs(2);
 
 pub(super) struct Watch {
     pub identity: Arc<Identity>,
@@ -49,9 +52,14 @@ impl Watch {
     pub fn run(mut self) {
         let (mut machine, mut asked_at) = (tightest_pool(), Instant::now());
         let (mut used, mut trimmed_at, mut busy_at) = (0, Instant::now(), Instant::now());
+        let (mut kills, mut counted_at) = (kernel_kills(), Instant::now());
         let mut is_first = true;
         let machine_cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
         while !self.identity.has_ended() {
+            if counted_at.elapsed() >= KILL_MEMORY {
+                self.gauges.dismiss_kills(kills);
+                (kills, counted_at) = (kernel_kills(), Instant::now());
+            }
             let seats =
                 self.identity.with_all_runs(|worker, _| self.gauges.seats(&self.identity, worker));
             let spent = thread_time();
@@ -99,6 +107,7 @@ impl Watch {
         });
         while self.gauges.is_asleep.load(Relaxed) && !self.identity.has_ended() {
             thread::park();
+            self.gauges.dismiss_kills(kernel_kills());
         }
     }
 

@@ -24,6 +24,8 @@ struct Text {
 pub(super) struct Will {
     path: PathBuf,
     nonce: u64,
+    /// How many of the machine's kills it is known to have survived.
+    survived: u64,
     /// The file is locked for as long as its writer lives.
     written: Option<(File, [Outgrowth; 2])>,
 }
@@ -39,7 +41,21 @@ fn folder() -> PathBuf {
 
 impl Will {
     pub fn new(cluster: ClusterId, nonce: u64) -> Will {
-        Will { path: folder().join(format!("{cluster}-{nonce}")), nonce, written: None }
+        Will {
+            path: folder().join(format!("{cluster}-{nonce}")),
+            nonce,
+            survived: 0,
+            written: None,
+        }
+    }
+
+    /// Writes it anew if there were more `kills` than it knows of.
+    pub fn survive(&mut self, kills: u64) {
+        if std::mem::replace(&mut self.survived, kills) < kills
+            && let Some((_locked, words)) = self.written.take()
+        {
+            self.update(Some(words));
+        }
     }
 
     /// Replaces what it says, if that has changed much.

@@ -1,9 +1,8 @@
-# An idle copy in the disk cache keeps a put from being saved, for ever. Dropping it would make
-# room.
-# Idle copies give way only while they take more than is left free. A disk of 200 MB has a saved
-# table of 50 MB and its cached copy. A task puts 100 MB.
+# A large put from Python waits for ever, though its disk has room for the table.
+# Its bytes wait in a file on that disk (crates/store/src/writer.rs), so it needs the room twice.
+# A disk of 200 MB has a saved table of 50 MB. A task puts 100 MB.
 # Run as root, with the Python package installed:  unshare -m python3 idle_cache_blocks_a_put.py
-# Exits 1 if the job has no verdict after 45 s. With READ=0 it passes.
+# Exits 1 if the job has no verdict after 45 s.
 
 import contextlib
 import os
@@ -104,8 +103,7 @@ def main():
         cluster.worker("w0", "--memory-budget", "32MB", dir=f"{disk}/data")
         client = cluster.client(1)
         table = client.put(os.urandom(50_000_000))
-        if os.environ.get("READ") != "0":
-            client.submit("read", measure, table).wait()
+        client.submit("read", measure, table).wait()
         job = client.submit("job", make)
         with contextlib.suppress(TimeoutError):
             job.wait(45)
