@@ -410,3 +410,4 @@ Each says what happened, what found it, and what fixed it.
 - [Settings of z3 and mpmath stayed behind](z3-settings-stayed-behind.md).
 - [What the client had cloudpickled was of another class in a task](clients-cloudpickle-had-another-class.md).
 - [A script whose top read a pickle of its own class was refused](scripts-top-could-not-unpickle.md).
+- [A clock that was behind a task's file failed sound jobs](clock-behind-a-file.md).

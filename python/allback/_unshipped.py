@@ -17,7 +17,7 @@ import os
 import pickle
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from importlib.machinery import PathFinder
 from pathlib import Path
@@ -41,6 +41,8 @@ _imported: dict[str, str] = {}
 # The same for those that tasks have imported, after each import, since one may add to an earlier module.
 _imported_late: dict[str, set[str]] = {}
 _began_ns = _checked_ns = time.time_ns()
+# When each file had last changed, by the clock of its file system, which may be ahead.
+_stamps: dict[str, int] = {}
 # Whether a task has started a program, or imported or opened one of the files. It may expect an edit, or get one.
 _may_read_anew = False
 # Whether this process has taken the place of another, and so may have loaded another build of a library.
@@ -131,6 +133,7 @@ def load(modules: list[str]) -> None:
     variables = Variables(_modules.Imports.here(()))
     _imported.update(_by_module(variables, [*variables.all]))
     _modules.after_import(lambda name: name not in sys.modules, _note_late_import)
+    _touched()
     sys.addaudithook(_audit)
 
 
@@ -141,7 +144,7 @@ def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
     is_json = not arguments.startswith(b"\x80")
     if (is_json or arguments.endswith(FIRST)) and not TASKS[name].version:
         # A file that no statement of its modules imports is not in its version, but may act on it.
-        _refuse_edits(_outside(TASKS[name]._module, len(_modules.texts)), time.time_ns())
+        _refuse_edits(_outside(TASKS[name]._module, len(_modules.texts)))
         _refuse_rebuilt_libraries()
     if is_json:
         return _own_proof(name, len(_modules.texts)), None
@@ -153,19 +156,17 @@ def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
 
 def check_after(name: str, proof: bytes) -> None:
     """Only now is it known what the task has imported, and whether it may have read a file anew."""
-    global _checked_ns
     _compare(proof, len(_modules.texts))
     if _is_successor and not TASKS[name].version:
         _check_libraries(len(sys.modules))
     if _may_read_anew and not TASKS[name].version:
-        since, _checked_ns = _checked_ns, time.time_ns()
-        _refuse_edits([*_modules.texts], since)
+        _refuse_edits([*_modules.texts], _touched())
 
 
 def has_older_code() -> bool:
     """In a worker: whether a new process would not load what this one has."""
     try:
-        _refuse_edits([*_modules.texts], time.time_ns())
+        _refuse_edits([*_modules.texts])
         _refuse_rebuilt_libraries()
     except (AllbackError, OSError):
         return True
@@ -243,12 +244,25 @@ def _compare(proof: bytes, files: int) -> str | None:
     return script or None
 
 
-def _refuse_edits(files: list[str], since_ns: int) -> None:
-    """One since that time counts even if it has been undone."""
+def _touched() -> set[str]:
+    """The files that have been written to since the last call."""
+    global _checked_ns
+    found, since, _checked_ns = set(), _checked_ns, time.time_ns()
+    for file in [*_modules.texts]:
+        with suppress(OSError):
+            stamp = os.stat(file).st_ctime_ns
+            if stamp != _stamps[file] if file in _stamps else since < stamp <= time.time_ns():
+                found.add(file)
+            _stamps[file] = stamp
+    return found
+
+
+def _refuse_edits(files: list[str], touched: Collection[str] = ()) -> None:
+    """An edit of one that was `touched` counts even if it has been undone."""
     for file in files:
         # By its path in bytes, which `_audit` passes over.
         with suppress(OSError), open(os.fsencode(file), "rb") as now:
-            if os.fstat(now.fileno()).st_ctime_ns > since_ns or now.read() != _modules.texts[file]:
+            if file in touched or now.read() != _modules.texts[file]:
                 raise AllbackError(f"{file} has changed since this worker read it. {RESTART}")
 
 

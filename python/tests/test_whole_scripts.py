@@ -317,6 +317,17 @@ def test_an_unshipped_module_that_a_task_imports_is_compared():
         assert client(cluster, code, ship=False, env={"DEPTH": "nine"}) == "True"
 
 
+def test_a_file_from_the_workers_future_is_no_edit(monkeypatch, tmp_path_factory):
+    packages = tmp_path_factory.mktemp("clock") / "site-packages"
+    behind = "import time\ntime.time_ns = lambda now=time.time_ns: now() - 10**13"
+    put({packages / "sitecustomize.py": behind})
+    put({"work.py": "import subprocess\n" + task("return subprocess.run('false').returncode")})
+    monkeypatch.syspath_prepend(packages)
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import work; print(*client.run(work.solve).results)"
+        assert client(cluster, code, ship=False) == "1"
+
+
 def test_a_task_sees_its_childs_failure_though_its_worker_was_to_ignore_children():
     put({"work.py": "import subprocess\n" + task("return subprocess.run('false').returncode")})
     code = "import allback, work\nwith allback.LocalCluster(1) as it: print(*it.run(work.solve).results)"
