@@ -411,3 +411,8 @@ Each says what happened, what found it, and what fixed it.
 - [What the client had cloudpickled was of another class in a task](clients-cloudpickle-had-another-class.md).
 - [A script whose top read a pickle of its own class was refused](scripts-top-could-not-unpickle.md).
 - [A clock that was behind a task's file failed sound jobs](clock-behind-a-file.md).
+- [A link still became a copy, and a changed one made no other job](links-still-became-copies.md).
+- [A new program lacked what its job's arguments needed](retry-forgot-the-arguments.md).
+- [After an upgrade, a Python job's paths led nowhere](upgraded-job-had-dead-paths.md).
+- [Each `results()` that was dropped kept a thread](results-kept-their-threads.md).
+- [Some values arrived changed in a Python job](odd-values-arrived-changed.md).

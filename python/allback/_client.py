@@ -259,6 +259,7 @@ class Client(Tables):
         kwargs: dict[str, Any],
         *,
         may_repeat: bool = False,
+        is_for_a_running_job: bool = False,
     ) -> Call:
         task, named = checked(task)._newest(), list[object]()
         check = _rehashing.checker(self._hashes()) if self._ship else self._hashes().check
@@ -276,7 +277,9 @@ class Client(Tables):
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
             given = _shipping.Arguments.of((args, kwargs), named, len(arguments))
-            program = _shipping.gather(task, given, folder, self._data, may_repeat)
+            program = _shipping.gather(
+                task, None if is_for_a_running_job else given, folder, self._data, may_repeat
+            )
             type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
             return type, arguments, tables, task._priority, task._key, task._slots
         type = task._type_now()
@@ -300,7 +303,7 @@ class Client(Tables):
             raise AllbackError("only a client that ships its tasks can replace a job's program")
         while True:
             # A fence voids the program's table, which can be put anew.
-            table = self._call(first, (), {})[2][-1]
+            table = self._call(first, (), {}, is_for_a_running_job=True)[2][-1]
             with suppress(Fenced):
                 return use(table)
 

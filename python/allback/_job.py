@@ -155,6 +155,7 @@ def _load_clients(copy: str, launch: Launch) -> None:
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
+    _settings.restore_limits(plan.settings or [])
     spelling = plan.state.restore(plan.imports, copy, plan.paths)
     sys.argv[:] = plan.argv
     # An import may have left the folder. One that went to the original has the right to stay there.

@@ -127,6 +127,16 @@ class Parts:
         cls = type(it)
         if cls is memoryview:
             return _make_memoryview, (it.tobytes(), it.format, it.shape)
+        if cls is FunctionType and it.__code__ is DISPATCH:
+            made = vars(functools.singledispatch(len))
+            return _with_attributes(parts, {k: v for k, v in vars(it).items() if k not in made})
+        if issubclass(cls, threading.local):
+            return _make_local, (cls, *_arguments_of_local(it)), *parts[2:]
+        is_array = cls is getattr(sys.modules.get("numpy"), "ndarray", None)
+        if is_array and not (it.dtype.isnative or it.dtype.hasobject or parts[0] is _make_view):
+            # Its pickle may swap the bytes, and those of its views with them.
+            order = "F" if it.flags.fnc else "C"
+            return _make_array, (it.tobytes(order), it.shape, it.dtype, order, it.flags.writeable)
         base = _native_base(cls)
         if cls.__module__ not in self.own or issubclass(cls, type) or base is cls:
             return parts
@@ -531,6 +541,24 @@ def _make_code(data: bytes, lines: list[str]) -> Any:
 
 def _make_view(*arguments: Any) -> Any:
     return sys.modules["numpy"].ndarray(*arguments)
+
+
+def _make_array(data: bytes, shape: Any, dtype: Any, order: str, is_writable: bool) -> Any:
+    array = sys.modules["numpy"].ndarray(shape, dtype, data, order=order).copy(order)
+    array.flags.writeable = is_writable
+    return array
+
+
+def _arguments_of_local(local: object) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """Each thread's `__init__` gets them. Only the garbage collector is shown those."""
+    inner = gc.get_referents(local)
+    args = next((it for it in inner if type(it) is tuple), ())
+    named = (it for it in inner if type(it) is dict and {*map(type, it)} == {str})
+    return args, next(named, {})
+
+
+def _make_local(cls: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
+    return threading.local.__new__(cls, *args, **kwargs)
 
 
 def _make_cache(how: dict[str, Any]) -> Any:

@@ -19,7 +19,8 @@ from .errors import AllbackError
 
 # Each copy's path has this.
 MARK = b"allback-program-"
-IN_A_COPY = re.compile(r"(?:(?! /).)*?/allback-program-[0-9a-f]{24}/files(/.*)")
+# Commit 6b514bc1 and earlier ones had names of six signs.
+IN_A_COPY = re.compile(r"(?:(?! /).)*?/allback-program-(?:[0-9a-f]{24}|\w{6})/files(/.*|)")
 
 # In a job's process: its copy, the paths in the first task's arguments that are spelt otherwise here, and the size
 # of those arguments.
@@ -49,11 +50,21 @@ def adopt(text: str) -> str:
     folder = os.path.dirname(path).rstrip("/")
     if not _own or _copy.is_inside(path):
         return path if os.path.lexists(path) or os.path.lexists(folder) else text
-    return _own + path if _is_listed(path) or _is_listed(folder) else text
+    # A task may have submitted this job, and its copy is then the client's folder.
+    if _has_travelled(text):
+        return text
+    # A project may have been moved before a retry, and then only the earlier copy has its files.
+    is_gone = not os.path.exists(text.removesuffix(path))
+    is_listed = not path or _is_listed(path) or _is_listed(folder)
+    return _own + path if _has_travelled(path) or (is_gone and is_listed) else text
 
 
 def respell(text: str) -> str:
-    return _respelt.get(text, text)
+    return _respelt.get(text) or adopt(text)
+
+
+def names_another_copy(data: bytes) -> bool:
+    return bool(_own) and data.count(MARK) != data.count(os.fsencode(_own.split("/")[-2]))
 
 
 class Spelling:

@@ -84,10 +84,12 @@ def run(
             task = arguments[-1:] == b"." and TASKS.get(name) or named(name, arguments)
             if not is_pickle:
                 args, kwargs = from_json(arguments)
+            elif len(arguments) == _paths.size_to_respell or (
+                _paths.MARK in arguments and _paths.names_another_copy(arguments)
+            ):
+                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell)[:2]
             elif arguments[1] != _pickling.PROTOCOL and arguments.startswith(OTHER_HASHES):
                 args, kwargs = _rehashing.loads(arguments, tables)[:2]
-            elif len(arguments) == _paths.size_to_respell:
-                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell)[:2]
             elif NAMES_A_CLASS in arguments:
                 args, kwargs = _rehashing.loads(
                     arguments, tables, main=script, texts_hash_alike=True

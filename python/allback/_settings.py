@@ -147,13 +147,24 @@ def chosen(settings: list[Setting]) -> list[str]:
         ("known", "decimal.context"): contextvars.Context().run(_of_decimals, decimal),
         ("known", "mpmath.precision"): 53,
     }
+    for name in "numpy.errors", "numpy.printing":
+        with suppress(Exception):
+            usual["known", name] = contextvars.Context().run(KNOWN[name][0], sys.modules["numpy"])
     # What an import sets may be the time, and the files already count.
-    later = (it for it in settings if not it.is_imports and it.steps[-1][0] not in COMPARED)
+    later = (it for it in settings if not it.is_imports or it.module.partition(".")[0] == "z3")
+    later = (it for it in later if it.steps[-1][0] not in COMPARED)
     return sorted(
         repr(it)
         for it in later
         if it.steps[0][0] != "known" or usual.get(it.steps[0], it.value) != it.value
     )
+
+
+def restore_limits(settings: list[Setting]) -> None:
+    """They come before the variables, which may have deep terms."""
+    for setting in settings:
+        if setting.module == "sys" and setting.steps[0][0] == "known":
+            setting.apply()
 
 
 def restore(settings: list[Setting]) -> None:

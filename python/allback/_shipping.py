@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import bisect
 import hashlib
 import importlib.util
@@ -10,13 +11,16 @@ import os
 import pickle
 import sys
 import zipfile
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from types import FunctionType
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import (
+    _assignments,
     _clean,
     _cloudpickling,
     _code,
@@ -33,6 +37,7 @@ from . import (
     _unshipped,
 )
 from ._modules import Imports
+from ._parts import CACHE
 from ._sending import State
 from ._task import Task, modules_with_tasks
 from ._variables import Variables, spread
@@ -43,6 +48,7 @@ if TYPE_CHECKING:
 
 # Among the flags of a zip file's member.
 ENCRYPTED = 1
+CALLED = FunctionType, CACHE, Task
 # Code with one of these words may depend on the command line.
 READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
@@ -71,19 +77,20 @@ class Arguments(NamedTuple):
 
 def gather(
     task: Task[...],
-    arguments: Arguments,
+    given: Arguments | None,
     folder: StrPath | None,
     data: Sequence[StrPath],
     may_repeat: bool,
 ) -> tuple[_native.Program, bytes]:
-    """The program, and a digest by which a repeated `submit` is known."""
+    """The program, and a digest by which a repeated `submit` is known. A running job's arguments are not `given`."""
     for library in _packages.own_libraries():
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
             raise AllbackError(f"{path} has been rebuilt since it was loaded: restart this program")
     imports = Imports.here(modules_with_tasks())
     program, start = _native.Program(), os.getcwd()
     for path in map(os.path.abspath, data):
-        program.add(path, _place(path))
+        for it in _with_target(path):
+            program.add(it, _place(it))
     if folder is not None:
         module = imports.script if task._module == "__main__" else task._module
         if isinstance(file := imports.files.get(module), str):
@@ -91,6 +98,7 @@ def gather(
     _add(program, [start, *imports.path[0], *imports.path[1]])
     for file in imports.files.values():
         _add(program, [file] if isinstance(file, str) else file)
+    program.settle_links()
     if folder is not None:
         program.lay_over(os.path.join(folder, ""), _place(start))
 
@@ -102,6 +110,7 @@ def gather(
     whole = {*imports.files, *imports.hand_made} - {imports.script}
     taken = [key for key, it in variables.all.items() if it.module in whole or it.kind == "module"]
     variables.digest(taken)
+    arguments = given or Arguments(_may_be_given(variables), set(), set(), -1)
     roots = [key for it in [task, *arguments.named] for key in variables.keys_of(it)]
     variables.digest_what_is_named([*taken, *roots], arguments.texts)
     # A task may be the first to import a module, and what that imports.
@@ -163,6 +172,27 @@ def gather(
     return program, hashlib.sha256(repr(identity).encode()).digest()
 
 
+def _may_be_given(variables: Variables) -> list[object]:
+    """The user's classes and functions, but for functions that are only ever called. Those may use a secret."""
+    uses, calls = Counter[str](), Counter[str]()
+    for _, text in _assignments.texts(variables.imports):
+        with suppress(SyntaxError, ValueError, RecursionError):
+            for node in ast.walk(ast.parse(text)):
+                match node:
+                    case ast.Name(name) | ast.Attribute(attr=name):
+                        uses[name] += 1
+                    case ast.Call(ast.Name(name) | ast.Attribute(attr=name)):
+                        calls[name] += 1
+                    case ast.FunctionDef(name, decorator_list=[_, *_]):
+                        uses[name] += 1
+    only_called = {name for name in calls if calls[name] == uses[name]}
+    return [
+        it.value
+        for it in variables.all.values()
+        if it.kind == "class" or (type(it.value) in CALLED and it.path not in only_called)
+    ]
+
+
 def _can_be_imported(name: str) -> bool:
     if "." in name or name in sys.modules:
         return "." not in name and sys.modules[name] is not None
@@ -184,7 +214,7 @@ def _outside(imports: Imports, words: set[str]) -> list[object]:
 
 def _add(program: _native.Program, paths: Iterable[str]) -> None:
     """Each folder, and each file with the folder that it is in."""
-    for path in paths:
+    for path in (it for given in paths for it in _with_target(given)):
         # It may lie in a zip file.
         while not os.path.exists(path):
             path = os.path.dirname(path)
@@ -195,6 +225,11 @@ def _add(program: _native.Program, paths: Iterable[str]) -> None:
             path = os.path.dirname(path)
         if path not in _packages.COMMANDS:
             program.add_surroundings(path, _place(path))
+
+
+def _with_target(path: str) -> list[str]:
+    """What a link leads to must travel, for it to stay one."""
+    return [os.path.realpath(path), path] if os.path.islink(path) else [path]
 
 
 def _secrets_in(package: str) -> list[tuple[int, int]]:

@@ -45,6 +45,8 @@ pub(crate) struct Results {
     outputs: Mutex<Receiver<Result<Unread, Error>>>,
     /// Those that were only waited for, or whose reading raised, as it does at Ctrl-C. They come next.
     undecoded: Mutex<Vec<Unread>>,
+    /// The thread that fetches them ends when this has gone.
+    _wanted: Arc<()>,
 }
 
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
@@ -350,12 +352,16 @@ impl Client {
     fn results(&self, py: Python, job: Job) -> PyResult<Results> {
         let job = self.call(py, move |client| client.job_with_id(job.0))?;
         let (sender, outputs) = mpsc::sync_channel(RESULTS_AHEAD);
-        let read = move || job.unread_results().all(|output| sender.send(output).is_ok());
+        let _wanted = Arc::new(());
+        let reader = Arc::downgrade(&_wanted);
+        let is_wanted = move || reader.strong_count() > 0;
+        let read = move || job.unread_results(is_wanted).all(|output| sender.send(output).is_ok());
         thread::Builder::new().name("results".into()).spawn(read)?;
         Ok(Results {
             client: self.clone(),
             outputs: Mutex::new(outputs),
             undecoded: Mutex::default(),
+            _wanted,
         })
     }
 }

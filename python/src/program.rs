@@ -19,7 +19,9 @@ pub(crate) struct Program(pub Arc<Mutex<allback_prover::Program>>);
 impl Program {
     #[new]
     fn new() -> Self {
-        Program(Arc::new(allback_prover::Program::new(Start::Python(Vec::new())).into()))
+        let mut program = allback_prover::Program::new(Start::Python(Vec::new()));
+        program.defer_links();
+        Program(Arc::new(program.into()))
     }
 
     fn add_file(&self, name: PathBuf, bytes: &[u8]) {
@@ -32,6 +34,10 @@ impl Program {
 
     fn add_surroundings(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {
         exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
+    }
+
+    fn settle_links(&self, py: Python) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().settle_links()).map_err(refuse)
     }
 
     fn lay_over(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {

@@ -46,3 +46,18 @@ def test_a_task_agrees_with_its_script_or_names_the_call(bare, case):
     imports, call, answer, wanted = (*case, "True")[:4]
     put({"main.py": SCRIPT.format(imports=imports, call=call, answer=answer)})
     assert wanted in output("main.py", env=join_env(bare))
+
+
+def test_a_job_with_other_settings_of_numpy_is_no_repeat(bare):
+    script = """
+        import sys, numpy, allback
+        @allback.task
+        def third(cx): return str(numpy.array([1 / 3]))
+        if __name__ == "__main__":
+            numpy.set_printoptions(precision=int(sys.argv[1]))
+            try: print(*allback.Client().submit("third", third).results())
+            except allback.Refused: print("refused")
+    """
+    put({"main.py": script})
+    said = [output("main.py", digits, env=join_env(bare)) for digits in "223"]
+    assert said == ["[0.33]", "[0.33]", "refused"]

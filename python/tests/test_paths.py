@@ -119,3 +119,16 @@ if __name__ == "__main__":
     print(run(save))
 """
     assert said(bare, script) == "[3, 3]"
+
+
+@KINDS
+def test_a_path_into_an_earlier_releases_copy_leads_into_this_one(bare, kind):
+    script = f"""
+import re
+@allback.task
+def first(cx): cx.spawn(count, {kind}(re.sub("program-[0-9a-f]+", "program-Ab3xYz", str(HERE))))
+@allback.task
+def count(cx, folder): return len([*Path(folder).glob("problems/*")])
+if __name__ == "__main__": print(run(first))
+"""
+    assert said(bare, script) == "2"

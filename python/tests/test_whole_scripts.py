@@ -20,6 +20,18 @@ def compare():
     print(got == look(None) or got)
 """
 SCRIPTS = {
+    "a set of terms that are deeper than the usual limit": """
+import dataclasses, functools
+@dataclasses.dataclass(frozen=True)
+class Next: of: object
+def number(n): return functools.reduce(lambda it, _: Next(it), range(n), 0)
+@allback.task
+def look(cx): return number(700) in KNOWN
+if __name__ == "__main__":
+    sys.setrecursionlimit(100_000)
+    KNOWN = {number(700)}
+    compare()
+""",
     "a thread that outlasts the main block": """
 import threading
 os.environ["MODE"] = "exact"
@@ -414,3 +426,41 @@ def test_a_child_of_multiprocessing_can_be_a_client(bare, method):
     """
     put({"main.py": script})
     assert output("main.py", env=join_env(bare)) == "[True, True]"
+
+
+def test_a_new_program_has_what_the_jobs_arguments_need(bare):
+    script = """
+        import os, sys, allback
+        class Tactic:
+            def depth(self): return DEPTH
+        def mode(): return os.getenv("MODE")
+        @allback.task
+        def solve(cx, tactic, how):
+            assert sys.argv[1:]
+            return tactic.depth(), how()
+        if __name__ == "__main__":
+            DEPTH, os.environ["MODE"], client = 9, "exact", allback.Client()
+            if sys.argv[1:]: (job := client.job("needs")).retry(solve)
+            else: job = client.submit("needs", solve, Tactic(), mode, on_failure="park")
+            job.wait(check=False)
+            print(*job.results(check=False))
+    """
+    put({"main.py": script})
+    output("main.py", env=join_env(bare))
+    assert output("main.py", "mended", env=join_env(bare)) == "(9, 'exact')"
+
+
+def test_results_that_are_dropped_keep_no_threads(bare):
+    code = """
+        import pathlib, time
+        def threads():
+            try: return [it.read_text() for it in pathlib.Path("/proc/self/task").glob("*/comm")]
+            except OSError: return threads()
+        job = client.submit_json("silent", "unknown", None)
+        results = job.results()
+        while "results\\n" not in threads(): time.sleep(0.05)
+        del results
+        while "results\\n" in threads(): time.sleep(0.05)
+        print(job.status().verdict)
+    """
+    assert client(bare, code) == "None"

@@ -29,7 +29,11 @@ impl Program {
         }
         let name = &self.past_links(name);
         self.add_with_links(path, name, true)?;
-        if self.has(name) { Ok(()) } else { Err(Error::Secret(path.into())) }
+        if self.has(name) || self.links.waiting.iter().any(|it| it.1 == *name) {
+            Ok(())
+        } else {
+            Err(Error::Secret(path.into()))
+        }
     }
 
     /// Adds a folder as [`Program::add`] does, to one of that name which is there already. Its files win.
@@ -84,7 +88,7 @@ impl Program {
                     self.add_surroundings(&path, &name)?;
                 }
             } else if is_code(&path) && path.is_file() {
-                self.add_whole(&path, &name, false)?;
+                self.add_with_links(&path, &name, false)?;
             } else {
                 self.leave_behind(&path, &name);
             }
@@ -97,24 +101,39 @@ impl Program {
         self.files.get(name).map_or(self.has_top && name == Path::new(""), File::has_travelled)
     }
 
-    fn add_with_links(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
-        let mut next = Some((path.to_owned(), name.to_owned()));
-        while let Some((path, name)) = next.take() {
-            let real = path.canonicalize().ok().filter(|it| it.is_dir());
-            self.links.folders.extend(real.map(|it| (it, name.clone())));
-            self.add_whole(&path, &name, is_named)?;
-            while next.is_none()
-                && let Some((link, name)) = self.links.waiting.pop()
-            {
-                next = match self.name_of_target(&link) {
-                    Some(target) if self.link(&name, &target, is_named) => None,
-                    _ if self.has(&name) => None,
-                    // Its target travels in its place.
-                    _ => Some((link, name)),
-                };
+    /// Each link that waits stays one if its target has travelled. Otherwise that travels in its place.
+    #[doc(hidden)]
+    pub fn settle_links(&mut self) -> Result<(), Error> {
+        self.links.are_deferred = false;
+        // One may have been met twice, and what the user has named counts for a repeat.
+        self.links.waiting.sort_by_key(|it| it.2);
+        while let Some((link, name, is_named)) = self.links.waiting.pop() {
+            let name = self
+                .past_links(name.parent().unwrap_or(&name))
+                .join(name.file_name().unwrap_or_default());
+            match self.name_of_target(&link) {
+                Some(target) if self.link(&name, &target, is_named) => {}
+                _ if self.has(&name) => {}
+                _ => self.add_target(&link, &name, is_named)?,
             }
         }
         Ok(())
+    }
+
+    fn add_with_links(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
+        if !self.links.are_deferred {
+            self.add_target(path, name, is_named).and_then(|()| self.settle_links())
+        } else if path.is_symlink() {
+            self.links.waiting.push((path.into(), name.into(), is_named));
+            Ok(())
+        } else {
+            self.add_target(path, name, is_named)
+        }
+    }
+
+    fn add_target(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
+        self.links.folders.extend(path.canonicalize().map(|it| (it, name.into())));
+        self.add_whole(path, name, is_named)
     }
 
     fn add_whole(&mut self, path: &Path, name: &Path, is_named: bool) -> Result<(), Error> {
@@ -130,7 +149,7 @@ impl Program {
                 let (links, going): (Vec<_>, Vec<_>) = going.iter().partition(|it| it.is_symlink());
                 self.links
                     .waiting
-                    .extend(links.iter().map(|it: &&PathBuf| ((*it).clone(), inner(it))));
+                    .extend(links.iter().map(|it: &&PathBuf| ((*it).clone(), inner(it), is_named)));
                 going.into_iter().try_for_each(|it| self.add_whole(it, &inner(it), is_named))
             })
         } else {
@@ -288,7 +307,7 @@ fn is_secret(path: &Path) -> bool {
 }
 
 /// A module, a compiled extension, or a library that one may link to.
-fn is_code(path: &Path) -> bool {
+pub(crate) fn is_code(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     name.ends_with(".py") || name.ends_with(".so") || name.contains(".so.")
 }

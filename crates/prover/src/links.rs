@@ -4,15 +4,19 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use crate::gather::is_code;
 use crate::program::{File, Kind, Program};
 
 /// What the submitter knows of them.
 #[derive(Clone, Default)]
 pub(crate) struct Links {
-    /// The real path and the name of each folder that was added.
+    /// The real path and the name of each file or folder that was added.
     pub folders: Vec<(PathBuf, PathBuf)>,
-    /// The path and the name of each that has been met. They wait until their targets may have been added.
-    pub waiting: Vec<(PathBuf, PathBuf)>,
+    /// The path and the name of each that has been met, and whether the user has named it. They wait until their targets
+    /// may have been added.
+    pub waiting: Vec<(PathBuf, PathBuf, bool)>,
+    /// Whether they wait for [`Program::settle_links`], and not only for the end of the call that has met them.
+    pub are_deferred: bool,
 }
 
 impl File {
@@ -23,6 +27,12 @@ impl File {
 }
 
 impl Program {
+    /// Has the links that are added from now on wait for [`Program::settle_links`].
+    #[doc(hidden)]
+    pub fn defer_links(&mut self) {
+        self.links.are_deferred = true;
+    }
+
     /// The name under which the target of the link at `path` has travelled, if it has.
     pub(crate) fn name_of_target(&self, path: &Path) -> Option<PathBuf> {
         let target = path.canonicalize().ok()?;
@@ -37,7 +47,10 @@ impl Program {
         let next = self.files.range(name.to_owned()..).find(|(_, it)| it.has_travelled());
         let is_free = !next.is_some_and(|(other, _)| other.starts_with(name));
         if is_free {
-            let (bytes, is_surrounding) = (target.as_os_str().as_bytes().into(), !is_named);
+            let inner = self.files.range(target.to_owned()..).map(|it| it.0.as_path());
+            let has_code = inner.take_while(|it| it.starts_with(target)).chain([name]).any(is_code);
+            let (bytes, is_surrounding) =
+                (target.as_os_str().as_bytes().into(), !is_named && !has_code);
             let link = File { kind: Kind::Link, bytes, is_surrounding, modified: None };
             self.files.insert(name.into(), link);
         }

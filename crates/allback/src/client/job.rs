@@ -195,11 +195,14 @@ impl Job {
         self.whole_outputs().map(move |output| job.decode(&output?))
     }
 
-    /// Like [`Job::results`], for a caller that fetches them ahead of their use.
+    /// Like [`Job::results`], for a caller that fetches them ahead of their use. They end once no longer wanted.
     #[doc(hidden)]
-    pub fn unread_results(&self) -> impl Iterator<Item = Result<Unread, Error>> + use<> {
+    pub fn unread_results<F: Fn() -> bool>(
+        &self,
+        is_wanted: F,
+    ) -> impl Iterator<Item = Result<Unread, Error>> + use<F> {
         let job = self.clone();
-        self.outputs().map(move |output| Ok(Unread(job.clone(), output?)))
+        self.outputs(is_wanted).map(move |output| Ok(Unread(job.clone(), output?)))
     }
 
     /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot
@@ -217,8 +220,12 @@ impl Job {
     ) -> impl Iterator<Item = Result<Lemma<T>, Error>> + use<T> {
         let (job, id) = (self.clone(), self.id);
         let open = |answer| if let Answer::Lemmas(page) = answer { Some(page) } else { None };
-        let lemmas =
-            read_pages(self.client.clone(), move |from| Query::Lemmas { job: id, from }, open);
+        let lemmas = read_pages(
+            self.client.clone(),
+            move |from| Query::Lemmas { job: id, from },
+            open,
+            || true,
+        );
         lemmas.map(move |lemma| job.decode_lemma(lemma?))
     }
 
@@ -315,7 +322,7 @@ impl Job {
 
     /// An operator may suspend any job, and its reader would else take the results so far for all.
     fn whole_outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
-        let (mut outputs, mut job) = (self.outputs(), Some(self.clone()));
+        let (mut outputs, mut job) = (self.outputs(|| true), Some(self.clone()));
         std::iter::from_fn(move || match outputs.next() {
             Some(output) => Some(output.inspect_err(|_| job = None)),
             None => match job.take()?.verdict() {
@@ -331,10 +338,13 @@ impl Job {
         if known.is_some() { Ok(known) } else { Ok(self.wait()?.verdict) }
     }
 
-    fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
+    fn outputs<F: Fn() -> bool>(
+        &self,
+        is_wanted: F,
+    ) -> impl Iterator<Item = Result<Output, Error>> + use<F> {
         let job = self.id;
         let open = |answer| if let Answer::Outputs(page) = answer { Some(page) } else { None };
-        read_pages(self.client.clone(), move |from| Query::Outputs { job, from }, open)
+        read_pages(self.client.clone(), move |from| Query::Outputs { job, from }, open, is_wanted)
     }
 }
 
@@ -343,11 +353,22 @@ fn read_pages<T>(
     client: Client,
     query: impl Fn(u64) -> Query,
     open: fn(Answer) -> Option<Vec<T>>,
+    is_wanted: impl Fn() -> bool,
 ) -> impl Iterator<Item = Result<T, Error>> {
     let mut read = Some(0);
     let pages = std::iter::from_fn(move || {
         let from = read.take()?;
-        match client.ask(query(from)).map(open) {
+        let mut answer = std::pin::pin!(client.0.homes.ask(query(from)));
+        let answer = client.0.background.wait(async {
+            while is_wanted() {
+                if let Ok(answer) = tokio::time::timeout(Duration::from_secs(1), &mut answer).await
+                {
+                    return Some(answer);
+                }
+            }
+            None
+        })?;
+        match answer.map(open) {
             Ok(Some(page)) if page.is_empty() => None,
             Ok(Some(page)) => {
                 read = Some(from + page.len() as u64);
