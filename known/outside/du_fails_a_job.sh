@@ -17,7 +17,7 @@ if [ -z "${TOP:-}" ]; then
 fi
 cd "$TOP" && ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2
 unset ${!ALLBACK_@} ${!AWS_@} http_proxy https_proxy all_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY
-export PYTHONDONTWRITEBYTECODE=1
+export PYTHONDONTWRITEBYTECODE=1 ALLBACK_PROGRAM_DIR=$TOP/cluster/programs
 umask 022
 shown() { echo "$*"; touch "$TOP/shown"; exit 1; }
 mkdir project

@@ -132,3 +132,14 @@ def count(cx, folder): return len([*Path(folder).glob("problems/*")])
 if __name__ == "__main__": print(run(first))
 """
     assert said(bare, script) == "2"
+
+
+def test_a_set_of_texts_has_those_that_the_task_makes(bare):
+    script = """
+@allback.task
+def look(cx): return sum(str(it) in HARD for it in HERE.glob("problems/*"))
+if __name__ == "__main__":
+    HARD = {f"{HERE}/problems/a.cnf"}
+    print(run(look))
+"""
+    assert said(bare, script) == "1"

@@ -32,6 +32,15 @@ if __name__ == "__main__":
     KNOWN = {number(700)}
     compare()
 """,
+    "a top that loads a pickle of its own class": """
+import pickle
+class Term: depth = 9
+KNOWN = pickle.loads(b"c__main__\\nTerm\\n)R.")
+@allback.task
+def look(cx): return KNOWN.depth
+if __name__ == "__main__":
+    compare()
+""",
     "a thread that outlasts the main block": """
 import threading
 os.environ["MODE"] = "exact"
