@@ -14,3 +14,7 @@ A main block calls `mimetypes.add_type` or `random.seed`, and [the task does not
 | Send the generator | Every process would draw the same numbers. |
 
 Calls with other names, calls whose value is used, and state in compiled code are still not seen.
+
+## Wrong guesses
+
+At first any generator without a draw counted as seeded. That failed a sound script whose `if args.seed:` was not taken. Now the state itself must show a seed of one word.

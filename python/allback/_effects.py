@@ -49,9 +49,10 @@ def digest(function: Any) -> str:
 
 
 def unused_seed(module: str) -> str | None:
-    """A digest of its generator, if nothing has been drawn since that was seeded."""
+    """A digest of its generator, if that was seeded by a number and nothing has been drawn since."""
     state = GENERATORS[module](sys.modules[module])
-    return hashlib.sha256(repr(state).encode()).hexdigest() if state[-1] == AFTER_SEEDING else None
+    is_unused = state[-1] == AFTER_SEEDING and _has_a_small_seed(state)
+    return hashlib.sha256(repr(state).encode()).hexdigest() if is_unused else None
 
 
 def forbid_draws(module: str) -> None:
@@ -65,6 +66,27 @@ def check_draws() -> None:
                 f"the client's `{module}.seed` cannot travel, since every process would draw the "
                 "same numbers. Make that call in the task"
             )
+
+
+def _has_a_small_seed(state: tuple[int, ...]) -> bool:
+    """Whether a Mersenne Twister got one word as its seed, and not the system's noise.
+
+    Numpy makes each word of the one before. Python stirs the seed into such a series in two rounds, undone here.
+    """
+
+    def stirred(word: int, factor: int) -> int:
+        return (word ^ word >> 30) * factor
+
+    def series(first: int) -> list[int]:
+        words = [first]
+        for at in range(1, 12):
+            words.append((stirred(words[-1], 1812433253) + at) % 2**32)
+        return words
+
+    start = series(19650218)
+    halfway = [(state[at] + at ^ stirred(state[at - 1], 1566083941)) % 2**32 for at in range(12)]
+    seeds = (halfway[at] - (start[at] ^ stirred(halfway[at - 1], 1664525)) for at in range(6, 12))
+    return series(state[0]) == [*state[:12]] or len({it % 2**32 for it in seeds}) == 1
 
 
 def _without_caches(variables: dict[str, Any]) -> dict[str, Any]:

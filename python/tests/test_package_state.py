@@ -32,6 +32,9 @@ CASES = [
     ("random", "random.seed(1)", "random.random()", "`random.seed`"),
     ("numpy", "numpy.random.seed(1)", "numpy.random.rand()", "`numpy.random.seed`"),
     # These are sound.
+    ("random", "random.seed(None)", "random.choice([1])"),
+    ("random, sys", "if sys.argv[1:]: random.seed(1)", "random.choice([1])"),
+    ("numpy", "numpy.random.seed(None)", "numpy.random.choice([1])"),
     ("random", "random.seed(1)", "random.seed(2), random.random()"),
     ("random", "random.seed(1)", "random.Random(2).random()"),
     ("random", "random.seed(1); N = random.randrange(9)", "random.choice([N])"),
