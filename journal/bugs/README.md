@@ -381,7 +381,7 @@ Each says what happened, what found it, and what fixed it.
 - [A task was shed, and came back, a dozen times](task-shed-again-and-again.md).
 - [A replica with an old log ignored `disk-gone`](old-log-ignored-disk-gone.md).
 - [Workers of one machine discarded each other's copy of a program](workers-discarded-each-others-copy.md).
-- [A written-off bank that returns while the first is down still answers](written-off-bank-confirms.md).
+- [A written-off bank came back, and confirmed jobs](written-off-bank-confirms.md).
 - [A restarted worker was turned away as its own twin](restarted-worker-taken-for-a-twin.md).
 - [A file's two paths did not match, and results led into copies that were gone](two-paths-did-not-match.md).
 - [A path that a shipped prover passed on led nowhere](provers-path-led-nowhere.md).

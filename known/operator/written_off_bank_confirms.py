@@ -1,11 +1,12 @@
 # Promise: "a name never means two jobs". Needs a network namespace of its own (ports 7400-7412). A
-# bank that was written off comes back while the first bank is down. Clients with both in --join
-# believe it.
+# bank that was written off while it was paused or cut off goes on while the first bank is down.
+# Clients with both in --join believe it.
 # Expected: calls wait or give up. Got: `wait` gives the lost job's result, and `submit` confirms
 # jobs that then vanish.
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -105,11 +106,13 @@ job = next(
     for n in range(99)
     if run("submit", f"j{n}", "say", 1, "--wait")[1][-1]["id"].startswith("1.")
 )
-kill(second)
+for it in second:
+    it.send_signal(signal.SIGSTOP)
 need(lambda: run("write-off", "bank", 1)[0] == 0, "the write-off")
 assert run("submit", job, "say", 2, "--wait")[1][0] == {"result": 2}
 kill(first)
-CONTROL or replicas(1)
+for it in second:
+    CONTROL or it.send_signal(signal.SIGCONT)
 time.sleep(2)
 code, read = run("wait", job, "--connect-timeout", "3s")
 tries = {

@@ -221,6 +221,8 @@ pub(crate) enum Command<'a> {
     RefuseJobs(bool),
     /// How much the frontier may take in memory, if it can go to disk.
     FrontierLimit(Option<usize>),
+    /// Whether the bank has been down, and no other has let it in since.
+    MayBeWrittenOff(bool),
 }
 
 /// What a bank has no more of.

@@ -26,6 +26,9 @@ pub(crate) struct Directory {
     /// The banks that have been out of reach for longer than an election takes, in order.
     #[serde(default)]
     pub away: Vec<BankId>,
+    /// Whether this bank has been down, and no other has let it in since.
+    #[serde(default)]
+    pub may_be_written_off: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,8 +60,8 @@ impl Route {
 
 impl Directory {
     pub(super) fn new(own: BankId) -> Directory {
-        let (routes, membership, version, away) = Default::default();
-        Directory { own, routes, membership, version, away }
+        let (routes, membership, version, away, may_be_written_off) = Default::default();
+        Directory { own, routes, membership, version, away, may_be_written_off }
     }
 
     pub fn own(&self) -> BankId {

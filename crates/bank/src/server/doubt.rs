@@ -43,7 +43,7 @@ impl Leader {
             &Query::Job { job, wait: false } => bank.jobs.is_open(job),
             _ => false,
         };
-        if self.doubts() && !finds_a_running_job() {
+        if (self.doubts() || self.absence.may_be_written_off) && !finds_a_running_job() {
             // The caller asks again, as it does while a shelf is on its way. So no request is kept here.
             return Err(Refusal::Elsewhere(bank.id));
         }

@@ -36,6 +36,7 @@ pub(super) struct Leader {
     pub peers: Peers,
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
+    pub absence: super::absence::Absence,
     pub balance: Rebalancing,
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,

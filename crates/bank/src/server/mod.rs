@@ -3,6 +3,7 @@
 //! A leader's state is in `leader`, which is made of `attendance`, `peer`, `readers` and `proposals`.
 //! The other modules each add one duty to it, and `term` calls them.
 
+mod absence;
 mod activity;
 mod admission;
 mod attendance;
@@ -167,6 +168,8 @@ pub enum BadSnapshot {
 
 /// What a server has whether it leads or not.
 struct ServerState {
+    /// When this replica last knew of a leader that had lasted.
+    served_at: Option<Time>,
     config: ServerConfig,
     bank: Bank,
     links: Links,
@@ -189,6 +192,7 @@ impl Server {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
         let (links, replicas, leader, need, successors, lineage) = Default::default();
         let state = ServerState {
+            served_at: None,
             config,
             bank,
             links,
@@ -500,6 +504,11 @@ impl Server {
         } else if now >= self.led_since + LEAST_GRACE {
             // One that is deposed sooner has fenced nobody, and its successor must not start afresh.
             self.leaderless_since = None;
+        }
+        // A leader's first entry says whether the bank has been down.
+        let has_logged = self.state.bank.events.unix_ms > self.state.unix_ms(self.led_since);
+        if !self.is_leaderless() && (has_logged || now >= self.led_since + LEAST_GRACE) {
+            self.state.served_at = Some(now);
         }
     }
 

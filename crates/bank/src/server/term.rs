@@ -25,6 +25,7 @@ use crate::command::Command;
 impl Leader {
     /// `listened` counts against the lease of every worker that has not called.
     pub fn new(state: &mut ServerState, roll_call: u64, listened: Duration, now: Time) -> Leader {
+        let absence = super::absence::Absence::new(state, now);
         let ServerState { bank, config, random, lineage, .. } = state;
         let mut leader = Leader {
             proposals: Proposals::new(bank),
@@ -32,6 +33,7 @@ impl Leader {
             deliveries_due: Time::MAX,
             peers: Default::default(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
+            absence,
             balance: Rebalancing::default(),
             feeds: Feeds::new(bank),
             cancellations: Default::default(),
@@ -164,6 +166,9 @@ impl Leader {
             disks.fence_duplicates(&known, proposals, now);
             self.tell_ended(state, now);
             self.resolve_doubt(state, now);
+            if !self.doubts() {
+                self.absence.tend(state, &self.peers, &mut self.proposals, now);
+            }
             self.tend_peers(state, now);
             self.tend_retirements(state, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);

@@ -1,7 +1,7 @@
 //! Everything that a leader knows to wait for an operator. `status` and `explain` both ask here.
 
-use allback_protocol::AccountId;
 use allback_protocol::wait::{Need, Wait};
+use allback_protocol::{AccountId, BankId};
 
 use super::ServerState;
 use super::leader::Leader;
@@ -15,6 +15,8 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     let witnesses = leader.missing_witnesses(&state.bank);
     if !witnesses.is_empty() {
         waits.push(Wait::of_bank(state.bank.id, Need::Witnesses(witnesses)));
+    } else if leader.absence.may_be_written_off && state.bank.directory.is_away(BankId::FIRST) {
+        waits.push(Wait::of_bank(state.bank.id, Need::Witnesses(vec![BankId::FIRST])));
     }
     let wishes = leader.readers.wishes.iter();
     waits.extend(wishes.map(|&wish| Wait::of_bank(state.bank.id, Need::Bank(wish))));
