@@ -11,7 +11,7 @@ The replicas' checksum covers each result as it comes, and each task's payload a
 
 The first try added a job's sum each time its size was noted. An upgrade notes every job, so the simulator saw the portable form change the state. Now only new results add to it.
 
-**Not covered:** a bit that flips in a lemma, or in a scope's results while they wait for the continuation, unless that is delivered afterwards.
+Lemmas and the results of scopes were [covered later](lemmas-had-no-checksum.md).
 
 **Cost.** A CRC of each result and each logged task. See [the cost of the fixes](../cost-of-fixes.md).
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::checked::Checked;
 use crate::codec;
 
 /// A file is made of blocks that end in a checksum. They are small, since a lookup checks a whole one.
@@ -37,7 +38,7 @@ struct BlobInner {
 }
 
 enum Place {
-    Memory(Bytes),
+    Memory(Checked<Bytes>),
     File { file: Arc<dyn Source>, is_scratch: bool },
 }
 
@@ -57,7 +58,8 @@ impl Blob {
     /// Reads all of `bytes`, to name them.
     pub fn new(bytes: Bytes) -> Blob {
         let id = BlobId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"));
-        let (size, place) = (bytes.len(), ArcSwap::from_pointee(Place::Memory(bytes)));
+        let (size, place) =
+            (bytes.len(), ArcSwap::from_pointee(Place::Memory(Checked::new(bytes))));
         Blob(Arc::new(BlobInner { id, size, place }))
     }
 
@@ -98,7 +100,7 @@ impl Blob {
     /// A part of it. If it is in memory, all of it stays there for as long as this is kept.
     pub fn read(&self, part: Range<usize>) -> Bytes {
         match &**self.0.place.load() {
-            Place::Memory(bytes) => bytes.slice(part),
+            Place::Memory(bytes) => bytes.check(part.clone()).slice(part),
             Place::File { file, .. } => {
                 let blocks = self.blocks_around(part.clone());
                 let mut copy = vec![0; blocks.len()];
@@ -120,7 +122,9 @@ impl Blob {
     pub fn read_array<const N: usize>(&self, start: usize) -> [u8; N] {
         let mut array = [0; N];
         match &**self.0.place.load() {
-            Place::Memory(bytes) => array.copy_from_slice(&bytes[start..start + N]),
+            Place::Memory(bytes) => {
+                array.copy_from_slice(&bytes.check(start..start + N)[start..start + N])
+            }
             Place::File { file, .. } => {
                 let (mut copy, mut filled) = ([0; BLOCK], 0);
                 while filled < N {
@@ -142,8 +146,11 @@ impl Blob {
 
     /// The value that was encoded at `start`, and how long it is there.
     pub fn decode_at<T: DeserializeOwned>(&self, start: usize) -> (T, usize) {
+        if let Place::Memory(bytes) = &**self.0.place.load() {
+            return bytes.decode_at(start);
+        }
         // Only decoding it shows how much must be read.
-        let mut len = if self.is_in_file() { DATA - start % DATA } else { self.size() };
+        let mut len = DATA - start % DATA;
         loop {
             let end = self.size().min(start + len);
             match codec::decode_first(&self.read(start..end)) {

@@ -6,7 +6,7 @@
 //! Nor does a leader that differs: its frames wait until a majority has its checksum.
 //!
 //! To hash the whole state would take seconds. The checksum covers what others come to rely on: which task
-//! each worker has under which number and with which bytes, every result, every batch for another bank, and the sizes
+//! each worker has under which number and with which bytes, every result and lemma, every batch for another bank, and the sizes
 //! and totals of the rest.
 
 use std::collections::VecDeque;
@@ -70,7 +70,7 @@ impl Bank {
         self.channels.prefixes().for_each(|prefix| codec::append(&mut summary, &prefix));
         let sizes = (self.bytes(), self.blob_bytes(), self.catalog.bytes(), self.events.count());
         codec::append(&mut summary, &(sizes, self.totals, self.ledger.next_account()));
-        codec::append(&mut summary, &self.jobs.files.trail());
+        codec::append(&mut summary, &(self.jobs.files.trail(), self.lemmas.trail));
 
         let Checksums(latest) = &mut self.checksums;
         let checksum = extend(latest.front().copied().unwrap_or(0), &summary);

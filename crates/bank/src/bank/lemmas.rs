@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
+use allback_protocol::checked::Checked;
 use allback_protocol::goal::{GoalKey, Lemma};
 use allback_protocol::limits::{LEMMA_TABLE_BYTES, MAX_LEMMA_BYTES};
 use allback_protocol::suspension::records::{self, LemmaOf};
@@ -44,14 +45,16 @@ pub(crate) struct Lemmas {
     /// What all logs count against their limit.
     disk_bytes: usize,
     lookups: u64,
+    /// Covers the bytes of every lemma so far, for the [checksum](super::checksum).
+    #[serde(default)]
+    pub(super) trail: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct LemmaLog {
     /// Each with the number of the first lemma after it.
     pages: Vec<(PartId, u64)>,
-    #[serde(with = "serde_bytes")]
-    open_page: Vec<u8>,
+    open_page: Checked,
     disk_bytes: usize,
     tables: BTreeMap<TableId, Share>,
 }
@@ -67,9 +70,9 @@ struct Record {
 
 impl Default for Lemmas {
     fn default() -> Lemmas {
-        let (logs, index, open_bytes, disk_bytes, lookups) = Default::default();
+        let (logs, index, open_bytes, disk_bytes, lookups, trail) = Default::default();
         let parts = Parts::merged_below(MAX_LEMMA_BYTES / MOST_BLOBS, MOST_SMALL);
-        Lemmas { logs, index, parts, open_bytes, disk_bytes, lookups }
+        Lemmas { logs, index, parts, open_bytes, disk_bytes, lookups, trail }
     }
 }
 
@@ -79,7 +82,7 @@ impl Lemmas {
     }
 
     pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
-        self.spell_out(job, self.record(job, self.index.get(job, key, &self.parts)?))
+        self.spell_out(job, self.find(job, key)?)
     }
 
     /// Has `read` go through the job's lemmas from number `from` to the end of that one's page.
@@ -93,7 +96,8 @@ impl Lemmas {
         let at = log.pages.partition_point(|&(_, end)| end <= from);
         let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
         let page = log.pages.get(at).map(|&(id, _)| self.parts.consult(id).read_all());
-        let records = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
+        let records =
+            codec::decode_each(page.as_deref().unwrap_or_else(|| log.open_page.read_all()));
         let records = records.map(|it| it.expect("it was encoded here"));
         let lemmas = records.filter(|it: &Record| it.lemma.is_some()).skip((from - first) as usize);
         read(&mut lemmas.filter_map(|record| self.spell_out(job, record)))
@@ -117,8 +121,8 @@ impl Lemmas {
             let start = place as u32 as usize;
             let (Record { lemma, outputs, links }, len) = match page_at(place) {
                 Some(page) => page.decode_at(start),
-                None if start == log.open_page.len() => return None,
-                None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
+                None if start == log.open_page.size() => return None,
+                None => log.open_page.decode_at(start),
             };
             let of = lemma.map_or(LemmaOf::Lot(place), |(key, is_provisional)| LemmaOf::Goal {
                 key,
@@ -156,8 +160,7 @@ impl Lemmas {
         ledger: &mut Ledger,
     ) -> Option<(Gathered, bool)> {
         self.count_lookups(1);
-        let Record { lemma, outputs, links } =
-            self.record(job, self.index.get(job, key, &self.parts)?);
+        let Record { lemma, outputs, links } = self.find(job, key)?;
         let (_, is_provisional) = lemma.expect("the index leads to no lot");
         Some((Gathered::new(self.with_shares(job, outputs, ledger), links), is_provisional))
     }
@@ -179,20 +182,32 @@ impl Lemmas {
         ledger: &mut Ledger,
     ) -> u64 {
         let (log, (own, links)) = (self.logs.entry(job).or_default(), results.into_parts());
-        let (start, (outputs, tables)) = (log.open_page.len(), own.into_parts());
-        codec::append(&mut log.open_page, &Record { lemma, outputs, links });
-        self.open_bytes.change(job, start, log.open_page.len());
+        let (start, (outputs, tables)) = (log.open_page.size(), own.into_parts());
+        self.trail = super::checksum::extend(
+            self.trail,
+            log.open_page.append(&Record { lemma, outputs, links }),
+        );
+        self.open_bytes.change(job, start, log.open_page.size());
         // One share of each table is enough.
         let spare = tables.into_iter().flat_map(|share| log.tables.insert(share.account(), share));
         spare.for_each(|share| ledger.give_back(share));
         (log.pages.len() as u64) << 32 | start as u64
     }
 
+    fn find(&self, job: JobId, key: GoalKey) -> Option<Record> {
+        let record = self.record(job, self.index.get(job, key, &self.parts)?);
+        assert!(
+            record.lemma.is_some_and(|it| it.0 == key),
+            "bad memory has changed the index of lemmas here"
+        );
+        Some(record)
+    }
+
     fn record(&self, job: JobId, place: u64) -> Record {
         let (log, start) = (&self.logs[&job], place as u32 as usize);
         let (record, _) = match log.pages.get((place >> 32) as usize) {
             Some(&(page, _)) => self.parts.consult(page).decode_at(start),
-            None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
+            None => log.open_page.decode_at(start),
         };
         record
     }
@@ -246,7 +261,7 @@ impl Lemmas {
 
     fn close_page(&mut self, job: JobId) {
         let log = self.logs.get_mut(&job).expect("it has an open page");
-        let page = std::mem::take(&mut log.open_page);
+        let page = std::mem::take(&mut log.open_page).read_all().clone();
         self.open_bytes.change(job, page.len(), 0);
         self.disk_bytes += page.len();
         log.disk_bytes += page.len();
@@ -258,9 +273,8 @@ impl Lemmas {
         let log = self.logs.get(&job)?;
         match log.pages.get(number) {
             Some(&(id, _)) => Some(self.parts.consult(id).read_all().to_vec()),
-            None => {
-                Some(log.open_page.clone()).filter(|it| number == log.pages.len() && !it.is_empty())
-            }
+            None => Some(log.open_page.read_all().clone())
+                .filter(|it| number == log.pages.len() && !it.is_empty()),
         }
     }
 
@@ -278,7 +292,7 @@ impl Lemmas {
             rest = &rest[bytes..];
         }
         self.open_bytes.change(job, 0, page.len());
-        log.open_page = page;
+        log.open_page = Checked::new(page);
         self.close_page(job);
     }
 
@@ -292,7 +306,7 @@ impl Lemmas {
         let log = self.logs.remove(&job).unwrap_or_default();
         self.index.forget(job, &mut self.parts);
         log.pages.into_iter().for_each(|(page, _)| self.parts.remove(page));
-        self.open_bytes.change(job, log.open_page.len(), 0);
+        self.open_bytes.change(job, log.open_page.size(), 0);
         self.disk_bytes -= log.disk_bytes;
         log.tables.into_values()
     }
