@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use allback_protocol::commit::Request;
+use allback_protocol::message::Query;
 use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::{TableId, codec};
@@ -15,8 +16,9 @@ use crate::error::check_name;
 
 /// How long to wait for a home that is busy, at first and at most.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
+const REMIND_EVERY: Duration = Duration::from_secs(2);
 
-/// A job that is being resumed. If this is dropped, the job stays open until another load replaces it.
+/// A job that is being resumed. If this is dropped, the job fails after a minute, unless another load replaces it.
 pub(crate) struct Load<'a> {
     client: &'a Client,
     name: String,
@@ -67,6 +69,25 @@ impl<'a> Load<'a> {
         };
         self.loader.add(page);
         self.catch_up(&tables)
+    }
+
+    /// Does `work`, which may be slow, and lets the home know meanwhile that more is to come.
+    pub fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let remind = async {
+            loop {
+                tokio::time::sleep(REMIND_EVERY).await;
+                if let Some(Progress::Loading { job, .. }) = self.loader.progress() {
+                    let request = Request::Resume(Order::Ask(job));
+                    _ = self.client.0.homes.ask(Query::Request(request.into())).await;
+                }
+            }
+        };
+        self.client.0.background.wait(async {
+            tokio::select! {
+                outcome = work => outcome,
+                never = remind => never,
+            }
+        })
     }
 
     /// Lets the job end by itself from now on.

@@ -27,7 +27,7 @@ impl Client {
     /// Goes on with a job that was [suspended](Client::suspend) or [backed up](Client::back_up), by any cluster.
     ///
     /// A copy that is damaged or partial is refused. Repeating this is harmless: you get the job that was made of
-    /// the same copy. If this is cut short, the job may be there, but cannot be done until this is repeated.
+    /// the same copy. If this is cut short, the job may be there, and fails after a minute.
     pub fn resume(&self, from: impl Into<Location>) -> Result<Job, Error> {
         self.resume_with(from, ResumeOptions::default())
     }
@@ -62,7 +62,7 @@ fn resume(
     ResumeOptions { name, program }: &ResumeOptions,
 ) -> Result<Job, Error> {
     let background = &client.0.background;
-    let Some(Page::Job(mut record)) = next_page(client, saved)? else {
+    let Some(Page::Job(mut record)) = background.wait(next_page(saved))? else {
         return Err(Error::NotResumed("its copy does not begin with a job".into()));
     };
     let is_shipped = record.first_task.kind == Kind::of(SHIPPED);
@@ -86,7 +86,9 @@ fn resume(
 
     load.add(Page::Job(record), handle, keeps)?;
     let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
-    while let Some(page) = next_page(client, saved).or_else(|it| load.abandon().and(Err(it)))? {
+    while let Some(page) =
+        load.keep_during(next_page(saved)).or_else(|it| load.abandon().and(Err(it)))?
+    {
         // A program that the job was given earlier is among its results, and would replace this one if it came
         // later. But tasks start as soon as the load is finished, so it must come before that.
         if let Some(program) = unsent.take_if(|_| !matches!(page, Page::Results(_))) {
@@ -109,7 +111,7 @@ fn mend(job: &Job, program: &TableRef) -> Result<(), Error> {
     }
 }
 
-fn next_page(client: &Client, saved: &mut Saved) -> Result<Option<Page>, Error> {
-    let bytes = client.0.background.wait(saved.next_page())?;
+async fn next_page(saved: &mut Saved) -> Result<Option<Page>, Error> {
+    let bytes = saved.next_page().await?;
     bytes.map(|it| ciborium::from_reader(&it[..]).map_err(payload::encoding)).transpose()
 }

@@ -20,6 +20,8 @@ pub const MAX_PAGE_BYTES: usize = 8 << 20;
 
 /// Another call may replace a job that is not whole once its own call has been silent for so long.
 pub const SILENCE_MS: u64 = 10_000;
+/// After so long, the job fails.
+pub const GIVE_UP_MS: u64 = 60_000;
 
 /// What a client asks of the home of a job that it resumes. Each is harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use allback_protocol::JobId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
 use allback_protocol::names::Name;
-use allback_protocol::resumption::{Head, Order, Progress, SILENCE_MS};
+use allback_protocol::resumption::{GIVE_UP_MS, Head, Order, Progress, SILENCE_MS};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,11 @@ impl Loads {
     /// The jobs that wait for more from a client.
     pub fn unfinished(&self) -> impl Iterator<Item = JobId> {
         self.jobs().filter(|job| !self.ending.contains(job))
+    }
+
+    /// When the first of those is to be given up, by the bank's own clock.
+    pub(super) fn first_due(&self) -> Option<(u64, JobId)> {
+        self.unfinished().map(|job| (self.by_job[&job].heard_ms + GIVE_UP_MS, job)).min()
     }
 
     /// If the job has a load, that takes no more pages.
@@ -164,6 +169,15 @@ fn advance(
         }
     }
     progress_of(bank, job)
+}
+
+/// Fails the jobs whose clients are gone. Nothing else would give them a verdict.
+pub(super) fn give_up_silent(bank: &mut Bank) {
+    while let Some((_, job)) = bank.loads.first_due().filter(|it| it.0 <= bank.clock.now_ms()) {
+        let reason = "its `resume` was cut short: repeat that".into();
+        bank.end_early(job, Verdict::Failed { reason });
+        bank.loads.end(job);
+    }
 }
 
 /// Gives back the shares of loads that have ended. They may be millions.

@@ -113,7 +113,8 @@ impl Cluster {
             self.ask(request.clone());
             let Reply::Resumption(progress) = self.ask(request) else { return };
             loader.handle(progress);
-            if progress == Progress::Waiting {
+            // No other wait may need any time.
+            if progress == Progress::Waiting && self.banks[0].loads.first_due().is_some() {
                 let unix_ms = self.banks[0].events.unix_ms + 1000;
                 apply(&mut self.banks[0], Command::Clock { unix_ms });
             }
@@ -400,6 +401,8 @@ fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_a
         }
         let job = cluster.resume(&pages);
         assert_eq!(job == first, sequel == "repeat");
+        let (waited_ms, is_new) = (cluster.banks[0].events.unix_ms, sequel.starts_with("new"));
+        assert!(waited_ms <= if is_new { 11_000 } else { 0 }, "{sequel}: {waited_ms} ms");
         cluster.order(Order::Abandon(job));
         cluster.expect_the_answer(job);
         cluster.expect_nothing_left(table);
@@ -527,4 +530,28 @@ fn pages_that_are_changed_at_random_neither_stop_a_bank_nor_leave_anything_behin
         cluster.expect_nothing_left(table);
     }
     assert!(reasons.len() >= 10, "{reasons:#?}");
+}
+
+#[test]
+fn a_job_whose_resume_has_fallen_silent_fails_and_can_be_resumed_anew() {
+    let mut cluster = Cluster::new(3);
+    let table = cluster.table();
+    let pages = copy(table);
+    let progress = cluster.load(head(&pages), &pages[..6]).progress();
+    let Some(Progress::Loading { job, .. }) = progress else { panic!("{progress:?}") };
+    for unix_ms in [1000, 60_000, 119_000] {
+        apply(&mut cluster.banks[0], Command::Clock { unix_ms });
+        assert!(matches!(
+            cluster.order(Order::Ask(job)),
+            Reply::Resumption(Progress::Loading { .. })
+        ));
+    }
+    apply(&mut cluster.banks[0], Command::Clock { unix_ms: 179_000 });
+    cluster.settle();
+    assert!(
+        matches!(cluster.verdict(job), Some(Verdict::Failed { reason }) if reason.contains("cut short"))
+    );
+    let job = cluster.resume(&pages);
+    cluster.expect_the_answer(job);
+    cluster.expect_nothing_left(table);
 }

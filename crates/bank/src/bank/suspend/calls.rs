@@ -25,6 +25,8 @@ const MOST_FLAWS: u32 = 5;
 pub(super) const PATIENCE_MS: u64 = 300_000;
 /// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
 const TICK_MS: u64 = 1000;
+/// The home learns only by another cut whether two other banks reach each other again.
+const PUT_OFF_MS: u64 = 3000;
 
 /// One client's wish to suspend a job. A job has one at a time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ enum Stage {
     Whole,
     /// The job has gone on. This is kept only for the client to hear.
     Failed(String),
+    /// Two banks cannot reach each other. The job has gone on, and is left alone until this time.
+    PutOff(u64),
 }
 
 /// Serves a client's order.
@@ -115,7 +119,7 @@ pub(in crate::bank) fn outdate(bank: &mut Bank, job: JobId) {
 /// Takes what a bank says of its part.
 pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
     let Some(mut call) = bank.suspensions.calls.remove(&cut.job) else { return };
-    if call.cut == cut && !matches!(call.stage, Stage::Failed(_)) {
+    if call.cut == cut && !matches!(call.stage, Stage::Failed(_) | Stage::PutOff(_)) {
         call.hear(bank, from, message);
     }
     bank.suspensions.calls.insert(cut.job, call);
@@ -130,6 +134,7 @@ pub(super) fn tend(bank: &mut Bank) {
         let is_cutting = matches!(stage, Stage::Resting | Stage::Copying);
         // Otherwise a backup would keep the job from running at the other banks for as long as one is down.
         let is_stuck = is_cutting && !bank.directory.away.is_empty();
+        let ends_ms = if let Stage::PutOff(until_ms) = *stage { until_ms } else { ends_ms };
         let is_over = bank.clock.now_ms() >= ends_ms || terms.are_overtaken(&bank.directory);
         if is_over || is_stuck || has_ended && !is_backup {
             let_go(bank, job);
@@ -164,7 +169,7 @@ impl Call {
 
     fn progress(&self) -> Progress {
         match &self.stage {
-            Stage::Resting | Stage::Copying => {
+            Stage::Resting | Stage::Copying | Stage::PutOff(_) => {
                 Progress::Cutting(self.awaited.iter().copied().collect())
             }
             Stage::Whole => Progress::Whole(Cut { id: self.cut, parts: self.parts.clone() }),
@@ -210,6 +215,10 @@ impl Call {
 
     fn try_again(&mut self, bank: &mut Bank, why: Spoiled) {
         let flaws = match why {
+            Spoiled::CutOff => {
+                self.stage = Stage::PutOff(bank.clock.now_ms() + PUT_OFF_MS);
+                return self.tell_all(bank, || Message::Drop);
+            }
             Spoiled::Stirred
                 if self.stage == Stage::Whole
                     || bank.clock.now_ms() < self.frozen_ms + PATIENCE_MS =>

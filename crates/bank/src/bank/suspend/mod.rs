@@ -91,6 +91,8 @@ pub(super) enum Spoiled {
     Flawed(String),
     /// No other should be tried.
     Hopeless(String),
+    /// The sender has no link to some bank, and would wait for its markers.
+    CutOff,
 }
 
 /// What every bank must know to take part in a cut.

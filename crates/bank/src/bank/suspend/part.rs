@@ -131,6 +131,11 @@ impl Part {
     pub fn tend(&mut self, bank: &mut Bank) {
         let (job, now_ms) = (self.cut.job, bank.clock.now_ms());
         match self.stage {
+            Stage::Settling(_) | Stage::AtRest | Stage::Copying(_) | Stage::Marked
+                if bank.directory.away.iter().any(|&it| it != self.cut.home) =>
+            {
+                self.spoil(Spoiled::CutOff)
+            }
             Stage::Settling(at_ms) if bank.parts.is_still(job) && now_ms < at_ms => {}
             Stage::Settling(_) if bank.parts.is_still(job) && self.comes_to_rest(bank) => {
                 (self.stage, self.witness) = (Stage::AtRest, Witness::of(bank, job));

@@ -2,7 +2,7 @@
 
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::mark::Mark;
-use allback_protocol::message::BankInfo;
+use allback_protocol::message::{BankInfo, Lane};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::{Audit, CutId, Mode, Order, Progress};
 use allback_protocol::task::Kind;
@@ -254,4 +254,32 @@ fn a_job_that_its_home_may_still_end_stands_though_a_removal_has_begun() {
     assert!(other.0.directory.is_lost(third) && other.0.windows.is_shut(cut.job));
     hear(&mut other, Message::Drop);
     assert!(!other.0.windows.is_shut(cut.job));
+}
+
+#[test]
+fn no_job_stands_for_a_cut_between_two_other_banks() {
+    let (mut home, mut other, ids) =
+        (Home::new(), Home(Bank::new(BankId(1))), [0, 1, 2].map(BankId));
+    for id in ids {
+        home.learn(id);
+        other.learn(id);
+    }
+    other.apply(Command::Away(vec![ids[2]]));
+    let job = home.submit("job");
+    home.cut(job, 1, Mode::KeepRunning);
+    let pass = |from: &mut Home, to: &mut Home| {
+        let lane = Lane::Credit;
+        from.apply(Command::Seal(lane));
+        let outbox = &from.0.channels.get(to.0.id).unwrap().outboxes()[lane as usize];
+        for (prefix, items) in (1..).map_while(|seq| outbox.batch(seq)) {
+            to.apply(Command::Batch { from: from.0.id, lane, prefix, items });
+        }
+    };
+    pass(&mut home, &mut other);
+    pass(&mut other, &mut home);
+    let goes_on = [(); 4].map(|()| {
+        assert!(matches!(home.cut(job, 1, Mode::KeepRunning), Progress::Cutting(_)));
+        home.goes_on(job)
+    });
+    assert_eq!(goes_on, [true, true, false, false], "it tries again after 3 s");
 }
