@@ -14,7 +14,7 @@ has notice, every slot is busy, and the copy is about to be the only one. The ai
 An errand is one function, which the client can run too. So there is one rule for every failure, whether a worker has died, lacks the folder, runs as another user or cannot reach S3: try the next, and
 in the end do it yourself. Only the client's error is shown. A worker writes only where it sees the client's claim, and the client lists every object before it writes the manifest, so a folder that is not shared cannot give a copy with holes.
 
-Workers get the client's keys, and never use their own. Otherwise any client could write wherever the workers' role can.
+Workers get [requests that the client has signed](bugs/s3-keys-went-to-workers.md), and never use their own keys. Otherwise any client could write wherever the workers' role can.
 
 ## What lies there
 

@@ -5,19 +5,20 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
+use object_store::signer::{Method, Signer, Url};
 use object_store::{
     ClientConfigKey, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutPayload,
-    StaticCredentialProvider,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::location::{Address, key};
 use crate::names::Name;
+use crate::signed::SignedRequests;
 use crate::{OBJECT_BYTES, PlaceError};
 
 /// The library's 30 s are too few for several whole objects at once on a slow line.
@@ -26,6 +27,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const PATIENCE: (Duration, u64) = (Duration::from_secs(10), 512 << 10);
 const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(200);
+/// A server's clock may be ahead by this much, and still takes requests.
+const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
+/// Rules for expiry count in days, so an object this young is not worth a second upload.
+const AS_GOOD_AS_NEW: Duration = Duration::from_secs(3600);
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -37,19 +42,29 @@ pub(crate) struct Bucket {
 
 impl Bucket {
     /// It may block, to read certificates.
-    pub fn open(address: &Address, keys: Option<AwsCredential>) -> Result<Bucket, PlaceError> {
+    pub fn open(address: &Address, signed: Option<SignedRequests>) -> Result<Bucket, PlaceError> {
         let Address::S3 { bucket, prefix, settings } = address else { panic!("it is a folder") };
         let mut builder = builder(settings)?.with_bucket_name(bucket);
-        if let Some(keys) = keys {
-            builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(keys)));
+        if let Some(signed) = signed {
+            builder = builder.with_skip_signature(true).with_http_connector(signed);
         }
         let s3 = builder.build().map_err(|it| PlaceError::failed(address, it))?;
         let prefix = Path::parse(prefix).map_err(|it| PlaceError::failed(address, it))?;
         Ok(Bucket { s3, prefix, slowest_ms: Arc::default() })
     }
 
-    pub async fn keys(&self) -> io::Result<Arc<AwsCredential>> {
-        self.s3.credentials().get_credential().await.map_err(io::Error::other)
+    pub async fn sign(
+        &self,
+        requests: Vec<(Method, Name)>,
+        lasts: Duration,
+    ) -> io::Result<SignedRequests> {
+        let mut signed = SignedRequests::default();
+        for (method, name) in requests {
+            let url =
+                self.s3.signed_url(method.clone(), &self.path(name), lasts + CLOCK_SKEW).await;
+            signed.add(&method, url.map_err(io::Error::other)?);
+        }
+        Ok(signed)
     }
 
     /// Returns once the server has given any answer.
@@ -67,6 +82,14 @@ impl Bucket {
         let (path, bytes) = (self.path(name), PutPayload::from_iter(parts));
         let len = bytes.content_length() as u64;
         self.request(len, || self.s3.put(&path, bytes.clone())).await.map(drop)
+    }
+
+    /// Says whether the file is new enough for any purge by age to spare it.
+    pub async fn freshen(&self, name: Name) -> io::Result<bool> {
+        let path = self.path(name);
+        let written = self.request(0, || self.s3.head(&path)).await?.last_modified.timestamp();
+        let age = (UNIX_EPOCH + Duration::from_secs(written.max(0) as u64)).elapsed();
+        Ok(age.unwrap_or_default() < AS_GOOD_AS_NEW)
     }
 
     /// Gives nothing for a file that is over `max_len`.
@@ -148,13 +171,40 @@ fn builder(settings: &BTreeMap<String, String>) -> Result<AmazonS3Builder, Place
     }
     let endpoint = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint));
     let Some(endpoint) = endpoint else { return Ok(builder) };
-    match reqwest::Url::parse(&endpoint) {
-        Ok(url) if url.scheme() == "https" => Ok(builder.with_config(S3Endpoint, url)),
+    // S3 has no use for a password there, and errors would show it. With virtual hosts, a last slash would be doubled.
+    let plain = |url: Url| url.origin().ascii_serialization() + url.path().trim_end_matches('/');
+    match Url::parse(&endpoint) {
+        Ok(url) if url.scheme() == "https" => Ok(builder.with_config(S3Endpoint, plain(url))),
         // Such an address needs no certificates, and a small container has none.
         Ok(url) if url.scheme() == "http" => Ok(builder
-            .with_config(S3Endpoint, url)
+            .with_config(S3Endpoint, plain(url))
             .with_config(Client(ClientConfigKey::AllowHttp), "true")
             .with_config(Client(ClientConfigKey::NoSystemCertificates), "true")),
         _ => Err(PlaceError::BadAddress("AWS_ENDPOINT_URL must be like https://HOST:PORT".into())),
     }
+}
+
+/// The settings without any secret, unless some of those add to a request what its signature would not cover.
+pub(crate) fn settings_for_workers(
+    settings: &BTreeMap<String, String>,
+) -> Option<BTreeMap<String, String>> {
+    use AmazonS3ConfigKey as Key;
+    let endpoint = builder(settings).ok()?.get_config_value(&Key::S3Endpoint);
+    let mut public = BTreeMap::from_iter(endpoint.map(|it| ("AWS_ENDPOINT_URL".into(), it)));
+    for (name, value) in settings {
+        match key(name)? {
+            Key::Encryption(_) | Key::S3Express | Key::SkipSignature if value != "false" => {
+                return None;
+            }
+            // The address of a proxy may have a password.
+            Key::Client(_) if value.contains('@') => {}
+            Key::Client(_)
+            | Key::Region
+            | Key::DefaultRegion
+            | Key::VirtualHostedStyleRequest
+            | Key::UseDualstackEndpoint => _ = public.insert(name.clone(), value.clone()),
+            _ => {}
+        }
+    }
+    Some(public)
 }

@@ -73,7 +73,9 @@ impl Draft {
     /// The tables of the copy before, if it can be read. The caller must check each object that it reuses.
     pub async fn earlier_tables(&self) -> Result<Index, PlaceError> {
         match async { Saved::latest(&self.storage).await?.index().await }.await {
-            Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => Ok(Index::default()),
+            Err(PlaceError::Empty(_) | PlaceError::Damaged { .. } | PlaceError::Failed { .. }) => {
+                Ok(Index::default())
+            }
             index => index,
         }
     }

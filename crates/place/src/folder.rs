@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, Gid, Mode, OFlags};
@@ -92,6 +93,17 @@ impl Folder {
                 .and_then(|()| Ok(rustix::fs::renameat(&folder, &draft, &folder, name.file)?));
             named.inspect_err(|_| _ = rustix::fs::unlinkat(&folder, &draft, AtFlags::empty()))?;
             folder.sync_all()
+        })
+        .await
+    }
+
+    /// Gives a file the present time, and says whether it could. Another user may own it.
+    pub async fn freshen(&self, name: Name) -> io::Result<bool> {
+        self.run(move |it| {
+            let folder = it.subfolder(name.folder, false)?;
+            let file =
+                open_in(&folder, name.file.as_ref(), false, OFlags::NONBLOCK | OFlags::NOCTTY);
+            Ok(file.and_then(|it| it.set_modified(SystemTime::now())).is_ok())
         })
         .await
     }

@@ -21,6 +21,7 @@ mod location;
 mod manifest;
 mod names;
 mod saved;
+mod signed;
 mod storage;
 
 pub use draft::Draft;
@@ -29,7 +30,7 @@ pub use index::{Content, Index, Piece, Table};
 pub use location::Location;
 pub use names::{Edition, Object};
 pub use saved::Saved;
-pub use storage::{Pass, Storage};
+pub use storage::{Pass, Rights, Storage};
 
 /// The largest object. One fits in memory and in a single request, so no upload is ever left half done, and
 /// many workers can share the writing of one large table.

@@ -5,15 +5,16 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use object_store::aws::AwsCredential;
+use object_store::signer::Method;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, settings_for_workers};
 use crate::error::silence;
 use crate::folder::{self, Folder, Role, if_there};
 use crate::location::Address;
 use crate::names::{CLAIMS, MANIFESTS, Name, OBJECTS, SEALS, SUBFOLDERS};
+use crate::signed::SignedRequests;
 use crate::{Edition, Location, Object, PlaceError};
 
 /// A worker that has not reached a place in this time leaves it to others. Its machine may have only seconds left.
@@ -51,13 +52,22 @@ macro_rules! call {
     };
 }
 
-/// All that another machine needs to open a place. It has secrets, so it must never be saved or shown.
+/// All that another machine needs to use some files of a place. It has no key, but anyone could use it while it lasts.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
     address: Address,
-    key_id: String,
-    secret_key: String,
-    token: Option<String>,
+    signed: SignedRequests,
+}
+
+/// What a [`Pass`] for S3 allows.
+#[derive(Default)]
+pub struct Rights<'a> {
+    /// To [find](Storage::find_claim) this claim.
+    pub claim: Option<Edition>,
+    /// To read these.
+    pub reads: &'a [Object],
+    /// To write or renew this.
+    pub writes: Option<&'a Object>,
 }
 
 impl Storage {
@@ -83,33 +93,45 @@ impl Storage {
         }
     }
 
-    /// Opens a place for a client, with the keys in `pass`. It never uses this machine's own, which the client may not have.
+    /// Opens a place for a client, with its `pass`. It never uses this machine's keys, which the client may not have.
     pub async fn enter(pass: Pass) -> Result<Storage, PlaceError> {
-        let Pass { address, key_id, secret_key, token } = pass;
+        let Pass { address, signed } = pass;
         let storage = match address {
             Address::Folder(path) => {
                 let folder = Folder::open(path.clone().into(), Role::Guest);
                 Storage::in_folder(Address::Folder(path), REACH_PATIENCE, folder).await?
             }
-            _ => {
-                Storage::in_bucket(address, Some(AwsCredential { key_id, secret_key, token }))
-                    .await?
-            }
+            _ => Storage::in_bucket(address, Some(signed)).await?,
         };
         let storage = Storage { patience: REACH_PATIENCE, ..storage };
         call!(storage.knock()).await.map_err(|it| PlaceError::failed(&storage, it))?;
         Ok(Storage { patience: GUEST_PATIENCE, ..storage })
     }
 
-    /// Makes a pass. The keys of a role expire, so it is good only for some minutes.
-    pub async fn pass(&self) -> Result<Pass, PlaceError> {
-        let (mut key_id, mut secret_key, mut token) = Default::default();
-        if let Files::Bucket(bucket) = &self.files {
-            let it = bucket.keys().await.map_err(|it| PlaceError::failed(self, it))?;
-            (key_id, secret_key, token) =
-                (it.key_id.clone(), it.secret_key.clone(), it.token.clone());
+    /// Makes a pass that `lasts` so long, unless the place's settings need its keys for each request.
+    pub async fn pass(
+        &self,
+        rights: Rights<'_>,
+        lasts: Duration,
+    ) -> Result<Option<Pass>, PlaceError> {
+        let (mut address, mut signed) = ((*self.address).clone(), SignedRequests::default());
+        if let (Files::Bucket(bucket), Address::S3 { settings, .. }) = (&self.files, &mut address) {
+            let Some(public) = settings_for_workers(settings) else { return Ok(None) };
+            *settings = public;
+            let mut requests = Vec::from_iter(rights.claim.map(|it| (Method::HEAD, it.claim())));
+            requests.extend(rights.reads.iter().map(|it| (Method::GET, it.path())));
+            if let Some(object) = rights.writes {
+                requests.extend([(Method::HEAD, object.path()), (Method::PUT, object.path())]);
+            }
+            signed =
+                bucket.sign(requests, lasts).await.map_err(|it| PlaceError::failed(self, it))?;
         }
-        Ok(Pass { address: (*self.address).clone(), key_id, secret_key, token })
+        Ok(Some(Pass { address, signed }))
+    }
+
+    /// Whether a pass is good only for the objects that its [`Rights`] name.
+    pub fn needs_names(&self) -> bool {
+        matches!(self.files, Files::Bucket(_))
     }
 
     /// Whether this is the place that was once shown as `text`. A folder may have many paths.
@@ -129,9 +151,22 @@ impl Storage {
 
     /// Writes `parts` as one object, which is durable when this returns.
     pub async fn write(&self, edition: Edition, parts: Vec<Bytes>) -> Result<Object, PlaceError> {
-        let len = parts.iter().map(|it| it.len() as u64).sum();
-        let object = Object { edition, blake3: hash(parts.clone()).await, len };
+        let object = Storage::name(edition, parts.clone()).await;
         self.put(object.path(), parts).await.map(|()| object)
+    }
+
+    /// The object that such a write would give.
+    pub async fn name(edition: Edition, parts: Vec<Bytes>) -> Object {
+        let len = parts.iter().map(|it| it.len() as u64).sum();
+        Object { edition, blake3: hash(parts).await, len }
+    }
+
+    /// Checks an object that a new copy is to reuse, and makes it as young as that. A purge by age would take it otherwise.
+    pub async fn renew(&self, object: &Object) -> Result<(), PlaceError> {
+        let (bytes, name) = (self.read(object).await?, object.path());
+        let is_fresh =
+            call!(self.freshen(name.clone())).await.map_err(|it| self.failed(&name, it))?;
+        if is_fresh { Ok(()) } else { self.put(name, vec![bytes]).await }
     }
 
     /// Reads an object, and checks it.
@@ -228,10 +263,10 @@ impl Storage {
 
     async fn in_bucket(
         address: Address,
-        keys: Option<AwsCredential>,
+        signed: Option<SignedRequests>,
     ) -> Result<Storage, PlaceError> {
         blocking(move || {
-            let files = Files::Bucket(Bucket::open(&address, keys)?);
+            let files = Files::Bucket(Bucket::open(&address, signed)?);
             Ok(Storage { address: address.into(), files, patience: BUCKET_PATIENCE })
         })
         .await

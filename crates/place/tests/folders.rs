@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use allback_place::{
     Content, Draft, Index, Location, OBJECT_BYTES, Piece, PlaceError, Saved, Storage, Table,
@@ -248,7 +249,8 @@ async fn nobody_writes_or_removes_through_a_link_and_only_a_client_reads_through
     let (objects, closed) = (folder.path().join("copy/objects"), folder.path().join("closed"));
     let storage = place(&folder.path().join("copy")).await;
     let (draft, index) = draft(&storage, "first").await;
-    let guest = Storage::enter(storage.pass().await.unwrap()).await.unwrap();
+    let pass = storage.pass(Default::default(), Duration::ZERO).await.unwrap();
+    let guest = Storage::enter(pass.unwrap()).await.unwrap();
     let (file, object) = (files(&objects).remove(0), &index.objects[0]);
     guest.read(object).await.unwrap();
 
@@ -334,4 +336,29 @@ async fn an_index_that_points_nowhere_is_damage() {
         complete((draft, index)).await;
         assert!(matches!(read(&storage).await, Err(PlaceError::Damaged { .. })));
     }
+}
+
+#[tokio::test]
+async fn an_object_that_is_reused_is_as_young_as_its_new_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    let (_, index) = draft(&storage, "first").await;
+    let file = files(&folder.path().join("objects")).remove(0);
+    fs::File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    storage.renew(&index.objects[0]).await.unwrap();
+    assert!(fs::metadata(file).unwrap().modified().unwrap() > UNIX_EPOCH);
+}
+
+#[tokio::test]
+async fn an_earlier_copy_that_cannot_be_read_is_not_reused() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    for file in files(&folder.path().join("objects")) {
+        fs::remove_file(&file).and_then(|()| symlink(folder.path(), &file)).unwrap();
+    }
+    let second = draft(&storage, "second").await;
+    assert_eq!(second.0.earlier_tables().await.unwrap(), Index::default());
+    complete(second).await;
+    assert_eq!(read(&storage).await.unwrap(), ["second"; 2]);
 }

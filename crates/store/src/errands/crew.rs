@@ -4,7 +4,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use allback_net::Connection;
-use allback_place::{OBJECT_BYTES, Storage};
+use allback_place::{OBJECT_BYTES, Object, Rights, Storage};
 use allback_protocol::codec::encode;
 use allback_protocol::tables::{Disk, DiskId};
 use allback_protocol::{BankId, TableId};
@@ -89,17 +89,47 @@ impl Crew {
         if member.failed_at.lock().is_some_and(|at| at.elapsed() < REST) {
             return Ok(None);
         }
-        let order = Order { pass: self.storage.pass().await?, errand: errand.clone() };
+        let done = match errand {
+            Errand::Write(edition, spans) if self.storage.needs_names() => {
+                match self.call(&Errand::Name(*edition, spans.clone()), None, disk).await? {
+                    Some(Done::Named(object)) => self.call(errand, Some(&object), disk).await?,
+                    _ => None,
+                }
+            }
+            _ => self.call(errand, None, disk).await?,
+        };
+        if done.is_none() {
+            *member.failed_at.lock() = Some(Instant::now());
+        }
+        Ok(done)
+    }
+
+    /// The errand may write the object that its worker has `named`.
+    async fn call(
+        &self,
+        errand: &Errand,
+        named: Option<&Object>,
+        disk: &Disk,
+    ) -> Result<Option<Done>, MoveError> {
+        let rights = match errand {
+            &Errand::Write(edition, _) | &Errand::Name(edition, _) => {
+                Rights { claim: Some(edition), reads: &[], writes: named }
+            }
+            Errand::Check(edition, object) => Rights {
+                claim: Some(*edition),
+                reads: std::slice::from_ref(object),
+                writes: Some(object),
+            },
+            Errand::Load(_, objects) => Rights { reads: objects, ..Rights::default() },
+        };
+        let patience = OBJECT_PATIENCE * rights.reads.len().max(1) as u32;
+        let Some(pass) = self.storage.pass(rights, patience).await? else { return Ok(None) };
+        let order = Order { pass, errand: errand.clone() };
         // An errand names its own tables.
         let (to, table) = (self.node.name(disk.id), TableId::new(BankId::FIRST, 0));
         let request = encode(&Request { to, table, wish: Wish::Errand(order.into()) });
         let mut call = Call { request, done: None };
-        let objects = if let Errand::Load(_, objects) = errand { objects.len() } else { 1 };
-        let patience = OBJECT_PATIENCE * objects.max(1) as u32;
         _ = timeout(patience, self.node.peers.call(disk, &mut call)).await;
-        if call.done.is_none() {
-            *member.failed_at.lock() = Some(Instant::now());
-        }
         Ok(call.done)
     }
 }

@@ -114,7 +114,11 @@ async fn write(
     earlier: Index,
 ) -> Result<Index, MoveError> {
     let crew = &Crew::new(node, storage);
-    reuse(crew, edition, &mut index, &originals, earlier).await?;
+    match reuse(crew, edition, &mut index, &originals, earlier).await {
+        // An old object may have gone to an archive, say. A place that is broken fails the writes too.
+        Err(MoveError::Place(error)) => tracing::warn!("{error}; writing all tables anew"),
+        outcome => outcome?,
+    }
     let write = |Parcel { spans, disks, .. }| async move {
         let pick = |done| if let Done::Written(object) = done { Some(object) } else { None };
         crew.run(Errand::Write(edition, spans), &disks, pick).await

@@ -2,7 +2,7 @@
 //!
 //! The client plans the work, and sends each piece of it to a worker's store as an **errand**, over the link
 //! for tables. An errand is no task: it needs no slot, a worker that is draining still runs it, and the
-//! place's secrets pass through no bank. It keeps nothing once its connection has closed.
+//! place's keys stay with the client. It keeps nothing once its connection has closed.
 //!
 //! Workers only make it faster. The client runs any errand that they fail at, so its error is the one that counts.
 //!
@@ -64,7 +64,9 @@ pub(crate) struct Order {
 enum Errand {
     /// Writes these bytes as one object, in order.
     Write(Edition, Vec<Span>),
-    /// Looks whether an object is sound, in the place where this edition is claimed.
+    /// Says which object that would be, so that the client can sign the request for it.
+    Name(Edition, Vec<Span>),
+    /// Looks whether an object is sound and renews it, in the place where this edition is claimed.
     Check(Edition, Object),
     /// Saves these tables in the cluster, from pieces of those objects.
     Load(Vec<(TableId, Content)>, Vec<Object>),
@@ -82,6 +84,7 @@ struct Span {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Done {
     Written(Object),
+    Named(Object),
     Checked { is_sound: bool },
     Loaded(Vec<Copies>),
 }

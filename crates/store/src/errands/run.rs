@@ -46,18 +46,21 @@ pub(super) async fn run(
     errand: &Errand,
 ) -> Result<Done, MoveError> {
     match errand {
-        Errand::Write(edition, spans) => {
+        Errand::Write(edition, spans) | Errand::Name(edition, spans) => {
             storage.find_claim(*edition).await?;
             let _counted = node.cache.count_put(spans.iter().map(|it| it.bytes.len() as u64).sum());
             let reads = Vec::from_iter(spans.iter().map(|span| read(node, span)));
             let chunks = stream::iter(reads).buffered(TABLES_AT_ONCE).try_concat().await?;
-            Ok(Done::Written(storage.write(*edition, chunks).await?))
+            Ok(match errand {
+                Errand::Name(..) => Done::Named(Storage::name(*edition, chunks).await),
+                _ => Done::Written(storage.write(*edition, chunks).await?),
+            })
         }
         Errand::Check(edition, object) => {
             // This machine may have only a replica of the place under its path.
             storage.find_claim(*edition).await?;
-            match storage.read(object).await {
-                Ok(_) => Ok(Done::Checked { is_sound: true }),
+            match storage.renew(object).await {
+                Ok(()) => Ok(Done::Checked { is_sound: true }),
                 Err(PlaceError::Damaged { .. }) => Ok(Done::Checked { is_sound: false }),
                 Err(error) => Err(error.into()),
             }
@@ -79,7 +82,7 @@ impl Errand {
     fn is_within_limits(&self) -> bool {
         let is_small = |object: &Object| object.len <= OBJECT_BYTES as u64;
         match self {
-            Errand::Write(_, spans) => {
+            Errand::Write(_, spans) | Errand::Name(_, spans) => {
                 let is_chunks = |Span { bytes, digest, .. }: &Span| {
                     let end = bytes.end.checked_next_multiple_of(CHUNK_BYTES);
                     bytes.start.is_multiple_of(CHUNK_BYTES)
