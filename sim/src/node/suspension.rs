@@ -161,8 +161,12 @@ impl Identity {
         tables: &BTreeMap<TableId, Table>,
     ) -> Option<JobId> {
         let Some(Page::Job(record)) = copy.pages.first() else { return None };
-        let mut loader =
-            Loader::new(Head { copy: copy.id, job: (**record).clone(), call: copy.id });
+        let mut loader = Loader::new(Head {
+            copy: copy.id,
+            job: (**record).clone(),
+            call: copy.id,
+            program: None,
+        });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         self.shared.checker().deleting(copy.cut.job);
         let mut catch_up = async |loader: &mut Loader| {

@@ -7,6 +7,7 @@ use allback_protocol::commit::Request;
 use allback_protocol::message::Query;
 use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::suspension::records::{self, Page};
+use allback_protocol::tables::Likeness;
 use allback_protocol::{TableId, codec};
 use allback_worker::{Handle, Handles, Outcome};
 
@@ -27,9 +28,15 @@ pub(crate) struct Load<'a> {
 
 impl<'a> Load<'a> {
     /// Finds out what has come of a copy under `job.name`. It changes nothing before the first page is added.
-    pub fn new(client: &'a Client, copy: u64, job: records::Job) -> Result<Load<'a>, Error> {
+    pub fn new(
+        client: &'a Client,
+        copy: u64,
+        job: records::Job,
+        program: Option<Likeness>,
+    ) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
-        let (name, loader) = (job.name.clone(), Loader::new(Head { copy, job, call: new_call()? }));
+        let (name, loader) =
+            (job.name.clone(), Loader::new(Head { copy, job, call: new_call()?, program }));
         let mut load = Load { client, name, loader };
         load.catch_up(&Handles::new())?;
         Ok(load)

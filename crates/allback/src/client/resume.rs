@@ -70,9 +70,17 @@ fn resume(
         return Err(Refusal::NotShipped.into());
     }
     record.name = name.clone().unwrap_or(record.name);
-    let mut load = Load::new(client, saved.id(), (*record).clone())?;
+    let look = |program| Load::new(client, saved.id(), (*record).clone(), program);
+    let likeness = program.as_ref().map(|it| identity.likeness(std::slice::from_ref(&it.handle)));
+    let likeness = likeness.transpose()?.flatten();
+    let (mut load, is_repeat) = match look(likeness) {
+        Err(Error::Refused(Refusal::NameTaken)) if likeness.is_some() => {
+            (Some(look(None)?).filter(Load::is_whole).ok_or(Refusal::NameTaken)?, false)
+        }
+        load => (load?, likeness.is_some()),
+    };
     if let Some(job) = load.job().filter(|_| load.is_whole()) {
-        return program.iter().try_for_each(|it| mend(&job, it)).map(|()| job);
+        return program.iter().try_for_each(|it| mend(&job, it, is_repeat)).map(|()| job);
     }
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
@@ -100,10 +108,12 @@ fn resume(
     program.iter().try_for_each(|_| job.retry()).map(|()| job)
 }
 
-/// For a job that was resumed before. If that has failed, its verdict must not pass for that of the new program.
-fn mend(job: &Job, program: &TableRef) -> Result<(), Error> {
+/// For a job that was resumed before. If that has ended, its verdict must not pass for that of a new program.
+fn mend(job: &Job, program: &TableRef, is_repeat: bool) -> Result<(), Error> {
     match job.status()?.verdict {
-        None | Some(Verdict::Done) => job.retry_with(program),
+        None if is_repeat => job.retry(),
+        None => job.retry_with(program),
+        Some(Verdict::Done) if is_repeat => Ok(()),
         Some(verdict) => Err(Error::NotResumed(format!(
             "this copy has been resumed here before, and has ended as {}: delete that job first",
             verdict.word()

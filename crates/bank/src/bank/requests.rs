@@ -163,6 +163,7 @@ impl Bank {
             Request::SetProgram { job, extent, .. } => {
                 self.changes.note(Subject::Program(job), self.position);
                 self.jobs.programs().set(job, extent, shares)?;
+                resume::note_new_program(self, job);
                 self.parts.stir(job);
                 super::suspend::outdate(self, job);
                 Reply::Ok

@@ -413,6 +413,8 @@ fn a_shipped_program_travels_along_and_can_be_mended_on_the_way() {
     ask(&up, "resume copy --name as-it-was --program mended").assert_error("delete that job first");
     ask(&up, "resume copy --program mended").json();
     assert_eq!(done(&up.client().job("job").unwrap()).counters["total"], 55);
+    ask(&up, "resume copy --program mended").json();
+    ask(&up, "resume copy --program broken").assert_error("delete that job first");
 }
 
 #[test]

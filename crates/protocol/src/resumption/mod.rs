@@ -50,6 +50,8 @@ pub struct Head {
     /// Drawn at random for each import of the copy's tables.
     #[serde(default)]
     pub call: u64,
+    /// That of the program which it is to go on with, if it is given one. A job that has had another is no repeat.
+    pub program: Option<crate::tables::Likeness>,
 }
 
 /// A page on its way to its job's home.

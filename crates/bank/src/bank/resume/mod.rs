@@ -27,6 +27,7 @@ use allback_protocol::names::Name;
 use allback_protocol::resumption::{GIVE_UP_MS, Head, Order, Progress, SILENCE_MS};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records;
+use allback_protocol::tables::Likeness;
 use serde::{Deserialize, Serialize};
 
 use self::load::Load;
@@ -50,6 +51,9 @@ pub(super) struct Resumed {
     /// The suspended job whose name it has taken. That is deleted once this is whole, or else gets its name back.
     #[serde(default)]
     pub replaces: Option<JobId>,
+    /// That of the program which it was resumed with, until it is given another.
+    #[serde(default)]
+    program: Option<Likeness>,
 }
 
 /// Why a load fails its job.
@@ -171,6 +175,16 @@ fn advance(
     progress_of(bank, job)
 }
 
+/// A job has been given a program. Unless that is part of its load, it may differ from the one that it was resumed with.
+pub(super) fn note_new_program(bank: &mut Bank, job: JobId) {
+    if bank.jobs.is_open(job)
+        && let Some(Some(resumed)) = bank.jobs.resumed_mut(job)
+        && resumed.is_whole
+    {
+        resumed.program = None;
+    }
+}
+
 /// Fails the jobs whose clients are gone. Nothing else would give them a verdict.
 pub(super) fn give_up_silent(bank: &mut Bank) {
     while let Some((_, job)) = bank.loads.first_due().filter(|it| it.0 <= bank.clock.now_ms()) {
@@ -193,11 +207,16 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
     }
 }
 
-fn look(bank: &Bank, Head { copy, job: record, call }: &Head) -> Result<Progress, Refusal> {
+fn look(
+    bank: &Bank,
+    Head { copy, job: record, call, program }: &Head,
+) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
     let is_same_search = job.origin() == record.first_task.call;
-    let is_same_copy = job.resumed().is_some_and(|it| it.copy == *copy);
+    let is_same_copy = job
+        .resumed()
+        .is_some_and(|it| it.copy == *copy && (program.is_none() || it.program == *program));
     let replace = Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting });
     match progress_of(bank, id) {
         _ if is_same_search && job.is_suspended() => replace,
@@ -211,7 +230,7 @@ fn look(bank: &Bank, Head { copy, job: record, call }: &Head) -> Result<Progress
 
 fn begin(
     bank: &mut Bank,
-    Head { copy, job: record, call: owner }: Head,
+    Head { copy, job: record, call: owner, program }: Head,
 ) -> Result<Progress, Refusal> {
     let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
     let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
@@ -245,7 +264,7 @@ fn begin(
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.jobs.open(job, name, first, record.submitted_unix_ms);
     *bank.jobs.resumed_mut(job).expect("it is open") =
-        Some(Resumed { copy, is_whole: false, replaces });
+        Some(Resumed { copy, is_whole: false, replaces, program });
     bank.jobs.start_clock(job, bank.clock.now_ms(), record.age_ms);
     bank.jobs.count_shared(job, record.shared);
     bank.loads.by_job.insert(job, Load::new(share, owner, bank.clock.now_ms()).into());

@@ -239,7 +239,7 @@ fn output(text: &str) -> Output {
 
 fn head(pages: &[Page]) -> Head {
     let Page::Job(job) = &pages[0] else { panic!("the job comes first") };
-    Head { copy: 1, job: (**job).clone(), call: 1 }
+    Head { copy: 1, job: (**job).clone(), call: 1, program: None }
 }
 
 /// Every task has the mark 1, and refers to `table`.
