@@ -192,6 +192,7 @@ Each says what happened, what found it, and what fixed it.
 - [A worker that restarted in place needed the first bank](restart-needed-the-first-bank.md).
 - [Workers and clients never learnt that the first bank had moved](first-bank-moved.md).
 - [One `unpin` deleted a pin that was made after it](unpin-applied-twice.md).
+- [`suspend` kept a job paused for a table without a live copy](suspend-waited-for-a-table.md).
 - [`resume --program` gave the old program's `done`](resume-gave-the-old-programs-done.md).
 - [An earlier copy of a job could harm the next](earlier-copy-harmed-the-next.md).
 - [A client's keys for S3 went to every worker](s3-keys-went-to-workers.md).

@@ -155,7 +155,7 @@ impl From<MoveError> for Error {
         match error {
             MoveError::Place(error) => error.into(),
             MoveError::Table(error) => error.into(),
-            MoveError::HasCleanup(_) | MoveError::TooManyTables => {
+            MoveError::HasCleanup(_) | MoveError::TooManyTables | MoveError::OutOfReach => {
                 Error::NotSuspended(error.to_string())
             }
         }

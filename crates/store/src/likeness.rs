@@ -23,7 +23,7 @@ impl Store {
         let mut of_bytes = vec![Likeness::default(); shape.tables.len()];
         outermost.iter().zip(described).for_each(|(&at, (likeness, _))| of_bytes[at] = likeness);
 
-        self.explore(&mut shape).await?;
+        self.explore(&mut shape, |answer| answer).await?;
         let inner = shape.tables[of_bytes.len()..].iter().map(|&(table, ..)| table).collect();
         of_bytes.extend(self.describe(inner).await?.into_iter().map(|(likeness, _)| likeness));
 

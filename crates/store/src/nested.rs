@@ -9,6 +9,7 @@ use allback_protocol::TableId;
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 
@@ -35,6 +36,8 @@ pub(crate) struct Shape {
     unlisted: VecDeque<usize>,
 }
 
+type Listings = Vec<(TableId, Listing)>;
+
 impl Store {
     /// Reads a saved table that the caller holds a share of, and each table inside it once. The outermost
     /// comes first. It waits and fails as [`Store::map`] does.
@@ -45,7 +48,7 @@ impl Store {
     ) -> Result<Vec<Nested>, StoreError> {
         let mut shape = Shape::default();
         shape.position(table, extent);
-        self.explore(&mut shape).await?;
+        self.explore(&mut shape, |answer| answer).await?;
         let read = async |(table, Extent { len, .. }, references)| {
             let bytes = self.read_once(table, len).await?;
             Ok(Nested { bytes, references })
@@ -54,7 +57,11 @@ impl Store {
     }
 
     /// Adds all that the tables in `shape` contain.
-    pub(crate) async fn explore(&self, shape: &mut Shape) -> Result<(), StoreError> {
+    pub(crate) async fn explore<'a, E, F: Future<Output = Result<Listings, E>>>(
+        &'a self,
+        shape: &mut Shape,
+        wait: impl Fn(BoxFuture<'a, Result<Listings, StoreError>>) -> F,
+    ) -> Result<(), E> {
         let mut asks = FuturesUnordered::new();
         loop {
             while asks.len() < AT_ONCE
@@ -65,7 +72,11 @@ impl Store {
                 let ahead = MAX_LISTED_REFERENCES / (1 + asks.len() + shape.unlisted.len());
                 let pick =
                     |answer| if let Answer::Contents(all) = answer { Some(all) } else { None };
-                asks.push(self.ask_home(table, ToCatalog::Contents { table, ahead }, pick));
+                asks.push(wait(Box::pin(self.ask_home(
+                    table,
+                    ToCatalog::Contents { table, ahead },
+                    pick,
+                ))));
             }
             let Some(listings) = asks.try_next().await? else { return Ok(()) };
             listings.into_iter().for_each(|(table, listing)| shape.list(table, listing));

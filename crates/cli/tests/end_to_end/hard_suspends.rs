@@ -156,3 +156,21 @@ fn a_copy_with_a_record_that_no_link_would_carry_is_refused() {
     let up = Up::with_test_tasks(&turn, SMALL);
     run(up.command("resume").arg(turn.path("copy"))).assert_error("too large");
 }
+
+#[test]
+fn a_table_without_a_live_copy_does_not_keep_its_job_paused() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, SMALL);
+    let client = up.client();
+    let table = client.put(pattern(300_000)).unwrap();
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGSTOP));
+    eventually("they are fenced", || total(&client, |bank| bank.workers.len() as u64) == 0);
+    let job = client.submit("job", &Do::Read(table)).unwrap();
+    let outcome = up.client().suspend("job", turn.path("copy"));
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGCONT));
+    assert!(
+        matches!(&outcome, Err(Error::NotSuspended(why)) if why.contains("out of reach")),
+        "{outcome:?}"
+    );
+    assert_eq!(done(&job).counters["bytes"], 300_000);
+}

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 
 use super::run::run;
-use super::{Done, Errand, MoveError, Order, Turns};
+use super::{Done, Errand, MoveError, Order, TABLE_PATIENCE, Turns};
 use crate::StoreError;
 use crate::node::StoreState;
 use crate::peers::Exchange;
@@ -61,8 +61,14 @@ impl Crew {
         let _turn = self.node.errands.0.acquire().await;
         let (node, storage) = (self.node.clone(), self.storage.clone());
         let here = async move {
+            let (began, is_export) = (Instant::now(), !matches!(errand, Errand::Load(..)));
             loop {
                 match run(&node, &storage, &errand).await {
+                    Err(MoveError::Table(StoreError::Stalled { .. }))
+                        if is_export && began.elapsed() > TABLE_PATIENCE =>
+                    {
+                        return Err(MoveError::OutOfReach);
+                    }
                     Err(MoveError::Table(stalled @ StoreError::Stalled { .. })) => {
                         tracing::warn!("{stalled}; waiting")
                     }

@@ -10,9 +10,10 @@ use allback_protocol::tables::{Answer, Digest, Disk, ToCatalog};
 use futures_util::TryFutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::crew::{Crew, UNDER_WAY};
-use super::{Done, Errand, MAX_TABLES, MoveError, Span};
+use super::{Done, Errand, MAX_TABLES, MoveError, Span, TABLE_PATIENCE};
 use crate::nested::{AT_ONCE, Shape};
 use crate::node::StoreState;
 use crate::{Store, StoreError};
@@ -54,7 +55,7 @@ impl Store {
             shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
         }
         let vetted = shape.tables.len();
-        self.explore(&mut shape).await?;
+        self.explore(&mut shape, in_time).await?;
         let ids = Vec::from_iter(shape.tables.iter().map(|&(table, ..)| table));
         let references: usize = shape.tables.iter().map(|(.., inner)| inner.len()).sum();
         if ids.len() > MAX_KEPT_TABLES || ids.len() + references > MAX_CLIENTS_REFERENCES {
@@ -64,7 +65,7 @@ impl Store {
 
         let (mut index, mut originals, mut positions) =
             (Index::default(), Vec::new(), FxHashMap::default());
-        let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
+        let found = stream::iter(ids).map(|table| in_time(self.find(table))).buffered(AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
         for (original, (table, extent, references)) in found.into_iter().zip(shape.tables) {
             let (likeness, len) = (original.digest.likeness.0, original.digest.len);
@@ -88,22 +89,30 @@ impl Store {
             }
             _ => None,
         };
-        let ask = async |table| match self.ask_home(table, ToCatalog::Describe(table), pick).await?
-        {
-            (_, true) => Err(MoveError::HasCleanup(table)),
-            (is_container, false) => Ok(is_container),
-        };
+        let ask =
+            async |table| match in_time(self.ask_home(table, ToCatalog::Describe(table), pick))
+                .await?
+            {
+                (_, true) => Err(MoveError::HasCleanup(table)),
+                (is_container, false) => Ok(is_container),
+            };
         stream::iter(tables).map(ask).buffered(AT_ONCE).try_collect().await
     }
 
     async fn find(&self, table: TableId) -> Result<Original, StoreError> {
         let pick = |answer| match answer {
-            Answer::Sources { digest, sources, .. } => Some((digest, sources)),
+            Answer::Sources { digest, sources, .. } if !sources.is_empty() => {
+                Some((digest, sources))
+            }
             _ => None,
         };
         let (digest, disks) = self.ask_home(table, ToCatalog::Find(table), pick).await?;
         Ok(Original { table, digest, disks })
     }
+}
+
+async fn in_time<T>(question: impl Future<Output = Result<T, StoreError>>) -> Result<T, MoveError> {
+    Ok(timeout(TABLE_PATIENCE, question).await.map_err(|_| MoveError::OutOfReach)??)
 }
 
 async fn write(

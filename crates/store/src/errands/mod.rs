@@ -18,6 +18,7 @@ mod import;
 mod run;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use allback_place::{Content, Edition, Object, Pass, PlaceError};
 use allback_protocol::TableId;
@@ -33,6 +34,8 @@ use crate::StoreError;
 const ERRANDS_AT_ONCE: usize = 8;
 /// The most tables in one errand.
 const MAX_TABLES: usize = 1024;
+/// How long an export waits for a table's home, or for a live copy.
+const TABLE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Why a job's tables could not be moved to a place, or from one.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +54,9 @@ pub enum MoveError {
         "it has over {MAX_KEPT_TABLES} tables, or {MAX_CLIENTS_REFERENCES} references in those"
     )]
     TooManyTables,
+    /// Its job may be paused, and may well get on without that table.
+    #[error("a table of it stays out of reach: `allback status` says what is down")]
+    OutOfReach,
 }
 
 /// An errand as it travels.

@@ -19,12 +19,14 @@ use crate::node::StoreState;
 use crate::put::Placed;
 use crate::source::Source;
 use crate::wire::{Failure, Refusal};
-use crate::{StoreError, TableBytes, rent};
+use crate::{TableBytes, rent};
 
 /// How many tables of one errand are read, or saved, at once.
 const TABLES_AT_ONCE: usize = 8;
 /// A worker whose bank is down cannot save a table, and must leave it to another.
 const HOME_PATIENCE: Duration = Duration::from_secs(5);
+/// A table's last copy may go while it is exported. The spans under way take a fifth of this at 2 MB/s.
+const FETCH_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Runs a client's errand. The cause of a failure stays in this worker's log, since it could tell the client
 /// what is in files, or on servers, that only the worker can reach.
@@ -113,13 +115,14 @@ async fn is_announced(node: &StoreState, table: TableId, content: &Content) -> b
 }
 
 /// The checked chunks of a span: from this node if it has them, or else from any copy.
-async fn read(node: &StoreState, span: &Span) -> Result<Vec<Bytes>, StoreError> {
+async fn read(node: &StoreState, span: &Span) -> Result<Vec<Bytes>, MoveError> {
     if let Ok(chunks) = read_own(node, span).await {
         return Ok(chunks);
     }
     let starts = span.bytes.clone().step_by(CHUNK_BYTES);
     let ranges = Vec::from_iter(starts.map(|it| it..span.bytes.end.min(it + CHUNK_BYTES)));
-    let parts = rent::fetch(node, (span.table, span.digest.len), &ranges).await?;
+    let fetch = rent::fetch(node, (span.table, span.digest.len), &ranges);
+    let parts = timeout(FETCH_PATIENCE, fetch).await.map_err(|_| MoveError::OutOfReach)??;
     Ok(parts.into_iter().map(|part| part.bytes).collect())
 }
 
