@@ -7,6 +7,7 @@ use allback_place::{Location, PlaceError, Saved, Storage};
 use allback_protocol::kind::{Kind, SHIPPED};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
+use allback_protocol::tables::Likeness;
 use allback_protocol::{BankId, TableId};
 
 use super::loading::Load;
@@ -38,14 +39,25 @@ impl Client {
         from: impl Into<Location>,
         options: ResumeOptions,
     ) -> Result<Job, Error> {
+        self.resume_as(from.into(), options, None)
+    }
+
+    /// The same. To a repeat, its program is the same as any other with this `digest`, whatever its bytes.
+    #[doc(hidden)]
+    pub fn resume_as(
+        &self,
+        from: Location,
+        options: ResumeOptions,
+        digest: Option<[u8; 32]>,
+    ) -> Result<Job, Error> {
         let background = &self.0.background;
-        let storage = background.wait(Storage::open(from.into()))?;
+        let storage = background.wait(Storage::open(from))?;
         loop {
             let identity = self.identity()?;
             // A fence has voided it for good, so it would not help to start over.
             identity.check(&Vec::from_iter(options.program.iter().map(|it| it.handle.clone())))?;
             let mut saved = background.wait(Saved::open(&storage))?;
-            match resume(self, &identity, &mut saved, &options) {
+            match resume(self, &identity, &mut saved, &options, digest.map(Likeness::of)) {
                 Err(Error::Fenced) => {}
                 Err(Error::Place(PlaceError::Damaged { .. }))
                     if background.wait(saved.is_replaced())? => {}
@@ -60,6 +72,7 @@ fn resume(
     identity: &Arc<Identity>,
     saved: &mut Saved,
     ResumeOptions { name, program }: &ResumeOptions,
+    likeness: Option<Likeness>,
 ) -> Result<Job, Error> {
     let background = &client.0.background;
     let Some(Page::Job(mut record)) = background.wait(next_page(saved))? else {
@@ -71,8 +84,10 @@ fn resume(
     }
     record.name = name.clone().unwrap_or(record.name);
     let look = |program| Load::new(client, saved.id(), (*record).clone(), program);
-    let likeness = program.as_ref().map(|it| identity.likeness(std::slice::from_ref(&it.handle)));
-    let likeness = likeness.transpose()?.flatten();
+    let likeness = match (program, likeness) {
+        (Some(program), None) => identity.likeness(std::slice::from_ref(&program.handle))?,
+        _ => likeness,
+    };
     let (mut load, is_repeat) = match look(likeness) {
         Err(Error::Refused(Refusal::NameTaken)) if likeness.is_some() => {
             (Some(look(None)?).filter(Load::is_whole).ok_or(Refusal::NameTaken)?, false)

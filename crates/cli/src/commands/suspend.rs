@@ -67,11 +67,12 @@ pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
 
 pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
     let program = args.program.read()?;
+    let digest = program.as_ref().map(|it| it.digest(true).into());
     with_client(args.client, move |client| {
         let job = loop {
             let shipped = program.as_ref().map(|it| put(it, client)).transpose()?;
             let (name, program) = (args.name.clone(), shipped.map(|it| it.table().clone()));
-            match client.resume_with(&args.place, ResumeOptions { name, program }) {
+            match client.resume_as((&args.place).into(), ResumeOptions { name, program }, digest) {
                 // That has voided the program's table, which can be put anew.
                 Err(allback::Error::Fenced) => {}
                 job => break job?,

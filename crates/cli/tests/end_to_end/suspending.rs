@@ -414,7 +414,8 @@ fn a_shipped_program_travels_along_and_can_be_mended_on_the_way() {
     ask(&up, "resume copy --program mended").json();
     assert_eq!(done(&up.client().job("job").unwrap()).counters["total"], 55);
     ask(&up, "resume copy --program mended").json();
-    ask(&up, "resume copy --program broken").assert_error("delete that job first");
+    fs::write(turn.path("other"), prover("false")).unwrap();
+    ask(&up, "resume copy --program other").assert_error("delete that job first");
 }
 
 #[test]
