@@ -423,3 +423,5 @@ Each says what happened, what found it, and what fixed it.
 - [After an upgrade, a Python job's paths led nowhere](upgraded-job-had-dead-paths.md).
 - [Each `results()` that was dropped kept a thread](results-kept-their-threads.md).
 - [Some values arrived changed in a Python job](odd-values-arrived-changed.md).
+- [A neighbour's crash used up a task's span](neighbours-crash-used-up-the-span.md).
+- [A full worker on trial passed for a barred one](worker-on-trial-looked-barred.md).

@@ -98,13 +98,14 @@ fn sound_work_after_an_early_error_does_not_use_up_a_tasks_tries() {
 }
 
 #[test]
-fn a_task_that_errs_right_after_each_new_checkpoint_is_soon_given_up() {
+fn a_task_that_errs_after_each_new_checkpoint_is_soon_given_up() {
     for seed in 0..10 {
         let mut world = two_banks(seed);
-        let root = world
-            .task(Vec::from_iter((0..400).flat_map(|n| [Step::Checkpoint, Step::Err(2 * n + 1)])));
+        let root = world.task(Vec::from_iter((0..400).flat_map(|n| {
+            [Step::Checkpoint, Step::Work(ms(seed % 2 * 1500)), Step::Err(2 * n + 1)]
+        })));
         world.submit(Mission::new(root));
-        world.run(ms(15_000));
+        world.run(ms(15_000 + seed % 2 * 25_000));
         assert_eq!(world.report().failed, 1, "seed {seed}");
     }
 }

@@ -140,12 +140,17 @@ impl Tries {
         self.gap_ms += last.map_or(0, |(_, then)| now_ms.saturating_sub(then));
     }
 
-    /// The task has saved progress. So its run was sound, and counts toward the span only with the pause before it.
+    /// The span begins now. The crash from which it has been measured so far may have been another task's.
+    pub fn restart_clock(&mut self) {
+        (self.gap_ms, self.stamp) = (0, None);
+    }
+
+    /// The task has saved progress. So its run so far was sound, and counts toward the span only with the pause before it.
     /// Its job now has more to lose, and is asked anew how long the span is.
     pub fn note_progress(&mut self, bank: BankId, now_ms: u64) {
         self.note_time(bank, now_ms);
         let pause_ms = (self.spanned_ms + self.first_pause_ms()).min(PAUSES_MS.1);
-        (self.gap_ms, self.stamp, self.span_ms) = (self.gap_ms.min(pause_ms), None, None);
+        (self.gap_ms, self.span_ms) = (self.gap_ms.min(pause_ms), None);
     }
 
     /// Says whether the run that is about to be noted has ended its worker's process.

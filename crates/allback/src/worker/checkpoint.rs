@@ -47,8 +47,7 @@ impl Context {
         if self.has_unflushed_children() && self.has_ever_flushed() {
             return Err(Error::UnflushedAtCheckpoint);
         }
-        // The heir's own type says which version may run it.
-        self.flushes.iter_mut().for_each(|flushes| flushes.version = 0);
+        self.flushes.iter_mut().for_each(|flushes| flushes.note_checkpoint());
         let mut effects = std::mem::take(&mut self.effects);
         effects.has_sent_ahead &= self.spending.sent_children > 0 || self.spending.has_emitted();
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);

@@ -1,6 +1,6 @@
 //! Children that start before their parent has returned.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::limits::{Limit, MAX_FLUSHES};
 use crate::{Context, Error};
@@ -9,11 +9,21 @@ use crate::{Context, Error};
 #[derive(Default)]
 pub(super) struct Flushes {
     /// The bank would take a second use of one for a rerun's, and drop its children.
-    names: FxHashSet<u64>,
+    /// Each is kept with how many came before it.
+    names: FxHashMap<u64, usize>,
+    /// How many of those came before its last checkpoint.
+    saved: usize,
     /// The [version](super::NewProgram::run_as) of the code that gives those names, or zero.
     pub version: u32,
-    /// Such a run is not tried again. A rerun from a checkpoint would not know that name, and lose the children.
+    /// Whether it has given one of those to further children. A rerun would not notice, and lose them.
     pub has_reused_a_name: bool,
+}
+
+impl Flushes {
+    pub fn note_checkpoint(&mut self) {
+        // The heir's own type says which version may run it.
+        (self.version, self.saved) = (0, self.names.len());
+    }
 }
 
 impl Context {
@@ -28,16 +38,15 @@ impl Context {
         }
         self.check_sound()?;
         let has_children = self.has_unflushed_children();
-        let Flushes { names, version, has_reused_a_name } =
+        let Flushes { names, saved, version, has_reused_a_name } =
             &mut **self.flushes.get_or_insert_default();
-        if names.contains(&name) {
-            *has_reused_a_name |= has_children;
+        if let Some(nth) = names.get(&name) {
+            *has_reused_a_name |= has_children && nth < saved;
             return if has_children { Err(Error::FlushNameUsed(name)) } else { Ok(()) };
         } else if names.len() == MAX_FLUSHES {
             return Err(Error::OverLimit(Limit::Flushes));
         }
-        names.insert(name);
-        *has_reused_a_name = false;
+        names.insert(name, names.len());
         let (version, children) = (*version, std::mem::take(self.children()));
         self.spending.keep_children(0, 0);
         self.tags.forget();

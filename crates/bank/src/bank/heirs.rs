@@ -5,17 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::{BankId, TaskId};
+use allback_protocol::{AccountId, BankId, TaskId};
 
 use super::task::{History, Task};
 
-type Payload = Box<[u8]>;
+/// A task's payload and tables.
+type Arguments = (Box<[u8]>, Vec<AccountId>);
+
+fn arguments(task: &Task) -> Arguments {
+    (task.payload.clone(), task.tables.iter().map(|it| it.account()).collect())
+}
 
 /// Those of one commit.
 pub(super) struct Heirs {
     by_finished: BTreeMap<TaskId, TaskId>,
-    /// Each with the payload that it belonged to, if that has failed.
-    histories: BTreeMap<TaskId, (Box<History>, Option<Payload>)>,
+    /// Each with the arguments of its task, if that has failed.
+    histories: BTreeMap<TaskId, (Box<History>, Option<Arguments>)>,
     now: (BankId, u64),
 }
 
@@ -36,7 +41,7 @@ impl Heirs {
             history.json_kind = None;
             history.flushed_as = 0;
             history.began_with_slots = false;
-            let failed = (!history.tries.sites().is_empty()).then(|| task.payload.clone());
+            let failed = (!history.tries.sites().is_empty()).then(|| arguments(task));
             self.histories.insert(heir, (history, failed));
         }
     }
@@ -44,7 +49,7 @@ impl Heirs {
     /// Completes the task that is about to be logged as `id`.
     pub fn endow(&mut self, id: TaskId, task: Task) -> Task {
         let Some((mut history, failed)) = self.histories.remove(&id) else { return task };
-        if failed.is_some_and(|payload| payload != task.payload) {
+        if failed.is_some_and(|it| it != arguments(&task)) {
             history.tries.note_progress(self.now.0, self.now.1);
         }
         Task { history: Some(history), ..task }

@@ -64,8 +64,9 @@ impl Bank {
     /// Where a task goes that has failed, or that has a guess at its memory, is not a matter of slots.
     fn may_take(&self, task: &Task, vacancy: Vacancy) -> bool {
         let needs = task.needs();
-        let has_failed = task.history.as_ref().is_some_and(|it| !it.tries.sites().is_empty());
-        let is_plain = !has_failed && !needs.is_suspect && needs.reserved_mib == 0;
+        let history = task.history.as_ref();
+        let is_free = history.is_none_or(|it| it.tries.sites().is_empty() && !it.took_a_vacancy);
+        let is_plain = is_free && !needs.is_suspect && needs.reserved_mib == 0;
         is_plain && !task.born.away && self.fits(task.class(), vacancy)
     }
 
@@ -81,13 +82,14 @@ impl Bank {
         let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
         queues.rotate_left(first);
         for (_, tasks) in queues {
-            while let Some(task) = tasks.pop_ready(&mut self.parts, &self.windows) {
+            while let Some(mut task) = tasks.pop_ready(&mut self.parts, &self.windows) {
                 let worker = self.identities.soonest_for(&task, &self.standings);
                 let prospect = worker.and_then(|it| self.identities.live[&it].prospect(&task));
                 if prospect != Some(Prospect::AtOnce)
                     && let Some(vacancy) = self.vacancy().filter(|&it| self.may_take(&task, it))
                 {
                     self.queues.vacancy = None;
+                    task.history.get_or_insert_default().took_a_vacancy = true;
                     let item = Item::Task(Place::Anywhere, task);
                     self.channels.with(vacancy.bank).push(Lane::Work, &item);
                 } else if let Some(worker) = worker {

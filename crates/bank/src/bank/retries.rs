@@ -97,6 +97,9 @@ impl Bank {
                 }
             }
             Blame::Task => {
+                if history.errors == 0 && cost == Cost::Run {
+                    history.tries.restart_clock();
+                }
                 history.errors = history.errors.saturating_add(1);
                 history.tries.note_time(self.id, now_ms);
                 weighed = history.tries.note_error(site, repute, ran_ms.into());

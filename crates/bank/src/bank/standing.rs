@@ -129,7 +129,10 @@ impl Identities {
                     && let Some(task) = tasks.pop_ready(parts, windows)
                 {
                     let takes = identity.takes(&task);
-                    identity.standing.passed_over_ms = (!takes).then_some(now_ms);
+                    // One that is on trial and full takes such a task as soon as it has a slot.
+                    let is_kept_from = identity.load().has_free_slot()
+                        || identity.standing.barred().any(|it| it == task.sort());
+                    identity.standing.passed_over_ms = (!takes && is_kept_from).then_some(now_ms);
                     if takes { identity.tasks.deliver(task, false) } else { passed_over.push(task) }
                 }
                 passed_over.into_iter().rev().for_each(|task| tasks.push(parts, task));

@@ -111,6 +111,9 @@ pub(crate) struct History {
     /// Whether it was made to hold the slots of a new task, which has not taken a checkpoint since.
     #[serde(default)]
     pub began_with_slots: bool,
+    /// A task moves for free slots only once. It may find none that suit it, and each move loses it its turn.
+    #[serde(default)]
+    pub took_a_vacancy: bool,
     #[serde(default)]
     pub tries: Tries,
     #[serde(default)]
@@ -282,6 +285,7 @@ impl History {
             is_cleanup: _,
             is_set_apart: _,
             began_with_slots: _,
+            took_a_vacancy: _,
         } = self;
         let is_suspect = crashes > 0 || crashes_beside >= SUSPECT_CRASHES_BESIDE;
         records::History {
