@@ -18,5 +18,6 @@ The first guesses were in the product: a grace that starts anew, or a disk that 
 
 **A second test failed meanwhile.** `an_order_to_a_paused_disk_does_not_keep_its_table_from_another` gave its 200 orders once, where a home repeats them every second.
 A store drops an order that is not repeated for 2.5 s, so on a busy machine the last never began. The test now repeats them, always to the paused disk first.
+A model that reviewed this saw that one queue for all disks would then pass. So the first copy must come without a repeat.
 
 **Cost.** The suite takes about two minutes longer.

@@ -258,19 +258,24 @@ async fn an_order_to_a_paused_disk_does_not_keep_its_table_from_another() {
         let home = cluster.home.lock();
         home.catalog.get(table.id).unwrap().disks.len() == 4
     };
-    // An order that its home does not repeat is called off.
-    let order = async {
-        loop {
-            for to in [&paused, &sound] {
-                for Table { id, .. } in tables.iter().filter(|table| !is_copied(table)) {
-                    nodes[0].store.handle(FromCatalog::Repair(*id, to.clone(), Urgency::Rescue));
-                }
+    let order = || {
+        for to in [&paused, &sound] {
+            for Table { id, .. } in tables.iter().filter(|table| !is_copied(table)) {
+                nodes[0].store.handle(FromCatalog::Repair(*id, to.clone(), Urgency::Rescue));
             }
+        }
+    };
+    // An order that is not repeated is called off while it waits. So the first must not wait behind the paused disk's.
+    order();
+    within(30, "the first copy", || tables.iter().any(is_copied)).await;
+    let repeat = async {
+        loop {
+            order();
             sleep(Duration::from_secs(1)).await;
         }
     };
     tokio::select! {
-        () = order => {}
+        () = repeat => {}
         () = within(30, "the copies", || tables.iter().all(is_copied)) => {}
     }
 }
