@@ -425,3 +425,6 @@ Each says what happened, what found it, and what fixed it.
 - [Some values arrived changed in a Python job](odd-values-arrived-changed.md).
 - [A neighbour's crash used up a task's span](neighbours-crash-used-up-the-span.md).
 - [A full worker on trial passed for a barred one](worker-on-trial-looked-barred.md).
+- [`drain --wait` never ended beside a slow disk](drain-never-ended-beside-a-slow-disk.md).
+- [`up` held a backup's disk, and restarted no worker once that was gone](up-held-a-backups-disk.md).
+- [An early copy that was put back in place founded its bank again](early-copy-was-put-back-in-place.md).

@@ -8,7 +8,7 @@ By the code, they did so too for 15 s after a disk had begun to hang on writes, 
 **Cause.** A disk counted unless bad news of it had reached the table's home. Two fixes had only made that news quicker.
 
 **Fix.** Home asks each disk that it relies on to read the start of one of those copies, past the kernel's cache, and to check its hash. A release needs answers to questions that this leader asked after the leaver's round began.
-`drain --wait` needs answers to questions of the last 2 s.
+`drain --wait` needs answers [that came in the last 2 s](drain-never-ended-beside-a-slow-disk.md).
 
 | Option | |
 |---|---|

@@ -23,9 +23,15 @@ struct Sampled {
     asked: Option<Time>,
     /// When the last question that it has answered was asked.
     answered: Option<Time>,
+    /// When the last answer came that took no longer than [`SLOWEST`].
+    heard: Option<Time>,
 }
 
 const REPEAT: Time = Time::from_millis(500);
+/// An operator's question has no rounds. It is repeated, and goes by the answers that have come this lately.
+const LATELY: Time = Time::from_secs(2);
+/// An answer that has taken longer says too little of the present.
+const SLOWEST: Time = Time::from_secs(30);
 
 impl Samples {
     pub fn new(asker: u64) -> Samples {
@@ -34,7 +40,7 @@ impl Samples {
 
     /// Whether the disk of `worker` has worked `since` then. If that is not known, it is asked to read `table`.
     pub fn has_worked(&mut self, worker: WorkerId, table: TableId, since: Time, now: Time) -> bool {
-        let Sampled { asked, answered } = *self.workers.entry(worker).or_default();
+        let Sampled { asked, answered, .. } = *self.workers.entry(worker).or_default();
         let has_worked = answered >= Some(since);
         if !has_worked && asked.is_none_or(|asked| asked < since || now >= asked + REPEAT) {
             self.wanted.insert(worker, table);
@@ -42,9 +48,21 @@ impl Samples {
         has_worked
     }
 
-    pub fn handle_answer(&mut self, from: WorkerId, sample: Sample) {
+    /// Whether `worker` has answered lately. It is asked again even so, or two slow disks might never both have.
+    pub fn has_worked_lately(&mut self, worker: WorkerId, table: TableId, now: Time) -> bool {
+        let Sampled { asked, heard, .. } = *self.workers.entry(worker).or_default();
+        if asked.is_none_or(|asked| now >= asked + REPEAT) {
+            self.wanted.insert(worker, table);
+        }
+        heard.is_some_and(|heard| now <= heard + LATELY)
+    }
+
+    pub fn handle_answer(&mut self, from: WorkerId, sample: Sample, now: Time) {
         if let Some(sampled) = self.workers.get_mut(&from).filter(|_| sample.asker == self.asker) {
             sampled.answered = sampled.answered.max(Some(sample.asked));
+            if now <= sample.asked.saturating_add(SLOWEST) {
+                sampled.heard = Some(now);
+            }
             self.has_news = true;
         }
     }

@@ -759,6 +759,29 @@ fn an_operator_hears_that_a_disk_is_needless_only_while_the_others_read_samples(
 }
 
 #[test]
+fn an_operator_goes_by_a_slow_sample_but_not_by_an_ancient_one() {
+    for (seconds, short) in [(5, Some(0)), (31, None)] {
+        let mut bank = Bank::with_a_table();
+        bank.report_copy(table(0), 3);
+        bank.disk_list(1..10, |n| n);
+        bank.hung = vec![3];
+        let ask = |bank: &mut Bank| {
+            bank.wait(Time::from_secs(1));
+            bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now).map(|it| it.short)
+        };
+        assert_eq!(ask(&mut bank), None);
+        let unanswered = bank.wait(Time::from_secs(seconds));
+        assert_eq!(ask(&mut bank), None);
+        for action in unanswered {
+            if let Action::Send(_, FromCatalog::Sample(sample)) = action {
+                bank.tell(3, ToCatalog::Sampled(sample));
+            }
+        }
+        assert_eq!(ask(&mut bank), short);
+    }
+}
+
+#[test]
 fn a_repair_does_not_wait_for_the_fence_of_a_dead_source_or_target() {
     for is_the_source in [true, false] {
         let mut bank = Bank::with_a_table_of(LARGE);

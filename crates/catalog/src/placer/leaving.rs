@@ -47,8 +47,6 @@ const MORE_MAY_JOIN: Time = Time::from_secs(2);
 /// A put of which nothing has been heard for so long has lost its putter. One that lives reports its copies within a
 /// lease of making the last, and has them checked if that has taken long.
 const ABANDONED: Time = Time::from_secs(10);
-/// An operator's question has no rounds. It is repeated, and goes by the samples that were asked for this lately.
-const LATELY: Time = Time::from_secs(2);
 
 impl Growth {
     pub fn watch(&mut self, list: &DiskList, now: Time) {
@@ -72,7 +70,7 @@ impl Placer {
     ) -> Option<Reliance> {
         self.placement.is_informed.then_some(())?;
         let (list, mut reliance) = (&self.disk_list, Reliance::default());
-        let (since, mut is_proven) = (now.saturating_sub(LATELY), true);
+        let mut is_proven = true;
         // Nothing says where a disk without a worker is. It may be on the same machine as these.
         let may_go = |&disk: &DiskId| {
             disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
@@ -87,7 +85,7 @@ impl Placer {
                 reliance.stranded += u64::from(is_lost || !back.is_empty());
             } else {
                 keep_working(&mut others, list, |it| {
-                    self.samples.has_worked(it, table, since, now)
+                    self.samples.has_worked_lately(it, table, now)
                 });
                 is_proven &= self.placement.is_served_by(list, &others);
             }

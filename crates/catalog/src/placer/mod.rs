@@ -229,7 +229,7 @@ impl Placer {
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
-            ToCatalog::Sampled(sample) => self.samples.handle_answer(from, sample),
+            ToCatalog::Sampled(sample) => self.samples.handle_answer(from, sample, now),
         }
     }
 

@@ -52,7 +52,7 @@ impl Shield {
     /// Gives none if there is nothing to hide, and an error if this machine allows no namespaces.
     pub fn new(hidden: Vec<PathBuf>) -> anyhow::Result<Option<Shield>> {
         let Some(first) = hidden.first() else { return Ok(None) };
-        let pinned: Arc<[_]> = hidden.iter().map(|it| open_folder(it.as_path()).ok()).collect();
+        let pinned: Arc<[_]> = hidden.iter().map(|it| pin(it, first)).collect();
         let tried = |users| {
             let (shield, mut nothing) = (
                 Shield { hidden: hidden.clone(), pinned: pinned.clone(), users },
@@ -145,8 +145,8 @@ impl Cover {
 
     fn mount(&self) -> io::Result<()> {
         let folder = match open_folder(self.path.as_c_str()) {
-            // Slurm's nodes need not see the banks' disks.
-            Err(Errno::NOENT) if self.pin.is_none() => return Ok(()),
+            // Slurm's nodes need not see the banks' disks, and a backup may have gone.
+            Err(Errno::NOENT | Errno::NOTDIR) if self.pin.is_none() => return Ok(()),
             other => other?,
         };
         // It may have been moved again since, so the path is looked up only this once.
@@ -162,6 +162,13 @@ impl Cover {
         self.folders.iter().try_for_each(|it| rustix::fs::mkdir(it.as_c_str(), Mode::RWXU))?;
         self.files.iter().try_for_each(|(path, bytes)| create(path)?.write_all(bytes))
     }
+}
+
+/// Holds on to a folder, unless it is a backup on another disk than the cluster's `keys`. That must be free to go.
+fn pin(folder: &Path, keys: &Path) -> Option<OwnedFd> {
+    let device = |path: &Path| rustix::fs::stat(path).ok().map(|it| it.st_dev);
+    let is_own = keys.parent().is_some_and(|cluster| folder.starts_with(cluster));
+    open_folder(folder).ok().filter(|_| is_own || device(folder) == device(keys))
 }
 
 fn open_folder(path: impl rustix::path::Arg) -> Result<OwnedFd, Errno> {
@@ -253,4 +260,27 @@ fn a_folder_is_hidden_however_it_is_named_and_whatever_takes_its_place() {
         std::os::unix::fs::symlink(path("moved/keys/ca.key"), path(bait).join("link")).unwrap();
     }
     assert_eq!(seen(), "shown shown ");
+}
+
+#[test]
+fn another_disk_is_held_only_for_the_clusters_own_folders() {
+    let top = tempfile::tempdir().unwrap();
+    let path = |name: &str| top.path().join(name);
+    ["live/keys", "backup"].iter().for_each(|it| fs::create_dir_all(path(it)).unwrap());
+    std::os::unix::fs::symlink("/proc", path("live/bank")).unwrap();
+    let folders = [path("live/bank"), path("backup"), "/proc".into()];
+    assert_eq!(folders.map(|it| pin(&it, &path("live/keys")).is_some()), [true, true, false]);
+}
+
+#[test]
+fn a_process_starts_though_a_file_has_replaced_a_backup() {
+    let top = tempfile::tempdir().unwrap();
+    let folders = ["keys", "backup"].map(|it| top.path().join(it));
+    folders.iter().for_each(|it| fs::create_dir(it).unwrap());
+    let Ok(Some(shield)) = Shield::new(folders.to_vec()) else { return };
+    fs::rename(&folders[1], top.path().join("moved")).unwrap();
+    fs::write(&folders[1], "").unwrap();
+    let mut nothing = Command::new("true");
+    shield.apply(&mut nothing).unwrap();
+    assert!(nothing.status().unwrap().success());
 }

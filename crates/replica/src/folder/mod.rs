@@ -121,6 +121,9 @@ impl Folder {
         if let Some(found) = found.bank.filter(|&found| found != bank && !saved.is_blank()) {
             return Err(Error::OtherBank { dir: dir.into(), found, wanted: bank });
         }
+        if saved.term > 1 {
+            past::forget_founding(dir)?;
+        }
         // A log without this note counts as damaged, so it must be durable before the first segment.
         let end_file = EndFile::open(dir, end)?;
         sync_dir(dir)?;
@@ -208,6 +211,7 @@ impl Folder {
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
         let mut must_sync =
             (is_finished || self.is_far_behind() || self.is_too_long()) && self.finish_chore()?;
+        let was_new = self.record.append.term <= 1;
         for write in writes {
             if self.record.append.entries.iter().map(|e| e.data.len()).sum::<usize>() > RECORD_BYTES
             {
@@ -240,6 +244,9 @@ impl Folder {
         }
         if must_sync {
             self.sync_record()?;
+        }
+        if was_new && self.record.append.term > 1 {
+            past::forget_founding(&self.dir)?;
         }
         self.start_chore()
     }

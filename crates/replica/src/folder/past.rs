@@ -51,6 +51,16 @@ pub fn note_founding(dir: &Path) -> Result<(), Error> {
     sync_dir(dir)
 }
 
+/// Deletes that note once an election is on disk. A copy that is put back over it would take on its time of birth.
+pub fn forget_founding(dir: &Path) -> Result<(), Error> {
+    let path = dir.join(FOUNDED);
+    if !fs::exists(&path).at(&path)? {
+        return Ok(());
+    }
+    fs::remove_file(&path).at(&path)?;
+    sync_dir(dir)
+}
+
 /// Whether the folder is known to be a copy of the one in which the first entry was written.
 pub fn is_copy(dir: &Path) -> bool {
     let path = dir.join(FOUNDED);
@@ -106,6 +116,22 @@ mod tests {
         assert_eq!(Folder::outdated(dir.path(), BankId(1)), Past::Outdated { last_index: 0 });
         drop(Folder::open_blank(dir.path(), BankId::FIRST).unwrap());
         assert_eq!(at_next_start(dir.path()), Some(Past::Outdated { last_index: 1 }));
+    }
+
+    #[test]
+    fn an_election_leaves_no_note_for_a_copy_to_be_written_over() {
+        let dir = created();
+        let note = dir.path().join(FOUNDED);
+        let (mut folder, _) = Folder::open(dir.path(), BankId::FIRST).unwrap();
+        assert!(note.exists());
+        folder.write([Write::Append(Append { term: 2, commit: 1, entries: Vec::new() })]).unwrap();
+        assert!(!note.exists());
+
+        // As a crash just after that write leaves it.
+        drop(folder);
+        note_founding(dir.path()).unwrap();
+        at_next_start(dir.path());
+        assert!(!note.exists());
     }
 
     #[test]
