@@ -21,3 +21,6 @@ A store drops an order that is not repeated for 2.5 s, so on a busy machine the 
 A model that reviewed this saw that one queue for all disks would then pass. So the first copy must come without a repeat.
 
 **Cost.** The suite takes about two minutes longer.
+
+**All suites at once,** at a load of over 200 on 32 cores, failed two tests that hold real processes to a time. `a_transfer_ends_within_a_second_of_its_last_reader_or_its_table` missed its second.
+`each_way_of_crashing_fails_its_job_by_name_after_four_to_six_crashes` saw seven, probably since slow restarts made its job older. Neither was traced further, or changed.
