@@ -7,7 +7,7 @@ Only the first can be written to, and only the second is on every machine. So [l
 
 ## What we built
 
-`_paths.py` alone decides. In a job, the two are equal as a `Path`, so neither has to give way. A text gets the copy's spelling in all variables and arguments if a task can reach an unchanged variable that has it so, or if it is a file's and in a set or a key. Any other text may be for output, and stays the client's.
+`_paths.py` alone decides. In a job, the two are equal as a `Path`, so neither has to give way. A text gets the copy's spelling in all variables and arguments if a task can reach an unchanged variable that has it so.
 Whoever reads a result gets its paths in their own spelling.
 
 ## Options

@@ -428,3 +428,5 @@ Each says what happened, what found it, and what fixed it.
 - [`drain --wait` never ended beside a slow disk](drain-never-ended-beside-a-slow-disk.md).
 - [`up` held a backup's disk, and restarted no worker once that was gone](up-held-a-backups-disk.md).
 - [An early copy that was put back in place founded its bank again](early-copy-was-put-back-in-place.md).
+- [A shipped prover's pickle was damaged](provers-pickle-was-damaged.md).
+- [Paths in a set stopped matching the folder in the arguments](keys-were-respelt.md).

@@ -74,7 +74,7 @@ class Spelling:
         self, given: Collection[str], imported: Collection[str], compared: Collection[str]
     ) -> None:
         """The arguments have those that are `given`. The variables that are sent had those that are `imported` in
-        the copy, and those that are `compared` as texts may meet their like there.
+        the copy, and tasks may find those that are `compared` there, as texts in other variables.
         """
         self._given, self._imported, self._compared = {*given}, imported, compared
         self.of = functools.cache(self._of)
@@ -135,11 +135,6 @@ def make_equal() -> None:
         usual = getattr(PurePath, name)
         setattr(PurePath, name, functools.wraps(usual)(wrap(usual)))
     PurePath.__hash__ = functools.wraps(usual_hash)(hashed)  # type: ignore[method-assign]
-
-
-def is_file(path: str) -> bool:
-    """Whether it is one that has travelled."""
-    return _has_travelled(path) and os.path.isfile(_own + path)
 
 
 def _name(path: str) -> Path:

@@ -63,11 +63,9 @@ class State:
     unnamed: list[tuple[str, str]]
     # What a notebook's code names of the packages that it has imported, such as `scipy.linalg`.
     submodules: list[str]
-    # Those that are not sent, and that the job's code may lead to. Earlier formats lack it, and the rest.
+    # Those that are not sent, and that the job's code may lead to. Earlier formats lack these two.
     reached: Sequence[str] = ()
     sent: Sequence[str] | None = None
-    # The absolute paths that those have as texts in sets, or as keys. They are there to be compared.
-    keyed: Sequence[str] = ()
 
     def __post_init__(self) -> None:
         self.knows_sympy = True
@@ -112,16 +110,7 @@ class State:
         data, keys = file.getvalue(), {*variables.all}
         kept = [key for key in reached if key not in sent]
         return State(
-            clean,
-            variables.needs,
-            keys,
-            data,
-            references,
-            unnamed,
-            submodules,
-            kept,
-            [*sent],
-            [*sender.keyed],
+            clean, variables.needs, keys, data, references, unnamed, submodules, kept, [*sent]
         )
 
     def restore(
@@ -144,8 +133,7 @@ class State:
         beside_code = {str(it) for file in here.files() for it in PosixPath(file).parents}
         changed = [*self.clean] if self.sent is None else self.sent
         imported = texts(changed).union(*(here.paths_in_copy(key) for key in changed))
-        compared = (texts(self.reached) - beside_code).union(filter(_paths.is_file, self.keyed))
-        spelling = _paths.Spelling(paths, imported, compared)
+        spelling = _paths.Spelling(paths, imported, texts(self.reached) - beside_code)
         receiver = _Receiver(self.data, here, unsteady, spelling)
         for name in self.submodules:
             importlib.import_module(name)
@@ -194,7 +182,6 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         self.weakly_held: list[object] = []
         # The packages that have been met.
         self.packages: set[str] = set()
-        self.keyed: set[str] = set()
 
     def name_of(self, it: object) -> str | None:
         place = self._variables.digester.place(it)
@@ -209,8 +196,6 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         if name and name.startswith("module "):
             self.packages.add(name.split()[1].partition(".")[0])
         is_table = cls is dict or cls is set or cls is frozenset
-        if not name and is_table:
-            self.keyed.update(key for key in it if type(key) is str and _paths.absolute(key))
         if not name and is_table and not ATOMS.issuperset(map(id, map(type, it))):
             if any(map(self._is_opaque, it)):
                 # Poison cannot be hashed.

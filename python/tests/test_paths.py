@@ -134,12 +134,13 @@ if __name__ == "__main__": print(run(first))
     assert said(bare, script) == "2"
 
 
-def test_a_set_of_texts_has_those_that_the_task_makes(bare):
+def test_a_set_of_texts_has_those_below_the_folder_in_the_arguments(bare):
     script = """
 @allback.task
-def look(cx): return sum(str(it) in HARD for it in HERE.glob("problems/*"))
+def look(cx, folder): return f"{folder}/a.cnf" in SOLVED
 if __name__ == "__main__":
-    HARD = {f"{HERE}/problems/a.cnf"}
-    print(run(look))
+    folder = f"{HERE}/problems"
+    SOLVED = {f"{folder}/a.cnf"}
+    print(run(look, folder))
 """
-    assert said(bare, script) == "1"
+    assert said(bare, script) == "True"

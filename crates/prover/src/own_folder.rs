@@ -7,13 +7,15 @@ use std::path::Path;
 use memchr::memmem;
 
 use crate::FOLDER_PREFIX;
+use crate::message::{self, Message};
+use crate::output::Body;
 
 /// Waiting tasks have it, so it must stay.
 const STAND_IN: &[u8] = b"/.allback-own-folder";
 
 /// For a line that the prover in `folder` has said.
 pub(crate) fn take_out(folder: &Path, line: Vec<u8>) -> Vec<u8> {
-    if memmem::find(&line, FOLDER_PREFIX.as_bytes()).is_none() {
+    if memmem::find(&line, FOLDER_PREFIX.as_bytes()).is_none() || has_a_pickle(&line) {
         return line;
     }
     let mut paths = [folder.into(), folder.canonicalize().unwrap_or(folder.into())];
@@ -27,6 +29,15 @@ pub(crate) fn put_in(folder: &Path, text: &[u8]) -> Vec<u8> {
     replace(text, STAND_IN, folder.as_os_str().as_bytes())
 }
 
+/// A pickle has the lengths of its texts, so none may change.
+fn has_a_pickle(line: &[u8]) -> bool {
+    let Ok(Message::Emit(given) | Message::Offer { result: given, .. }) = message::parse(line)
+    else {
+        return false;
+    };
+    matches!(given.0, Body::Pickle(_))
+}
+
 fn replace(text: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     let (mut done, mut rest) = (Vec::new(), text);
     while let Some(at) = memmem::find(rest, old) {
@@ -35,4 +46,13 @@ fn replace(text: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     }
     done.extend(rest);
     done
+}
+
+#[test]
+fn a_folder_is_taken_out_of_json_and_left_in_a_pickle() {
+    let folder = format!("/{FOLDER_PREFIX}1");
+    for (start, stays) in [("emit", false), ("emit pickle", true), ("offer min b 1 pickle", true)] {
+        let line = format!("{start} : \"{folder}/a\"").into_bytes();
+        assert_eq!(take_out(Path::new(&folder), line.clone()) == line, stays, "{start}");
+    }
 }
