@@ -138,3 +138,15 @@ This is e575fa8f against 6b514bc1: in turns, three runs each, on 32 cores, with 
 The machine's host grew busy, more so during the later runs. Only the first pair was quiet, and there the three took 1.06, 1.02 and 1.04 times as long. `relay --depth 15000` did not end in 60 s under either commit.
 
 A model that tested the fixes saw two more costs, once each. Ten failing Python tasks that import sympy took 38 s against 8, since a process now ends after a failed run. Pins were 18 times slower beside clients that kept unpinning.
+
+### With the fixes for room, blame and wide tasks
+
+This is ee73bf8b against 6b514bc1, measured in the same way. Every count was exact.
+
+| `allback bench` | before, s | after, s | times as long, by medians |
+|---|---|---|---|
+| `search` | 8.96, 8.01, 10.17 | 9.43, 9.39, 10.00 | 1.05 |
+| the same, under kills | 9.07, 8.36, 9.74 | 9.44, 8.89, 11.10 | 1.04 |
+| `uts` | 1.00, 1.02, 0.91 | 1.04, 1.09, 1.25 | **1.09** |
+
+The host was busier in each of the runs after, so the searches neither show nor rule out a cost of 5%. A task of `uts` takes 209 ns of processor time against 196.
