@@ -430,3 +430,4 @@ Each says what happened, what found it, and what fixed it.
 - [An early copy that was put back in place founded its bank again](early-copy-was-put-back-in-place.md).
 - [A shipped prover's pickle was damaged](provers-pickle-was-damaged.md).
 - [Paths in a set stopped matching the folder in the arguments](keys-were-respelt.md).
+- [A worker that was full of one job got no other](full-worker-starved-other-jobs.md).

@@ -178,3 +178,28 @@ fn keyed_tasks_run_on_their_keys_worker_while_that_has_a_free_slot() {
         100 * at_home.values().sum::<u64>() >= 95 * counters.values().sum::<u64>()
     });
 }
+
+#[test]
+fn a_second_job_starts_beside_one_whose_large_tasks_fill_the_worker() {
+    const PROVER: &str = r#"
+echo allback 2 search small
+large=$(printf '1%050000d' 0) runs=0
+while read -r _ n type _; do
+    if [ "$type" = search ]; then
+        runs=$((runs + 1))
+        for _ in $(seq $((runs <= 100 ? 4 : 1))); do echo "$n spawn search : $large"; done
+        sleep 0.02
+    fi
+    echo "$n done"
+done
+"#;
+    let turn = Turn::take();
+    let up = Up::with_program(&turn, "--banks 1 --workers 1 --slots 2", &["sh", "-c", PROVER]);
+    up.run("submit wide search 0");
+    let wide = up.client().job("wide").unwrap();
+    eventually("the search is wide", || wide.status().unwrap().tally.finished > 250);
+    up.run("submit small small 0");
+    let small = up.client().job("small").unwrap();
+    eventually("the small job ends", || small.status().unwrap().verdict.is_some());
+    done(&small);
+}
