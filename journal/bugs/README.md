@@ -399,6 +399,7 @@ Each says what happened, what found it, and what fixed it.
 - [A client in a child of `multiprocessing` was refused](client-in-a-spawned-child.md).
 - [A sympy object arrived as another mathematical object](sympy-objects-arrived-changed.md).
 - [Terms that keep their hashes were still found in no set](kept-hashes-were-overlooked.md).
+- [Mending kept hashes changed sound objects](mending-changed-sound-objects.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
 - [A serde alias hid a changed enum](alias-kept-the-shape.md).
 - [A task that could not be read was accepted](missing-variant-was-accepted.md).

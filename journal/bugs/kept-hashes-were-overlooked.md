@@ -4,10 +4,8 @@
 
 **What found it.** A model that tested the Python client.
 
-**The cause.** A class counted only if one method both called `hash` and stored, and if it had no `__setstate__` or `__getnewargs__`. Pickles from a process with equal hashes of texts were not looked at.
+**The cause.** A class counts only if one method both calls `hash` and stores, and if it has no `__setstate__` or `__getnewargs__`. Pickles from a process with equal hashes of texts are not looked at.
 
-**The fix.** Values decide. An attribute keeps a hash if it equals the object's, and a class has its own way only if a trial copy gets a new number. Every reader of arguments and results mends such objects by their constructors, so `submit` now accepts them too. A class's code, with its helpers, still decides whether one that cannot be mended is refused, and whether addresses are suspected: a mask of bits or a drawn key looks like a kept hash.
+**It is open.** One fix took each attribute that equals its object's hash for a kept one, and had every reader of arguments and results mend it by the constructor. That [changed sound objects](mending-changed-sound-objects.md), which is worse, and was undone. Neither a value nor the names in a class's code prove that a number is a kept hash.
 
-**The cost.** Arguments with objects take a call of Python for each class, and a look at each object if a class stores hashes. Those that need mending are read by Python's slow unpickler, and their constructors run again.
-
-**Regression tests.** `python/tests/test_kept_hashes.py`.
+**Test.** `known/calls/kept_hashes_are_overlooked.py`, which is expected to fail.

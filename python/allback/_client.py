@@ -19,7 +19,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
-from . import _modules, _native, _pickling, _rehashing, _shipping, _unshipped
+from . import _modules, _native, _pickling, _shipping, _unshipped
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
@@ -262,10 +262,10 @@ class Client(Tables):
         is_for_a_running_job: bool = False,
     ) -> Call:
         task, named = checked(task)._newest(), list[object]()
-        check = _rehashing.checker(self._hashes()) if self._ship else self._hashes().check
+        hashes = self._hashes()
 
         def note(it: object) -> None:
-            check(it)
+            hashes.check(it)
             if callable(it):
                 named.append(it)
 

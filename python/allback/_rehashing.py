@@ -1,4 +1,4 @@
-"""Reads a pickle from a process that had other addresses, and may have hashed texts or spelt paths in another way.
+"""Reads a pickle from a process that hashed texts, or spelt paths, in another way.
 
 An object that keeps its hash would be found in no set here. So an equal one is made of its attributes, and it gets
 the hash of that. If none can be made, its hash is poison, and the rest of it can still be read.
@@ -13,7 +13,7 @@ from pathlib import PosixPath, PurePosixPath
 from typing import Any, ClassVar
 
 from . import _pickling
-from ._hashes import Habits, KeptHashes
+from ._hashes import KeptHashes
 from ._native import TableRef
 from ._parts import assign, attributes_of
 from ._poison import poison
@@ -25,21 +25,17 @@ def loads(
     tables: Sequence[TableRef],
     respell: Callable[[str], str] = str,
     *,
-    main: str | None = None,
-    texts_hash_alike: bool = False,
+    mend: bool = True,
 ) -> Any:
-    fast = _Watchful(io.BytesIO(data))
-    fast.tables, fast.main, fast.texts_hash_alike = tables, main, texts_hash_alike
-    try:
+    hashes = KeptHashes(texts_hash_alike=False)
+    fast = _UntilAKeptHash(io.BytesIO(data))
+    fast.tables, fast.main, fast.hashes = tables, None, hashes
+    with suppress(_MayKeepAHash):
         if respell is str:
-            value = fast.load()
-            if not fast.has_suspects or not fast.has_unfit():
-                return value
-    except _WouldOverwrite:
-        pass
+            return fast.load()
     slow = _Mender(io.BytesIO(data))
-    slow.respell, slow.find_class = respell, super(_Watchful, fast).find_class
-    slow.hashes = KeptHashes(texts_hash_alike=texts_hash_alike)
+    slow.respell, slow.mend = respell, mend
+    slow.hashes, slow.find_class = hashes, super(_UntilAKeptHash, fast).find_class
     try:
         return slow.load()
     except TypeError as error:
@@ -49,38 +45,18 @@ def loads(
         raise
 
 
-def checker(hashes: KeptHashes) -> Callable[[object], None]:
-    """It refuses what `loads` could not mend. One object stands for its class."""
-    mended: set[int] = set()
-
-    def check(it: object) -> None:
-        if id(type(it)) not in mended and Habits.of(type(it)).names and hashes.unfit(it):
-            if not _attributes_anew(it):
-                hashes.check(it)
-            mended.add(id(type(it)))
-
-    return check
+class _MayKeepAHash(Exception):
+    pass
 
 
-class _WouldOverwrite(Exception):
-    """The hash of an object that this process has interned."""
-
-
-class _Watchful(_pickling.Unpickler):
-    texts_hash_alike: bool
-    has_suspects = False
+class _UntilAKeptHash(_pickling.Unpickler):
+    hashes: KeptHashes
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
-        if issubclass(type(found), type) and (habits := Habits.of(found)).may_keep:
-            if habits.names and habits.may_intern:
-                raise _WouldOverwrite
-            self.has_suspects |= bool(habits.names) or not self.texts_hash_alike
+        if issubclass(type(found), type) and self.hashes.names_beside_hash(found):
+            raise _MayKeepAHash
         return found
-
-    def has_unfit(self) -> bool:
-        hashes = KeptHashes(texts_hash_alike=self.texts_hash_alike)
-        return any(map(hashes.unfit, self.memo.copy().values()))
 
 
 # Only Python's slow unpickler shows each object before that goes into a set or into another's hash.
@@ -91,23 +67,13 @@ class _Mender(_Slow):  # type: ignore[misc]
     why_lost = ""
 
     def load_build(self) -> None:
-        habits = Habits.of(type(it := self.stack[-2]))
-        before = attributes_of(it) if habits.may_keep and habits.names else {}
         super().load_build()
-        # One that is equal only to itself may have any hash.
-        equals: Any = type(it).__eq__
-        if equals is not object.__eq__ and (names := self.hashes.unfit(it)):
-            fresh = before if before.keys() >= {*names} else _attributes_anew(it)
-            if not habits.names and fresh:
-                # It may be a key that is drawn for each object.
-                again = _attributes_anew(it)
-                fresh = {k: fresh[k] for k in names if k in fresh and fresh[k] == again.get(k)}
+        if self.mend and (names := self.hashes.unfit(it := self.stack[-1])):
+            fresh = _attributes_anew(it)
             for name in names:
-                if name in fresh:
-                    assign(it, {name: fresh[name]})
-                elif habits.names:
+                if name not in fresh:
                     self.why_lost = _why_lost(it, name)
-                    assign(it, {name: poison(self.why_lost)})
+                assign(it, {name: fresh[name] if name in fresh else poison(self.why_lost)})
 
     def load_memoize(self) -> None:
         """This follows each text and each `Path`."""
@@ -136,6 +102,9 @@ def _attributes_anew(it: object) -> dict[str, Any]:
                 break
             if not is_guess and fresh == it:
                 return anew
+            if len(kept) > 1:
+                # One may be a serial number, which is its own hash.
+                break
             # Its `__eq__` may compare the hashes in place of some attributes, so each of those must agree.
             assign(fresh, {name: old[name] for name in kept})
             try:
@@ -172,6 +141,6 @@ def _remake(it: object, kept: list[str], is_guess: bool) -> object:
 
 def _why_lost(it: object, name: str) -> str:
     return (
-        f"`{type(it).__qualname__}.{name}` keeps a hash that is another in this "
-        "process. Give the class a `__setstate__` that makes it anew"
+        f"`{type(it).__qualname__}.{name}` keeps a hash from a process that hashed texts in another "
+        "way. Give the class a `__setstate__` that makes it anew"
     )

@@ -18,12 +18,12 @@ def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
-    if _paths.MARK in data:
-        return _rehashing.loads(data, tables, _paths.adopt)
     if data.endswith(pickle.STOP):
         # An earlier release has made it, or a prover, or it has no objects.
         is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
         hashes_alike = is_fixed or _modules.is_shipped or pickle.STACK_GLOBAL not in data
     else:
         hashes_alike = data.endswith(HASHES)
-    return _rehashing.loads(data, tables, texts_hash_alike=hashes_alike)
+    if _paths.MARK in data:
+        return _rehashing.loads(data, tables, _paths.adopt, mend=not hashes_alike)
+    return _pickling.loads(data, tables) if hashes_alike else _rehashing.loads(data, tables)

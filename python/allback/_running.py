@@ -35,7 +35,6 @@ from .errors import AllbackError
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
 ARGUMENTS_CHARACTERS = 300
-NAMES_A_CLASS = pickle.STACK_GLOBAL[0]
 # The worker has a pickle begin so if the job's earlier program, which had other hashes, has made it.
 OTHER_HASHES = b"\x80\x02\x80"
 
@@ -87,13 +86,10 @@ def run(
             elif len(arguments) == _paths.size_to_respell or (
                 _paths.MARK in arguments and _paths.names_another_copy(arguments)
             ):
-                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell)[:2]
+                mend = arguments.startswith(OTHER_HASHES)
+                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell, mend=mend)[:2]
             elif arguments[1] != _pickling.PROTOCOL and arguments.startswith(OTHER_HASHES):
                 args, kwargs = _rehashing.loads(arguments, tables)[:2]
-            elif NAMES_A_CLASS in arguments:
-                args, kwargs = _rehashing.loads(
-                    arguments, tables, main=script, texts_hash_alike=True
-                )[:2]
             elif tables or script:
                 args, kwargs = _pickling.loads(arguments, tables, script)[:2]
             else:

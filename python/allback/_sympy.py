@@ -30,15 +30,15 @@ def parts(it: Any) -> tuple[Any, ...] | None:
     cls = type(it)
     if not (sympy := sys.modules.get("sympy")):
         return None
-    names = [base.__name__ for base in cls.__mro__ if is_sympys(base)]
+    names = [base.__name__ for base in cls.__mro__ if _is_sympys(base)]
     if not names:
         return None
     if "Basic" in names:
-        is_exact = is_sympys(cls) and names[0] in EXACT
+        is_exact = _is_sympys(cls) and names[0] in EXACT
         return (
             None if is_exact or isinstance(cls, sympy.core.singleton.Singleton) else _of_basic(it)
         )
-    if not is_sympys(cls):
+    if not _is_sympys(cls):
         return None
     if names[0] in ARGUMENTS:
         return cls, ARGUMENTS[names[0]](it)
@@ -70,7 +70,7 @@ def _of_basic(it: Any) -> tuple[Any, ...] | None:
     return _allocate, (type(it), *facts), values, None, None, _fill
 
 
-def is_sympys(cls: type) -> bool:
+def _is_sympys(cls: type) -> bool:
     return str(cls.__module__).startswith("sympy.")
 
 

@@ -295,7 +295,7 @@ def test_what_a_test_patches_reaches_its_job(bare):
     [
         ("name", True, "True True"),
         ("name", False, "`Term.h` keeps a hash"),
-        ("(type(self), name)", True, "True True"),
+        ("(type(self), name)", True, "`Term.h` keeps a hash"),
     ],
 )
 def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship, expected):
