@@ -194,7 +194,8 @@ while read -r _ n type _; do
 done
 "#;
     let turn = Turn::take();
-    let up = Up::with_program(&turn, "--banks 1 --workers 1 --slots 2", &["sh", "-c", PROVER]);
+    let prover = [ALLBACK, "worker", "--", "sh", "-c", PROVER];
+    let up = Up::with_program(&turn, "--banks 1 --workers 1 --slots 2", &prover);
     up.run("submit wide search 0");
     let wide = up.client().job("wide").unwrap();
     eventually("the search is wide", || wide.status().unwrap().tally.finished > 250);
