@@ -400,6 +400,10 @@ Each says what happened, what found it, and what fixed it.
 - [A sympy object arrived as another mathematical object](sympy-objects-arrived-changed.md).
 - [Terms that keep their hashes were still found in no set](kept-hashes-were-overlooked.md).
 - [Mending kept hashes changed sound objects](mending-changed-sound-objects.md).
+- [What a task copied from its job's files was read-only too](copies-of-a-jobs-file-were-read-only.md).
+- [The word `seed` in a task hid that the client's seed had stayed behind](word-seed-hid-the-seed.md).
+- [A task's child program read the worker's variable](child-read-the-workers-variable.md).
+- [An element of one of sympy's rings could be neither spawned nor returned](sympy-ring-could-not-be-spawned.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
 - [A serde alias hid a changed enum](alias-kept-the-shape.md).
 - [A task that could not be read was accepted](missing-variant-was-accepted.md).

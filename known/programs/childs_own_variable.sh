@@ -1,6 +1,7 @@
-# A script's main block changes a variable of the environment, and a program that its task starts reads the worker's.
+# A script's main block loads a variable of the environment from a file, and an installed program that its task starts reads the worker's.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
+echo DEPTH=9 >.env
 cat >main.py <<'END'
 import allback, os, subprocess
 
@@ -10,7 +11,7 @@ def look(cx):
 
 if __name__ == "__main__":
     with allback.LocalCluster(1) as cluster:
-        os.environ.update(DEPTH="9")
+        os.environ.update(line.strip().split("=") for line in open(".env"))
         try:
             print(*cluster.run(look).results)
         except allback.AllbackError as error:

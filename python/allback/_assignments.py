@@ -68,6 +68,9 @@ def targets(text: str | bytes) -> list[Target]:
                 found.append((node, is_at_top, False))
             case ast.Expr(ast.Call(ast.Name("setattr"), [holder, ast.Constant(str(name)), _])):
                 found.append((ast.Attribute(holder, name), is_at_top, False))
+            case ast.Call(ast.Attribute(holder, "update" | "setdefault")) if _is_environ(holder):
+                keys = map(ast.Constant, _keys_given(node))
+                found += ((ast.Subscript(holder, it), is_at_top, True) for it in keys)
             case ast.Expr(ast.Call(function)):
                 found.append((function, is_at_top, True))
             case ast.FunctionDef() | ast.AsyncFunctionDef():
@@ -82,8 +85,27 @@ def targets(text: str | bytes) -> list[Target]:
     ]
 
 
+def variables_set(text: str | bytes) -> Iterator[tuple[str, bool]]:
+    """The variables of the environment that it may set, and whether its import does so."""
+    for it in targets(text):
+        match (".", it.name), *it.steps:
+            case *_, (".", "environ"), ("[", str(name)):
+                yield name, it.is_at_top
+
+
 def shown(name: str, steps: Iterable[Step]) -> str:
     return name + "".join(f".{it}" if kind == "." else f"[{it!r}]" for kind, it in steps)
+
+
+def _is_environ(node: ast.expr) -> bool:
+    return getattr(node, "attr", getattr(node, "id", None)) == "environ"
+
+
+def _keys_given(call: ast.Call) -> list[str]:
+    """Those that are written out in a call of `update` or `setdefault`."""
+    keys = [key for it in call.args[:1] for key in (it.keys if isinstance(it, ast.Dict) else [it])]
+    given = [*(getattr(it, "value", None) for it in keys), *(it.arg for it in call.keywords)]
+    return [it for it in given if isinstance(it, str)]
 
 
 def _chain(node: ast.expr) -> tuple[str, tuple[Step, ...]] | None:

@@ -15,7 +15,7 @@ from ._native import PendingTable, TableRef
 from ._pickling import PROTOCOL
 from ._tables import Tables
 from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
-from .errors import AllbackError, UncountedReference
+from .errors import AllbackError
 
 if TYPE_CHECKING:
     from ._tables import TableData
@@ -69,7 +69,8 @@ class Context(Tables):
         if not self._has_had_scopes and type(task) is Task:
             try:
                 arguments = pickle.dumps((args, kwargs), PROTOCOL) + (self._proof or task._origin)
-            except UncountedReference:
+            except Exception:  # noqa: BLE001, S110
+                # The long way takes tables and more of sympy's objects, or else raises this again.
                 pass
             else:
                 if arguments.find(_sympy.MARK) < 0:

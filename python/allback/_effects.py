@@ -6,10 +6,11 @@ import hashlib
 import re
 import sys
 from collections.abc import Callable
+from functools import partial
 from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from . import _code, _contents, _poison
+from . import _code, _contents, _modules, _poison
 from ._parts import ATOMS, attributes_of
 
 CHANGES = re.compile(
@@ -56,11 +57,23 @@ def unused_seed(module: str) -> str | None:
 
 
 def forbid_draws(module: str) -> None:
+    """Until the job seeds that generator itself, by whichever name a module has for that."""
     unseeded[module] = GENERATORS[module](sys.modules[module])
+    seeders = (getattr(sys.modules[module], it, None) for it in ("seed", "setstate", "set_state"))
+    watched = {id(it): partial(_seed, module, it) for it in seeders if it}
+    for space in map(_modules.variables, _modules.loaded().values()):
+        space.update(
+            {name: watched[id(it)] for name, it in space.copy().items() if id(it) in watched}
+        )
+
+
+def _seed(module: str, usual: Callable[..., object], /, *args: object, **kwargs: object) -> object:
+    unseeded.pop(module, None)
+    return usual(*args, **kwargs)
 
 
 def check_draws() -> None:
-    for module, state in unseeded.items():
+    for module, state in [*unseeded.items()]:
         if GENERATORS[module](sys.modules[module]) != state:
             _poison.fail(
                 f"the client's `{module}.seed` cannot travel, since every process would draw the "

@@ -1,6 +1,6 @@
 """The variables of the environment that a client has changed in ways that `_settings` does not see.
 
-They may be secrets, as from a file `.env`, so only digests travel. A task fails if it reads one that differs, or
+Most may be secrets, as from a file `.env`, so only digests travel. A task fails if it reads one that differs, or
 runs a command that the client's changes to `PATH` have made another.
 """
 
@@ -14,12 +14,34 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-from . import _modules, _poison
+from . import _assignments, _copy, _modules, _poison
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
 SHELLS = "sh", "bash", "dash", "zsh"
 EXPANDED = re.compile(r"\$\{?(\w+)")
+# How programs in most languages read one, and how a shell sets one.
+READ = re.compile(r"""(?i:env|environ|environ\.get)[(\[]\s*["'](\w+)""")
+SET = re.compile(r"\b(\w+)=(?![\"']?\$\{?\1\b)")
+SCRIPT_BYTES = 1 << 16
+
+
+def harmless(imports: _modules.Imports) -> dict[str, str]:
+    """In a client: those that its code has set by name after its imports, to what is no secret.
+
+    That is a small number, or a text that is written out in a file which travels anyway.
+    """
+    first, found = _first(imports), {}
+    for module, text in _assignments.texts(imports):
+        is_imported = module in imports.files
+        for name, is_at_top in _assignments.variables_set(text):
+            value = os.environ.get(name)
+            if value is None or value == first.get(name) or (is_imported and is_at_top):
+                continue
+            is_shown = is_imported and any(it + value + it in os.fsdecode(text) for it in "'\"")
+            if (is_shown or re.fullmatch(r"\d{,3}", value)) and not name.startswith("ALLBACK_"):
+                found[name] = value
+    return dict(sorted(found.items()))
 
 
 def changes(imports: _modules.Imports, texts: Iterator[str]) -> dict[str, bytes]:
@@ -49,25 +71,33 @@ def commands(imports: _modules.Imports) -> list[str]:
     )
 
 
-def guard(
-    clients: dict[str, bytes], others: Collection[str], before_imports: dict[str, str]
-) -> None:
-    """In a job's process, after its imports. What those have set is right, though a path in it differs.
+def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
+    """In a job's process, after its imports. What those have set is right."""
+    os.environ.update({k: v for k, v in harmless.items() if os.getenv(k) == before_imports.get(k)})
 
-    `others` are the client's `commands`.
-    """
-    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
-    differing = {
-        name: data.get(os.fsencode(name))
+
+def differing(clients: dict[str, bytes], before_imports: dict[str, str]) -> list[str]:
+    """Those of the client's `changes` that are still this worker's. An import may set another path in one."""
+    return [
+        name
         for name, digest in clients.items()
         if digest not in (_digest(name), _hint(name))
         and os.environ.get(name) == before_imports.get(name)
-    }
+    ]
+
+
+def guard(names: list[str], others: Collection[str]) -> None:
+    """Has a task fail that depends on one of these. `others` are the client's `commands`."""
+    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
+    workers = {name: os.environ.get(name) for name in names}
     # One that goes through the whole environment asks for these very objects, and may need none of them.
-    listed = {name: os.fsdecode(os.fsencode(name)) for name in differing}
+    listed = {name: os.fsdecode(os.fsencode(name)) for name in names}
 
     def is_workers(name: str) -> bool:
-        return name in differing and data.get(os.fsencode(name)) == differing[name]
+        if name not in workers:
+            return False
+        now = data.get(os.fsencode(name))
+        return workers[name] == (now if now is None else os.fsdecode(now))
 
     class Guarded(os._Environ):  # type: ignore[type-arg]
         def __iter__(self) -> Iterator[str]:
@@ -80,15 +110,13 @@ def guard(
 
     def audit(event: str, args: tuple[Any, ...]) -> None:
         if event == "subprocess.Popen" or event == "os.system":
-            program, words, _, given = args if args[1:] else ("sh", args, None, None)
-            for name in filter(is_workers, _read_by(os.fsdecode(program), words, others)):
-                if given is None or given.get(listed[name]) == before_imports.get(name):
+            program, words, folder, given = args if args[1:] else ("sh", args, None, None)
+            for name in filter(is_workers, _read_by(os.fsdecode(program), words, folder, others)):
+                if given is None or given.get(listed[name]) == workers[name]:
                     _refuse(name)
 
-    if differing:
+    if names:
         os.environ.__class__ = Guarded
-    # A hook slows each call of `id`.
-    if any(clients[name][1:] or (name == "PATH" and others) for name in differing):
         sys.addaudithook(audit)
 
 
@@ -106,11 +134,25 @@ def _is_users_read(name: str, is_listed: bool, others: Collection[str]) -> bool:
     )
 
 
-def _read_by(program: str, words: Any, others: Collection[str]) -> list[str]:
+def _read_by(program: str, words: Any, folder: Any, others: Collection[str]) -> list[str]:
     """The variables on which a command is seen to depend."""
     text = " ".join(map(os.fsdecode, words)) if os.path.basename(program) in SHELLS else ""
     is_other = any(it in others for it in (program, *re.findall(r"[\w./+-]+", text)))
-    return EXPANDED.findall(text) + ["PATH"] * is_other
+    read, own = set[str](), {"PATH", *SET.findall(" ".join(map(os.fsdecode, words)))}
+    for script in map(_script, _copy.paths_in([*words], folder)):
+        read.update(EXPANDED.findall(script), READ.findall(script))
+        own.update(SET.findall(script))
+    return [*EXPANDED.findall(text), *["PATH"] * is_other, *sorted(read - own)]
+
+
+def _script(path: str) -> str:
+    """Its text, if it is a script that has travelled."""
+    with suppress(OSError, ValueError):
+        if not _copy.is_absent(path) and not os.path.islink(path):
+            with open(path, errors="replace") as file:
+                if path.endswith((".sh", ".py")) or file.read(2) == "#!":
+                    return file.read(SCRIPT_BYTES)
+    return ""
 
 
 def _refuse(name: str) -> NoReturn:
@@ -125,7 +167,9 @@ def _first(imports: _modules.Imports) -> dict[str, str]:
     if any(NAME in names for names in imports.stays_behind.values()):
         return dict(os.environ)
     entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-    return dict(it.partition("=")[::2] for it in entries if it)
+    first = dict(it.partition("=")[::2] for it in entries if it)
+    # A task may be a client too.
+    return first | {"PATH": _copy.with_commands(first)} if _modules.is_shipped else first
 
 
 def _digest(name: str) -> bytes:

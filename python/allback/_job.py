@@ -36,7 +36,7 @@ COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allb
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
-FORMAT, READABLE = 6, (2, 3, 4, 5, 6)
+FORMAT, READABLE = 7, (2, 3, 4, 5, 6, 7)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
@@ -74,6 +74,8 @@ class Plan(NamedTuple):
     size: int = -1
     other_commands: Sequence[str] = ()
     tracked_classes: Sequence[_cloudpickling.Tracked] = ()
+    # The variables of the environment that travel though no task names them.
+    harmless: dict[str, str] | None = None
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -166,7 +168,10 @@ def _load_clients(copy: str, launch: Launch) -> None:
         plan.late.restore(finder)
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
-    _environment.guard(plan.environment or {}, {*plan.other_commands}, environment)
+    _environment.restore(plan.harmless or {}, environment)
+    differing = _environment.differing(plan.environment or {}, environment)
+    _copy.make_copies_writable()
+    _environment.guard(differing, {*plan.other_commands})
     spelling.apply_to_arguments(plan.size)
     _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
@@ -198,6 +203,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
             ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
         )
     _modules.load(modules, _modules.Finder(copy, origin))
+    _copy.make_copies_writable()
     if not TASKS:
         sys.exit("error: the program defines no task")
 

@@ -39,11 +39,10 @@ def check_size(size: int) -> None:
 
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
-    try:
+    # It refuses tables, and some of sympy's objects. Any other error comes again below.
+    with suppress(Exception):
         if _sympy.MARK not in (data := pickle.dumps(value, PROTOCOL)):
             return data, ()
-    except UncountedReference:
-        pass
     return dumps_noting(value, lambda _: None)
 
 

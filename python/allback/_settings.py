@@ -191,7 +191,9 @@ def _assigned(variables: Variables, words: set[str]) -> Iterator[Setting]:
             with suppress(Exception):
                 for it in _resolve(target, space, variables):
                     is_imports = is_imported and target.is_at_top
-                    if it.steps[-1][0] in COMPARED and (is_imports or target.called in words):
+                    kind = it.steps[-1][0]
+                    is_tasks = kind == "effect" and target.called in words
+                    if is_tasks or (kind in COMPARED and is_imports):
                         # The job makes that call itself.
                         continue
                     # A worker's own import knows its own paths better.

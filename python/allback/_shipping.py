@@ -138,7 +138,9 @@ def gather(
         libraries,
         *_outside(imports, words),
     ]
-    identity += _settings.chosen(settings)
+    sent = {it.steps[-1][1] for it in settings if it.module == "os"}
+    harmless = _environment.harmless(imports)
+    identity += [*_settings.chosen(settings), *(it for it in harmless.items() if it[0] not in sent)]
 
     launch = _job.Launch(
         _job.runtime(),
@@ -165,6 +167,7 @@ def gather(
         arguments.size,
         _environment.commands(imports),
         _cloudpickling.tracked(),
+        harmless,
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

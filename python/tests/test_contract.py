@@ -327,6 +327,34 @@ def test_no_child_of_a_task_can_change_its_files(bare, command):
     assert ask(bare, answer) == "(True, ['rules.py'], 'N = 1')"
 
 
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "shutil.copy('base/a', to)",
+        "shutil.copy2(pathlib.Path('base/a').resolve(), to)",
+        "shutil.copytree('base', to, dirs_exist_ok=True)",
+        "os.system(f'cp base/a {to}/a')",
+        "os.system(f'cd base && cp -p -t {to} a')",
+        "os.system(f'cp -aT base {to}')",
+        "subprocess.run(['cp', '-a', 'base/.', to])",
+    ],
+)
+def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_factory):
+    put({"base/a": "1"})
+    to = tmp_path_factory.mktemp("out")
+    start = f"import shutil\nto = {str(to)!r}"
+    answer = f"[{copy}, os.system(f'echo 2 >>{{to}}/a; touch {{to}}/b'), os.access('base/a', os.W_OK)][1:]"
+    assert ask(bare, answer, start) == "[0, False]"
+    assert (to / "a").read_text() == "12\n"
+
+
+@pytest.mark.parametrize("option", ["-l", "-s"])
+def test_a_link_that_cp_makes_leaves_the_jobs_file_read_only(bare, option, tmp_path_factory):
+    put({"a": "1"})
+    command = f"cp {option} $PWD/a {tmp_path_factory.mktemp('out')}"
+    assert ask(bare, f"[os.system({command!r}), os.access('a', os.W_OK)][1]") == "False"
+
+
 def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):
     assert "a job's files are read-only" in ask(bare, "open('out.txt', 'w').write('lost')")
 

@@ -31,7 +31,12 @@ CASES = [
     ("keyword", "keyword.kwlist.append('qed')", "len(keyword.kwlist)", "kwlist.append`"),
     ("random", "random.seed(1)", "random.random()", "`random.seed`"),
     ("numpy", "numpy.random.seed(1)", "numpy.random.rand()", "`numpy.random.seed`"),
+    ("random", "random.seed(1)", "random.random(), 'seed'", "`random.seed`"),
+    ("random, numpy", "numpy.random.seed(1)", "random.seed(2), numpy.random.rand()", "`numpy."),
     # These are sound.
+    ("numpy", "numpy.random.seed(1)", "numpy.random.seed(2), numpy.random.rand()"),
+    ("random; from random import seed; import os", "seed(1)", "seed(2), random.random()"),
+    ("random", "random.seed(1)", "random.setstate(random.Random(2).getstate()), random.random()"),
     ("random", "random.seed(None)", "random.choice([1])"),
     ("random, sys", "if sys.argv[1:]: random.seed(1)", "random.choice([1])"),
     ("numpy", "numpy.random.seed(None)", "numpy.random.choice([1])"),

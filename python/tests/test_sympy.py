@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import pytest
 from test_right_code import bare, output, put  # noqa: F401
 from test_same_when_shipped import join_env
 
@@ -82,6 +83,20 @@ def test_arguments_and_results_arrive_as_they_were(bare):
     """
     put({"main.py": script})
     assert [output("main.py", env=join_env(bare)) for _ in range(2)] == ["True", "True"]
+
+
+@pytest.mark.parametrize("made", ["ring('a', QQ)[1] + 1", "GF(5)(3)", "field('a', QQ)[1] / 2"])
+def test_an_element_of_a_ring_can_be_spawned_and_returned(bare, made):
+    script = f"""
+        import allback
+        from sympy import GF, QQ, field, ring
+        @allback.task
+        def echo(cx, it, depth): return cx.spawn(echo, it, depth - 1) if depth else it
+        if __name__ == "__main__":
+            print([*allback.Client().submit({made[:2]!r}, echo, {made}, 1).results()] == [{made}])
+    """
+    put({"main.py": script})
+    assert output("main.py", env=join_env(bare)) == "True"
 
 
 def test_another_modulus_makes_another_job(bare):
