@@ -404,6 +404,7 @@ Each says what happened, what found it, and what fixed it.
 - [The word `seed` in a task hid that the client's seed had stayed behind](word-seed-hid-the-seed.md).
 - [A task's child program read the worker's variable](child-read-the-workers-variable.md).
 - [An element of one of sympy's rings could be neither spawned nor returned](sympy-ring-could-not-be-spawned.md).
+- [A later client ran a result's constructor](later-client-ran-a-constructor.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
 - [A serde alias hid a changed enum](alias-kept-the-shape.md).
 - [A task that could not be read was accepted](missing-variant-was-accepted.md).

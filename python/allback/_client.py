@@ -265,7 +265,7 @@ class Client(Tables):
         hashes = self._hashes()
 
         def note(it: object) -> None:
-            hashes.check(it)
+            hashes.check_unless_renewed(it)
             if callable(it):
                 named.append(it)
 
@@ -459,7 +459,7 @@ class _Results(Iterator[Any]):
         for result in self._held or self._results:
             self._held = [result]
             if not self._job._owner._ship:
-                _pickling.dumps_noting(result, self._job._owner._hashes().check)
+                _pickling.dumps_noting(result, self._job._owner._hashes().check_unless_renewed)
             self._held, self._count = [], self._count + 1
             return result
         status = self._job.wait(check=self._check)

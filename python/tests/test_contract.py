@@ -294,8 +294,10 @@ def test_what_a_test_patches_reaches_its_job(bare):
     ("hashed", "ship", "expected"),
     [
         ("name", True, "True True"),
-        ("name", False, "`Term.h` keeps a hash"),
-        ("(type(self), name)", True, "`Term.h` keeps a hash"),
+        ("(type(self), name)", True, "True True"),
+        # These have a call that might have an effect, and so no formula.
+        ("name.title()", False, "`Term.h` keeps a hash"),
+        ("(type(self), name.title())", True, "`Term.h` keeps a hash"),
     ],
 )
 def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship, expected):

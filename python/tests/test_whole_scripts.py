@@ -255,7 +255,7 @@ REFUSED = {
 @allback.task
 def look(cx): return os.environ.get("MODE", "default")
 if __name__ == "__main__":
-    os.environ.update(MODE="exact")
+    os.environ.update(["MODE=exact".split("=")])
     compare()
 """,
     "the job imports fast": """
