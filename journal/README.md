@@ -55,6 +55,7 @@ All the decisions follow by subject.
 - [Results in files](results-in-files.md): quick starts, few mappings, and memory that stays flat.
 - [A home at any bank](homes.md): shelves of names, joining without the first bank, and reads without the log.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
+- [What a bank must know before it confirms](written-off-banks.md): it may have been written off.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
 - [Room](room.md): one account of a bank's bytes, and one order of responses to a full disk.

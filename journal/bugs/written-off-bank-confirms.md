@@ -20,4 +20,4 @@ It has been down if its new leader has seen no other for 10 s, or has only just 
 
 **Cost.** A bank that returns from an outage while all others are down answers for no job or pin until one is back. After any other restart it waits for one round trip. A bank that is alone logs an entry every 2 s. The state has a new field.
 
-**Test.** `a_bank_that_was_down_is_no_home_until_another_has_let_it_in` in `crates/bank/src/server/absence.rs`. `known/operator/written_off_bank_confirms.py` shows what is left, with a pause for the cut.
+**Test.** `a_bank_that_was_down_is_no_home_until_another_has_assured_it` in `crates/bank/src/server/absence_stories.rs`. [A later fix](../written-off-banks.md) covers pauses, most cuts, and several banks.

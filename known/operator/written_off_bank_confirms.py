@@ -1,12 +1,11 @@
-# Promise: "a name never means two jobs". Needs a network namespace of its own (ports 7400-7412). A
-# bank that was written off while it was paused or cut off goes on while the first bank is down.
+# Promise: "a name never means two jobs". Needs a network namespace of its own (ports 7400-7412). The
+# only other bank is written off behind a cut, which needs nft. It goes on while the first is down.
 # Clients with both in --join believe it.
 # Expected: calls wait or give up. Got: `wait` gives the lost job's result, and `submit` confirms
 # jobs that then vanish.
 import json
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -29,9 +28,14 @@ def end(code, text):
 sys.excepthook = lambda *error: (traceback.print_exception(*error), end(2, "an error"))
 
 
-def start(*words):
+def nft(command):
+    subprocess.run(["nft", command], check=True)
+
+
+def start(*words, group=None):
     log = open(f"{top}/log", "a")
-    started.append(subprocess.Popen(["allback", *map(str, words)], cwd=top, stdout=log, stderr=log))
+    command = ["allback", *map(str, words)]
+    started.append(subprocess.Popen(command, cwd=top, stdout=log, stderr=log, group=group))
     return started[-1]
 
 
@@ -71,6 +75,7 @@ def replicas(bank):
             n,
             "--join",
             ",".join(seats(0)),
+            group=7400 + 10 * bank,
         )
         for n, at in enumerate(seats(bank))
     ]
@@ -106,13 +111,15 @@ job = next(
     for n in range(99)
     if run("submit", f"j{n}", "say", 1, "--wait")[1][-1]["id"].startswith("1.")
 )
-for it in second:
-    it.send_signal(signal.SIGSTOP)
+# Each bank dials the other, so the second's calls are told from the rest by its group.
+RULES = "tcp dport 7410-7412 drop; tcp dport 7400-7402 meta skgid 7410 drop"
+OWN = "tcp dport 7410-7412 meta skgid 7410 accept"
+nft(f"table ip cut {{ chain out {{ type filter hook output priority 0; {OWN}; {RULES}; }}; }}")
 need(lambda: run("write-off", "bank", 1)[0] == 0, "the write-off")
 assert run("submit", job, "say", 2, "--wait")[1][0] == {"result": 2}
 kill(first)
-for it in second:
-    CONTROL or it.send_signal(signal.SIGCONT)
+kill(second if CONTROL else [])
+nft("delete table ip cut")
 time.sleep(2)
 code, read = run("wait", job, "--connect-timeout", "3s")
 tries = {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,13 @@ use crate::{BankId, TableId};
 
 /// Every bank keeps all that was ever written off or revoked, and sends it in one frame.
 pub const MAX_WRITTEN_OFF: usize = 100_000;
+
+/// A bank without a leader for this long has been down, and asks whether it was written off. An election takes
+/// less, even on starved machines.
+pub const OUTAGE: Duration = Duration::from_secs(10);
+/// A bank is written off only after so long a silence, or it might return without asking. Its last replicas take a
+/// moment to miss their leader, so this is more than an [`OUTAGE`].
+pub const SILENCE_OF_THE_LOST: Duration = OUTAGE.saturating_add(Duration::from_secs(2));
 
 /// A bank's entry in the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -229,6 +229,8 @@ pub enum FromBank<'a> {
     /// A few banks of this cluster, the first among them. Any replica tells a reader at its hello. A worker is
     /// told after each welcome, and again whenever they change.
     Guides(ClusterId, Vec<BankInfo>),
+    /// The bank that has called was not written off. One that may have been written off itself does not say so.
+    StillMember,
     /// The cluster is being stopped, and this link is about to close. That holds until the next welcome.
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
@@ -459,6 +461,8 @@ pub enum Query {
     Directory,
     /// With which other banks it exchanges batches just now.
     Partners,
+    /// For how long it has exchanged none with that bank.
+    Silence(BankId),
     /// How far the removals of banks have come, and what was written off.
     Membership,
     /// How this bank is.
@@ -553,6 +557,8 @@ pub enum Answer {
     Names(Vec<Name>),
     /// The banks asked for.
     Banks(Vec<BankInfo>),
+    /// The length of a bank's silence. There is none if it trades, or is no member.
+    Silence(Option<std::time::Duration>),
     /// What is known of removals.
     Membership(Membership),
     /// How this bank is, and what waits there for an operator.

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use allback_protocol::BankId;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Credential;
-use allback_protocol::membership::{MAX_WRITTEN_OFF, Membership, Order, Removal, WrittenOff};
+use allback_protocol::membership::{
+    MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, WrittenOff,
+};
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
 
@@ -40,12 +42,29 @@ impl Client {
         }
     }
 
+    /// Waits until the first bank has missed `bank` for 12 s, or hears from it. A bank that returns after so long
+    /// asks whether it was written off, before it answers for any job.
+    pub fn wait_until_missed(&self, bank: BankId) -> Result<(), Error> {
+        // Each new leader of the first bank counts from nothing.
+        let began = Instant::now();
+        loop {
+            let Answer::Silence(silence) = self.ask(Query::Silence(bank))? else {
+                return Err(Error::Protocol);
+            };
+            if silence.is_none_or(|it| it.max(began.elapsed()) >= SILENCE_OF_THE_LOST) {
+                return Ok(());
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
     /// Declares a bank lost for good, with the [jobs, pins](Client::lost_with) and tables whose home it was.
     /// **This cannot be undone.**
     ///
-    /// Jobs that had work there fail and say so, and the others carry on. Once this returns, the
-    /// cluster goes on with it by itself.
+    /// Jobs that had work there fail and say so, and the others carry on. It first [waits](Client::wait_until_missed)
+    /// if the bank has only just fallen silent. Once this returns, the cluster goes on with it by itself.
     pub fn write_off_bank(&self, bank: BankId) -> Result<(), Error> {
+        self.wait_until_missed(bank)?;
         self.order(Order::WriteOffBank(bank))
     }
 

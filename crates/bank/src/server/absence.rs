@@ -1,25 +1,28 @@
-//! A bank that has been down may have been written off. It acts as no home until another bank has let it in.
+//! A bank that may have been written off acts as no home, or it would confirm jobs that nobody else will see.
 //!
-//! Every other bank knows of a write-off before the command returns, and would say so instead. A bank that has served
-//! all along goes on: it cannot tell a cut from an outage of the first bank, which must not stop it.
+//! A write-off waits until the bank has been silent for longer than an [`OUTAGE`], so the bank was down or cut off
+//! for that long. If it was down, it waits for the word of a bank that has no such doubt itself: every member knows
+//! of a write-off before the command returns. If it is cut off from the first bank and another, it waits for either.
+//! One that misses only the first goes on, since an outage of the first must not stop it.
 
 use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
+use allback_protocol::membership::OUTAGE;
 
 use super::ServerState;
-use super::peer::Peers;
+use super::leader::Leader;
 use super::proposals::Proposals;
+use crate::Bank;
 use crate::command::Command;
 
-/// A bank without a leader for this long has been down. An election takes less, even on starved machines.
-const OUTAGE: Duration = Duration::from_secs(10);
 /// How often a bank that reaches no other notes in its log that it serves.
 const NOTE_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Absence {
-    pub may_be_written_off: bool,
+    /// The bank has been down, and no other has said since that it is still a member.
+    pub was_down: bool,
     note_at: Time,
 }
 
@@ -32,80 +35,53 @@ impl Absence {
         let log_shows_it = bank.directory.is_away(BankId::FIRST)
             && Duration::from_millis(state.unix_ms(now).abs_diff(bank.events.unix_ms)) < OUTAGE;
         let was_down = bank.id != BankId::FIRST && !has_seen_it_serve && !log_shows_it;
-        let may_be_written_off = was_down || bank.directory.may_be_written_off;
-        Absence { may_be_written_off, note_at: now + NOTE_EVERY }
+        Absence {
+            was_down: was_down || bank.directory.may_be_written_off,
+            note_at: now + NOTE_EVERY,
+        }
     }
 
     /// Call it once a tick, unless the bank is in [doubt](super::doubt), which ends only with the first bank's word.
-    pub fn tend(
-        &mut self,
-        state: &ServerState,
-        peers: &Peers,
-        proposals: &mut Proposals,
-        now: Time,
-    ) {
-        let directory = &state.bank.directory;
-        self.may_be_written_off &= peers.values().all(|peer| peer.outgoing.is_none());
+    pub fn tend(&mut self, bank: &Bank, proposals: &mut Proposals, now: Time) {
+        let directory = &bank.directory;
         let is_alone =
-            state.bank.id != BankId::FIRST && directory.others().all(|it| directory.is_away(it));
-        if self.may_be_written_off != directory.may_be_written_off
-            || is_alone && now >= self.note_at
-        {
+            bank.id != BankId::FIRST && directory.others().all(|it| directory.is_away(it));
+        if self.was_down != directory.may_be_written_off || is_alone && now >= self.note_at {
             self.note_at = now + NOTE_EVERY;
-            proposals.push(&Command::MayBeWrittenOff(self.may_be_written_off));
+            proposals.push(&Command::MayBeWrittenOff(self.was_down));
         }
     }
 }
 
-#[test]
-fn a_bank_that_was_down_is_no_home_until_another_has_let_it_in() {
-    use allback_protocol::message::{Answer, BankInfo, Query};
-    use allback_protocol::names::Matter;
-
-    use super::{Role, Server, ServerConfig, TICK};
-
-    let own = BankId(1);
-    let start = |snapshot: &[u8]| {
-        let (first_bank, seed, settings) = Default::default();
-        let mut server = Server::new(ServerConfig { bank: own, first_bank, seed, settings });
-        server.restore(snapshot, Vec::new()).unwrap();
-        server
-    };
-    // It wins an election at that second, and leads for 20 more.
-    let lead = |server: &mut Server, second| {
-        let mut now = Time::from_secs(second);
-        server.handle_role(Role::Leader { roll_call: 0, lineage: 0 }, now);
-        while now < Time::from_secs(second + 20) {
-            now += TICK;
-            server.handle_timeout(now);
-            server.poll_proposal(now).inspect(|entry| server.apply(entry, now));
-        }
-        let answer = server.answer_at_once(&Query::Home(Matter::Jobs(own)), now);
-        matches!(answer, Some(Answer::Position(_)))
-    };
-    let mut bank = crate::Bank::new(own);
-    let learn =
-        |id| Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec!["m".into()] });
-    let found = Command::Found { nonce: 1, rules: Default::default() };
-    let enroll = Command::Enroll(allback_protocol::ClusterId(1));
-    for command in [found, Command::Lineage(0), enroll, learn(BankId::FIRST), learn(own)] {
-        bank.apply(&allback_protocol::codec::encode(&command));
+impl Leader {
+    pub fn may_be_written_off(&self, bank: &Bank, now: Time) -> bool {
+        let misses = |id| {
+            bank.directory.is_away(id) && !self.peers.get(&id).is_some_and(|it| it.is_heard(now))
+        };
+        self.absence.was_down
+            || misses(BankId::FIRST) && bank.directory.others().filter(|&id| misses(id)).count() > 1
     }
 
-    let mut server = start(&allback_protocol::codec::encode(&bank));
-    assert!(!lead(&mut server, 0));
-    server.handle_role(Role::Follower { leader: None }, Time::from_secs(20));
-    assert!(!lead(&mut server, 20), "its next leader knows no better");
+    /// This leader has been paused for an [`OUTAGE`]. What waits on its links was said before that, so it dials anew.
+    pub fn handle_waking(&mut self, state: &mut ServerState) {
+        if state.bank.id != BankId::FIRST {
+            self.absence.was_down = true;
+            self.proposals.push(&Command::MayBeWrittenOff(true));
+            self.peers.values_mut().for_each(|peer| peer.redial(&mut state.links));
+        }
+    }
 
-    let peers = &mut server.leader.as_mut().unwrap().peers;
-    let first = super::peer::Peer::new(&[], 0, Default::default());
-    peers.entry(BankId::FIRST).or_insert(first).handle_received(None, [0; 2]);
-    assert!(lead(&mut server, 40));
-    server.handle_role(Role::Follower { leader: None }, Time::from_secs(60));
-    assert!(lead(&mut server, 61), "an election is no outage");
-    assert!(
-        lead(&mut start(&server.snapshot()), 83),
-        "nor is a quick restart while the first is away"
-    );
-    assert!(!lead(&mut start(&server.snapshot()), 100));
+    /// Tells the banks that have called this one that they are members, if it knows.
+    pub fn assure_peers(&mut self, state: &mut ServerState) {
+        if !self.absence.was_down {
+            self.peers.values_mut().for_each(|peer| peer.assure(&mut state.links));
+        }
+    }
+
+    /// Confirms the jobs and pins that need not wait any longer.
+    pub fn confirm_names(&mut self, state: &mut ServerState, now: Time) {
+        if !self.may_be_written_off(&state.bank, now) {
+            self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
+        }
+    }
 }

@@ -33,7 +33,7 @@ impl Leader {
     }
 
     /// Refuses a query about a job or pin that this bank cannot answer for, or not yet.
-    pub fn check_home(&self, bank: &Bank, query: &Query) -> Result<(), Refusal> {
+    pub fn check_home(&self, bank: &Bank, query: &Query, now: Time) -> Result<(), Refusal> {
         let lists = matches!(query, Query::Jobs { .. }).then_some(Matter::Jobs(bank.id));
         let Some(matter) = query.matter().or(lists) else { return Ok(()) };
         homes::check(bank, matter)?;
@@ -43,7 +43,7 @@ impl Leader {
             &Query::Job { job, wait: false } => bank.jobs.is_open(job),
             _ => false,
         };
-        if (self.doubts() || self.absence.may_be_written_off) && !finds_a_running_job() {
+        if (self.doubts() || self.may_be_written_off(bank, now)) && !finds_a_running_job() {
             // The caller asks again, as it does while a shelf is on its way. So no request is kept here.
             return Err(Refusal::Elsewhere(bank.id));
         }

@@ -4,6 +4,8 @@
 //! The other modules each add one duty to it, and `term` calls them.
 
 mod absence;
+#[cfg(test)]
+mod absence_stories;
 mod activity;
 mod admission;
 mod attendance;
@@ -55,7 +57,7 @@ use allback_protocol::limits::{
     DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB, MAX_HELLO_BYTES, MAX_LABEL_BYTES,
 };
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::membership::Removal;
+use allback_protocol::membership::{OUTAGE, Removal};
 use allback_protocol::message::{Answer, BankInfo, Caller, FromBank, Query, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
@@ -85,6 +87,8 @@ pub struct Server {
     /// Since when it has known of no leader that lasted, and when it came to know of the last one.
     leaderless_since: Option<Time>,
     led_since: Time,
+    /// When it last came out of a pause that was as long as an outage.
+    woke_at: Option<Time>,
 }
 
 /// What a server starts with.
@@ -210,6 +214,7 @@ impl Server {
             ticked_at: Time::ZERO,
             leaderless_since: None,
             led_since: Time::ZERO,
+            woke_at: None,
         }
     }
 
@@ -259,6 +264,7 @@ impl Server {
 
     /// Applies the next entry of the log.
     pub fn apply(&mut self, entry: &[u8], now: Time) {
+        self.notice_pause(now);
         let had_halted = self.halted().is_some();
         let effects = self.state.bank.apply(entry);
         if self.halted().is_some() {
@@ -301,6 +307,7 @@ impl Server {
 
     /// If it leads, what it would answer a reader from the state as it is. Some queries must wait.
     pub fn answer_at_once(&mut self, query: &Query, now: Time) -> Option<Answer> {
+        self.notice_pause(now);
         self.leader.as_mut()?.answer(&self.state, query, now)
     }
 
@@ -329,6 +336,7 @@ impl Server {
 
     /// Takes a change of role.
     pub fn handle_role(&mut self, role: Role, now: Time) {
+        self.notice_pause(now);
         match role {
             Role::Follower { leader } => {
                 self.step_down();
@@ -384,6 +392,7 @@ impl Server {
 
     /// It still led after the last [`Server::poll_confirm`], so its state has all that was acknowledged before.
     pub fn handle_confirmed(&mut self, now: Time) {
+        self.notice_pause(now);
         if let Some(leader) = &mut self.leader {
             leader.readers.handle_confirmed(self.state.replicas.len() > 1);
             leader.answer_queries(&mut self.state, now);
@@ -402,6 +411,7 @@ impl Server {
 
     /// What it knows of the replicas is now no older than the last [`Server::poll_check`].
     pub fn handle_checked(&mut self, now: Time) {
+        self.notice_pause(now);
         if let Some(leader) = &mut self.leader {
             for (link, id) in leader.readers.in_check.take().unwrap_or_default() {
                 leader.readers.push(link, id, Query::Status);
@@ -422,6 +432,7 @@ impl Server {
 
     /// Takes what happened on a link whose other end has proved to have `role`.
     pub fn handle_link_of(&mut self, role: credential::Role, event: LinkEvent, now: Time) {
+        self.notice_pause(now);
         match (&event, &mut self.leader) {
             (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
                 self.handle_frame(*link, role, frame, now)
@@ -490,6 +501,7 @@ impl Server {
 
     /// Does what has fallen due. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
+        self.notice_pause(now);
         // A replica that was paused or busy did not listen, and must not hold that against anyone.
         let listened = (now >= self.ticked_at + TICK).then(|| (now - self.ticked_at).min(2 * TICK));
         if let Some(listened) = listened {
@@ -506,9 +518,23 @@ impl Server {
             self.leaderless_since = None;
         }
         // A leader's first entry says whether the bank has been down.
-        let has_logged = self.state.bank.events.unix_ms > self.state.unix_ms(self.led_since);
-        if !self.is_leaderless() && (has_logged || now >= self.led_since + LEAST_GRACE) {
+        let since = self.led_since.max(self.woke_at.unwrap_or_default());
+        let has_logged = self.state.bank.events.unix_ms > self.state.unix_ms(since);
+        // After a pause, the leader that it knows of may be long gone.
+        let has_lasted =
+            now >= self.led_since + LEAST_GRACE && self.woke_at.is_none_or(|at| now >= at + OUTAGE);
+        if !self.is_leaderless() && (has_logged || has_lasted) {
             self.state.served_at = Some(now);
+        }
+    }
+
+    /// Comes before all that could answer a caller, since the bank may have been [written off](absence) meanwhile.
+    fn notice_pause(&mut self, now: Time) {
+        if now >= self.ticked_at.max(self.woke_at.unwrap_or_default()) + OUTAGE {
+            self.woke_at = Some(now);
+            if let Some(leader) = &mut self.leader {
+                leader.handle_waking(&mut self.state);
+            }
         }
     }
 
@@ -550,6 +576,7 @@ impl Server {
 
     /// The next entry for the log.
     pub fn poll_proposal(&mut self, now: Time) -> Option<Bytes> {
+        self.notice_pause(now);
         let unix_ms = self.state.unix_ms(now);
         self.leader.as_mut()?.proposals.poll(&self.state.bank, unix_ms, now)
     }

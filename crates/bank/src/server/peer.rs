@@ -99,6 +99,8 @@ pub(super) struct Incoming {
     pub unacked_bytes: usize,
     /// Whether a batch came while this bank was in doubt.
     pub was_ignored: bool,
+    /// Whether it has been told that it is still a member.
+    pub is_assured: bool,
     /// What has come of its next batch of work.
     pub pieces: Vec<u8>,
 }
@@ -172,6 +174,11 @@ impl Peer {
         self.unheard_since.is_some_and(|since| was || now >= since + AWAY)
     }
 
+    /// For how long this leader has found it unreachable, unless it trades.
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        (!self.trades(now)).then(|| now - self.unheard_since.unwrap_or(now))
+    }
+
     /// Whether its own batches have long had no way here. It may answer this bank all the same.
     pub fn has_stopped_calling(&mut self, now: Time) -> bool {
         now >= *self.called_at.get_or_insert(now) + UNREACHABLE + AWAY
@@ -197,6 +204,21 @@ impl Peer {
         if incoming.was_ignored {
             links.send(incoming.link, &FromBank::SendAgain);
         }
+    }
+
+    /// Tells it that it is still a member, once on each link.
+    pub fn assure(&mut self, links: &mut Links) {
+        if let Some(incoming) = self.incoming.as_mut().filter(|it| !it.is_assured) {
+            incoming.is_assured = true;
+            links.send(incoming.link, &FromBank::StillMember);
+        }
+    }
+
+    /// Drops the links that this bank has dialed, with all that is on its way there.
+    pub fn redial(&mut self, links: &mut Links) {
+        self.dialer.links().for_each(|link| links.close(link));
+        self.dialer = Dialer::new(&self.dialer.addresses(), links.reserve_dialed());
+        self.outgoing = None;
     }
 
     /// Takes what it has not acknowledged for unsent.

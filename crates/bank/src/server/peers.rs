@@ -23,8 +23,8 @@ impl Leader {
         self.peers.meet_peers(state);
         let doubts = self.doubts();
         let Some(peer) = self.peers.get_mut(&bank) else { return };
-        let (acked, unacked_bytes, was_ignored, pieces) = Default::default();
-        let incoming = Incoming { link, acked, unacked_bytes, was_ignored, pieces };
+        let (acked, unacked_bytes, was_ignored, is_assured, pieces) = Default::default();
+        let incoming = Incoming { link, acked, unacked_bytes, was_ignored, is_assured, pieces };
         if let Some(old) = peer.incoming.replace(incoming) {
             state.links.close(old.link);
         }
@@ -32,6 +32,7 @@ impl Leader {
             peer.invite_batches(&mut state.links);
         }
         peer.acknowledge(state.bank.channels.received(bank), state.bank.position, &mut state.links);
+        self.assure_peers(state);
         self.peers.dial_peers(state, now);
     }
 
@@ -138,9 +139,10 @@ impl Leader {
                         self.proposals.push(&Command::Trim { to: id, batches });
                     }
                 }
-                self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
+                self.confirm_names(state, now);
             }
             FromBank::Trading => peer.is_trading = true,
+            FromBank::StillMember => self.absence.was_down = false,
             FromBank::SendAgain => {
                 peer.rewind();
                 self.update_peers(state, now);
@@ -179,7 +181,8 @@ impl Leader {
     pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
         self.peers.meet_peers(state);
         self.duplicate_banks.forget_the_silent(now);
-        self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
+        self.assure_peers(state);
+        self.confirm_names(state, now);
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
         self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));

@@ -38,13 +38,14 @@ pub(super) fn take(
     link: LinkId,
     id: u64,
     query: Query,
+    now: Time,
 ) {
     let ServerState { bank, links, .. } = state;
     let role = links.role(link);
     let refusal = match &query {
         Query::Request(request) if !role.may_request(request) => Some(Refusal::NotAllowed(role)),
         // That only shows the way, so it does no harm if the state is old.
-        _ => leader.check_home(bank, &query).err(),
+        _ => leader.check_home(bank, &query, now).err(),
     };
     if let Some(refusal) = refusal {
         links.send(link, &FromBank::Answer { id, answer: Answer::Refused(refusal) });
@@ -158,7 +159,7 @@ impl Leader {
 
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
-        if let Err(refusal) = self.check_home(bank, query).and_then(|()| admit(bank, query)) {
+        if let Err(refusal) = self.check_home(bank, query, now).and_then(|()| admit(bank, query)) {
             return Some(Answer::Refused(refusal));
         }
         let jobs = &bank.jobs;
@@ -210,6 +211,9 @@ impl Leader {
                 let trades =
                     |it: &BankInfo| self.peers.get(&it.id).is_some_and(|it| it.trades(now));
                 Answer::Banks(bank.directory.infos().into_iter().filter(trades).collect())
+            }
+            Query::Silence(of) => {
+                Answer::Silence(self.peers.get(of).and_then(|it| it.silence(now)))
             }
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Placer;
-use allback_protocol::BankId;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query, ToBank};
@@ -85,7 +84,7 @@ impl Leader {
             }
             (Standing::Bank(bank), message) => self.handle_peer(state, bank, link, message, now),
             (Standing::Reader, ToBank::Query { id, query }) => {
-                queries::take(self, state, link, id, query)
+                queries::take(self, state, link, id, query, now)
             }
             (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
             (Standing::Considered, ToBank::Ping) => self.hear_returning(state, link),
@@ -126,7 +125,7 @@ impl Leader {
                 ),
             }
         }
-        self.homes.release(self.peers.get(&BankId::FIRST), &mut state.links, now);
+        self.confirm_names(state, now);
         self.update_peers(state, now);
         self.update_workers(state, now);
         state.links.update_readers(state.bank.revoked());
@@ -167,7 +166,7 @@ impl Leader {
             self.tell_ended(state, now);
             self.resolve_doubt(state, now);
             if !self.doubts() {
-                self.absence.tend(state, &self.peers, &mut self.proposals, now);
+                self.absence.tend(&state.bank, &mut self.proposals, now);
             }
             self.tend_peers(state, now);
             self.tend_retirements(state, now);

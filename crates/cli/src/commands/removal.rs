@@ -88,6 +88,7 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
 }
 
 fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
+    client.wait_until_missed(bank)?;
     // A mistyped number must not cost a healthy bank its work.
     ensure!(
         bank == BankId::FIRST || !client.bank_answers(bank)?,

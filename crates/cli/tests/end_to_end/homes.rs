@@ -242,6 +242,26 @@ fn a_job_that_its_home_confirmed_alone_is_not_called_unknown_after_a_write_off()
     assert!(matches!(client.job(&unused), Err(Error::Refused(Refusal::NoSuchJob))));
 }
 
+#[test]
+fn a_bank_that_was_written_off_during_a_pause_answers_for_no_job() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let client = connect(&site.addresses.concat().join(","));
+    let name = name_at(&client, 1, "job");
+    let lost = client.submit_json(&name, "unknown", "{}").unwrap();
+    lost.cancel().unwrap();
+    lost.wait().unwrap();
+    site.signal(1, libc::SIGSTOP);
+    eventually("it is written off", || run(&mut site.command("write-off bank 1")).code == Some(0));
+    (0..3).for_each(|seat| site.stop(0, seat));
+    site.signal(1, libc::SIGCONT);
+
+    let status =
+        format!("status {name} --connect-timeout 5s --join {}", site.addresses[1].join(","));
+    let answer = run(&mut allback(&status));
+    assert!(answer.code != Some(0) && answer.stdout.is_empty(), "{}", answer.stdout);
+}
+
 /// Tries keys until it is at this bank, and does the rest there. An endless task stays there.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct At(u16, u64, Do);

@@ -527,6 +527,10 @@ impl<'a> Site<'a> {
         self.running.remove(&(bank, seat));
     }
 
+    pub fn signal(&self, bank: usize, number: i32) {
+        (0..3).for_each(|seat| signal(self.running[&(bank, seat)].pid(), number));
+    }
+
     pub fn run_all(&mut self) {
         (0..3 * self.addresses.len()).for_each(|n| self.run(n / 3, n % 3));
     }
