@@ -4,12 +4,19 @@
 
 **Cause.** [A run refuses a name that it has used.](flush-name-used-twice.md) But its retry began at the checkpoint, knew no names, and passed for a rerun of the first flush.
 
-**Fix.** A run that fails after that refusal is given up at once, if a checkpoint lay between the two uses.
-The first version did not ask that, and a model that tested it saw a SIGKILL fail a job whose task had caught the error. It also found that `on_failure` and `retry` still run such a task once more, which is a [known issue](../../known/banks/refused_flush_runs_once_more.sh).
+**Fix.** The bank keeps a digest of the children of each name that a checkpoint has left behind. Other children under such a name fail the job, whichever run flushes them.
+A run that itself uses a name on both sides of a checkpoint says so, and then even equal children do.
 
-The finder proposed to refuse every name from before a checkpoint. That would fail a sound task which flushes its helpers under 0 at the start of every run.
-To compare the children would too, once they hold a new table or a seed. So a task that gives one name to other children in another run still loses them, as the contract says.
+| what lost | why |
+|---|---|
+| Give the task up after the refusal. This was the first fix. | A SIGKILL failed a job whose task had caught the error. |
+| The same, only if a checkpoint lay between. This was the second. | `on_failure` and `retry` ran the task once more. And after a fence or a drain no run had seen both uses. |
+| Refuse every name from before a checkpoint | It fails a sound task that flushes the same helpers at the start of every run. |
+| Free the names at a checkpoint | Those helpers would count twice. |
+| Compare the children of every repeated flush | A plain rerun may draw other seeds. |
 
-**Cost.** None for a sound task.
+The digest leaves out tables' ids, since a sound rerun puts its tables anew. So two runs' batches that differ in nothing but the bytes of equally large tables still pass for one.
 
-**Test.** The job `dealer` in `a_task_keeps_its_goal_its_tries_and_a_limit_that_cannot_double_anything`.
+**Cost.** A CRC of each child that is flushed or sent ahead, and 16 bytes a name. A task that flushes helpers with new seeds at the start of every run now fails its job once it goes on from a checkpoint. It must skip that flush there.
+
+**Test.** `children_under_a_name_from_before_a_checkpoint_are_dropped_only_if_they_are_a_repeat`.

@@ -48,8 +48,7 @@ pub struct Commit<'a> {
     /// Running tasks that have ended a scope of which they had sent a part ahead. They have staged all of it.
     pub scope_ends: Vec<(TaskId, ScopeEnd)>,
     /// Running tasks whose staged children are released now, unless that name was flushed before.
-    /// After the name comes the version of a shipped first task, which its kind does not show, or else zero.
-    pub flushed: Vec<(TaskId, u64, u32, RunMarks)>,
+    pub flushed: Vec<(TaskId, Flush, RunMarks)>,
     /// The runs of logged tasks that have failed.
     pub erred: Vec<FailedRun>,
     /// Those of them, and of the suspects of a crash, whose runs have named a task to take their place.
@@ -128,6 +127,24 @@ pub fn first_line(error: &str) -> String {
         line = format!("{task}{error}");
     }
     line[..line.floor_char_boundary(200)].into()
+}
+
+/// What a run says of the children that it flushes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flush {
+    /// The user's name for them.
+    pub name: u64,
+    /// The version of a shipped first task, which its kind does not show, or else zero.
+    pub version: u32,
+    /// It is the same for the same children in any run and release, and zero for none.
+    pub digest: u64,
+}
+
+impl Flush {
+    /// One that has only a name.
+    pub fn named(name: u64) -> Flush {
+        Flush { name, ..Flush::default() }
+    }
 }
 
 /// Some of what an unfinished task has made. It counts once the task flushes or finishes.

@@ -58,6 +58,11 @@ impl Kind {
         self.0 & HAS_RESULTS != 0
     }
 
+    /// The part of it that is the same in every shape and version.
+    pub fn name_bits(self) -> u64 {
+        self.0 & NAME_BITS
+    }
+
     /// Whether the two probably have the same name. It is good enough for a message, and no more.
     pub fn has_same_name(self, other: Kind) -> bool {
         (self.0 ^ other.0) & NAME_BITS == 0

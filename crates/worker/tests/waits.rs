@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::commit::Flush;
 use allback_protocol::kind::Kind;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
@@ -95,7 +96,7 @@ impl Story {
     /// A run flushes, and its worker hears only with the receipt that the job is frozen.
     fn flush_too_late(&mut self) -> Run {
         let run = self.start(false, 0);
-        self.worker.sending().flush(&run, 1, 0, Vec::new(), self.now);
+        self.worker.sending().flush(&run, Flush::named(1), Vec::new(), self.now);
         self.now += Duration::from_millis(100);
         self.worker.handle_timeout(self.now);
         self.freeze();

@@ -49,7 +49,7 @@ impl Context {
         }
         self.flushes.iter_mut().for_each(|flushes| flushes.note_checkpoint());
         let mut effects = std::mem::take(&mut self.effects);
-        effects.has_sent_ahead &= self.spending.sent_children > 0 || self.spending.has_emitted();
+        effects.has_sent_ahead &= self.spending.sent_children > 0 || self.spending.has_emitted;
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
         self.label = Label { kind: heir.label.kind, ..self.label };
         heir.label = self.label;

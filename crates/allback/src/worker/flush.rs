@@ -1,9 +1,16 @@
 //! Children that start before their parent has returned.
 
+use allback_protocol::commit::Flush;
+use allback_protocol::fleet::mix;
+use allback_worker::Call;
 use rustc_hash::FxHashMap;
 
 use crate::limits::{Limit, MAX_FLUSHES};
+use crate::payload::take_origins;
 use crate::{Context, Error};
+
+/// The digest of children that are known to be further ones, however much they look like the first.
+const UNLIKE_ANY: u64 = u64::MAX;
 
 /// What a run remembers of its own flushes.
 #[derive(Default)]
@@ -15,14 +22,14 @@ pub(super) struct Flushes {
     saved: usize,
     /// The [version](super::NewProgram::run_as) of the code that gives those names, or zero.
     pub version: u32,
-    /// Whether it has given one of those to further children. A rerun would not notice, and lose them.
-    pub has_reused_a_name: bool,
+    /// The digest of the children that have left the run since its last flush.
+    digest: u64,
 }
 
 impl Flushes {
     pub fn note_checkpoint(&mut self) {
         // The heir's own type says which version may run it.
-        (self.version, self.saved) = (0, self.names.len());
+        (self.version, self.digest, self.saved) = (0, 0, self.names.len());
     }
 }
 
@@ -32,31 +39,44 @@ impl Context {
     /// They run even if this task then fails. The first flush of each `name` wins: when a rerun of
     /// this task flushes the same name, its children are dropped instead. So give the same name to
     /// the same children in every run. A run that gives one to further children gets [`Error::FlushNameUsed`].
+    /// To give other children a name from before a [checkpoint](Context::checkpoint) fails the job, in any run.
     pub fn flush(&mut self, name: u64) -> Result<(), Error> {
         if self.spending.open_scopes > 0 {
             return Err(Error::FlushInScope);
         }
         self.check_sound()?;
         let has_children = self.has_unflushed_children();
-        let Flushes { names, saved, version, has_reused_a_name } =
-            &mut **self.flushes.get_or_insert_default();
-        if let Some(nth) = names.get(&name) {
-            *has_reused_a_name |= has_children && nth < saved;
-            return if has_children { Err(Error::FlushNameUsed(name)) } else { Ok(()) };
-        } else if names.len() == MAX_FLUSHES {
-            return Err(Error::OverLimit(Limit::Flushes));
-        }
+        let Flushes { names, saved, .. } = &mut **self.flushes.get_or_insert_default();
+        let is_spent = match names.get(&name) {
+            Some(_) if !has_children => return Ok(()),
+            Some(nth) if nth >= saved => return Err(Error::FlushNameUsed(name)),
+            // An error would not do: the next try would begin at the checkpoint, and pass for a rerun of the first use.
+            Some(_) => true,
+            None if names.len() == MAX_FLUSHES => return Err(Error::OverLimit(Limit::Flushes)),
+            None => false,
+        };
         names.insert(name, names.len());
-        let (version, children) = (*version, std::mem::take(self.children()));
+        let children = self.take_children_to_send();
+        let Flushes { version, digest, .. } = &mut **self.flushes.get_or_insert_default();
+        let digest = std::mem::take(digest);
+        let flush = Flush { name, version: *version, digest: if is_spent { UNLIKE_ANY } else { digest } };
         self.spending.keep_children(0, 0);
         self.tags.forget();
         let answer = self.identity.begin_asking(|worker, now| {
             let mut burst = self.burst.lock();
             burst.harvest(worker, now);
             let run = burst.run.as_ref().expect("a context is lent only to a run");
-            worker.sending().flush(run, name, version, children, now)
+            worker.sending().flush(run, flush, children, now)
         });
         self.await_bank(answer).map(drop)
+    }
+
+    /// Takes the children that it still has. They belong to its next flush, if there is one.
+    pub(super) fn take_children_to_send(&mut self) -> Vec<Call> {
+        let children = std::mem::take(self.children());
+        let sum = &mut self.flushes.get_or_insert_default().digest;
+        *sum = children.iter().map(digest).fold(*sum, u64::wrapping_add);
+        children
     }
 
     /// The version under which an earlier run of this task has flushed, if any has.
@@ -73,4 +93,11 @@ impl Context {
         self.release_repeats();
         !self.children().is_empty() || self.spending.sent_children > 0
     }
+}
+
+/// Banks store sums of these, so it must never change. It leaves out the child's version and its tables' ids, which a
+/// sound rerun may have anew.
+fn digest(child: &Call) -> u64 {
+    let value = crc32fast::hash(take_origins(&child.payload, &child.tables));
+    mix(mix(child.label.kind.name_bits()) ^ u64::from(value))
 }

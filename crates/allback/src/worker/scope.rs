@@ -108,7 +108,7 @@ impl Context {
             self.effects.children[unsent].place = Place::After(members);
             return Ok(());
         }
-        let rest = std::mem::take(self.children());
+        let rest = self.take_children_to_send();
         self.spending.note_children_sent(rest.len());
         self.end_scope_at_bank(rest, ScopeEnd { members, is_filled: true })
     }

@@ -28,6 +28,8 @@ pub(super) struct Spending {
     pub fills_every_scope: bool,
     /// Whether it has a time limit.
     pub has_limit: bool,
+    /// Whether it has emitted since its last checkpoint.
+    pub has_emitted: bool,
     results_bytes: u32,
     /// How many of those it has not sent ahead.
     unsent_results_bytes: u32,
@@ -45,7 +47,7 @@ impl Spending {
         if bytes > MAX_JOB_RESULTS_BYTES {
             return Err(Error::OverLimit(Limit::JobResults));
         }
-        self.results_bytes = bytes as u32;
+        (self.results_bytes, self.has_emitted) = (bytes as u32, true);
         let is_time = passes_step(&mut self.unsent_results_bytes, size(result));
         Ok(is_time.then_some(self.unsent_results_bytes as usize))
     }
@@ -94,14 +96,10 @@ impl Spending {
         self.sent_children = self.sent_children.min(children as u32);
     }
 
-    pub fn has_emitted(&self) -> bool {
-        self.results_bytes > 0
-    }
-
     /// All its children and results have left for good.
     pub fn note_checkpoint(&mut self) {
         self.keep_children(0, 0);
-        (self.has_goals, self.unsent_results_bytes) = (false, 0);
+        (self.has_goals, self.has_emitted, self.unsent_results_bytes) = (false, false, 0);
     }
 
     /// It has put so many tables, or taken them out of another.

@@ -64,7 +64,7 @@ fn ask_for_children(cx: &mut Context) -> Result<(), Error> {
     let (made, bytes) = cx.spending.ask_for_children();
     if !may_keep(cx, made, bytes) {
         cx.effects.has_sent_ahead = true;
-        let children = std::mem::take(cx.children());
+        let children = cx.take_children_to_send();
         cx.spending.note_children_sent(children.len());
         send_ahead(cx, children, Vec::new())?;
     }

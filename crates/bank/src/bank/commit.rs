@@ -2,7 +2,7 @@
 
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
-use allback_protocol::commit::{Commit, Hindrance, Part, Report};
+use allback_protocol::commit::{Flush, Commit, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES, shorten};
 use allback_protocol::loan::Claim;
@@ -91,7 +91,7 @@ impl Bank {
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
         let (mut retried, mut heirs) =
-            (Vec::new(), Heirs::new(commit.heirs, self.id, self.clock.now_ms()));
+            (Vec::new(), Heirs::new(commit.heirs, worker, self.id, self.clock.now_ms()));
         for id in &commit.confirmed {
             identity.staged.entry(*id).and_modify(|staged| staged.set_counts(true));
         }
@@ -156,9 +156,13 @@ impl Bank {
         for (parent, end) in commit.scope_ends {
             identity.staged.entry(parent).and_modify(|staged| staged.end_scope(end, deferred));
         }
-        for (parent, name, version, sums) in commit.flushed {
+        for (parent, Flush { name, version, digest }, sums) in commit.flushed {
             if let Some(task) = identity.tasks.get_mut(&parent) {
                 reports.extend(marks::of_flush(task, name, sums, ledger));
+                let spent = &mut task.history.get_or_insert_default().spent_names;
+                if let Err(error) = spent.get_or_insert_default().note_flush((worker, parent), name, digest) {
+                    reports.push(TaskReport::failing(ledger.split(&mut task.job), error));
+                }
             }
             parts.add_unplaced(flush(identity, parent, name, version, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::{AccountId, BankId, TaskId};
+use allback_protocol::{AccountId, BankId, TaskId, WorkerId};
 
 use super::task::{History, Task};
 
@@ -21,14 +21,16 @@ pub(super) struct Heirs {
     by_finished: BTreeMap<TaskId, TaskId>,
     /// Each with the arguments of its task, if that has failed.
     histories: BTreeMap<TaskId, (Box<History>, Option<Arguments>)>,
+    worker: WorkerId,
     now: (BankId, u64),
 }
 
 impl Heirs {
-    pub fn new(heirs: Vec<(TaskId, TaskId)>, bank: BankId, now_ms: u64) -> Heirs {
+    pub fn new(heirs: Vec<(TaskId, TaskId)>, worker: WorkerId, bank: BankId, now_ms: u64) -> Heirs {
         Heirs {
             by_finished: heirs.into_iter().collect(),
             histories: BTreeMap::new(),
+            worker,
             now: (bank, now_ms),
         }
     }
@@ -42,6 +44,7 @@ impl Heirs {
             history.flushed_as = 0;
             history.began_with_slots = false;
             let failed = (!history.tries.sites().is_empty()).then(|| arguments(task));
+            history.spent_names.iter_mut().for_each(|it| it.note_checkpoint((self.worker, id)));
             self.histories.insert(heir, (history, failed));
         }
     }
@@ -58,7 +61,6 @@ impl Heirs {
 
 #[test]
 fn a_wide_task_that_has_taken_a_checkpoint_does_not_pass_for_untried() {
-    use allback_protocol::WorkerId;
     use allback_protocol::kind::Kind;
 
     let (bank, ids) = (BankId::FIRST, (TaskId::local(0), TaskId::local(1)));
@@ -68,7 +70,7 @@ fn a_wide_task_that_has_taken_a_checkpoint_does_not_pass_for_untried() {
             .with_extra_slots(1)
     });
     assert!(task.is_untried());
-    let mut heirs = Heirs::new(vec![ids], bank, 0);
+    let mut heirs = Heirs::new(vec![ids], WorkerId::reader(bank), bank, 0);
     heirs.take_from(ids.0, &mut task);
     assert!(!heirs.endow(ids.1, heir).is_untried());
 }

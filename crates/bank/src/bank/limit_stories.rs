@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::{
+use allback_protocol::commit::{Flush, 
     Cleanup, Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
 };
 use allback_protocol::credential::Credential;
@@ -517,11 +517,11 @@ fn one_table_too_many_is_refused_until_another_is_dropped() {
 fn a_task_that_flushes_too_many_names_fails_its_job() {
     let mut story = Story::new(Rules::default());
     let (job, task) = (story.submit(0), TaskId::delivered(0));
-    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name, 0, Default::default())).collect();
+    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, Flush::named(name), Default::default())).collect();
     story.commit(Commit { flushed, ..Commit::default() });
     assert!(story.bank.cancelled.accounts().is_empty());
     story.commit(Commit {
-        flushed: vec![(task, u64::MAX, 0, Default::default())],
+        flushed: vec![(task, Flush::named(u64::MAX), Default::default())],
         ..Commit::default()
     });
     assert!(names(story.finish(0, job, 0), Limit::Flushes));
@@ -1081,7 +1081,7 @@ fn a_first_task_in_json_stays_with_the_version_that_has_flushed() {
     leave(&mut story, Vec::new());
     join(&mut story, "1");
     assert_eq!(delivered(&story), Some(json), "until it flushes, any version will do");
-    leave(&mut story, vec![(TaskId::delivered(0), 0, 0, Default::default())]);
+    leave(&mut story, vec![(TaskId::delivered(0), Flush::named(0), Default::default())]);
     join(&mut story, "2");
     assert_eq!(delivered(&story), None);
     join(&mut story, "1");

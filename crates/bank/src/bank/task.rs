@@ -18,6 +18,7 @@ use allback_sched::retry::Tries;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::spent_names::SpentNames;
 use super::events::Stamp;
 use super::holdings::Waiting;
 use super::retries::{Next, Replacement};
@@ -96,6 +97,8 @@ pub(crate) struct History {
     /// How many runs were stopped through no fault of its own, and what stopped the last.
     pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
+    #[serde(default)]
+    pub spent_names: Option<Box<SpentNames>>,
     /// The kind that a first task in JSON had until it flushed. Its payload is still JSON.
     pub json_kind: Option<Kind>,
     /// The version that flushed, if it is a shipped first task, or else zero.
@@ -265,6 +268,7 @@ impl History {
     fn record(&self) -> records::History {
         let &History {
             ref flushed,
+            ref spent_names,
             json_kind,
             needs,
             crashes,
@@ -295,6 +299,7 @@ impl History {
             is_given_up: replacement == Some(Replacement::Due),
             parked: (next == Some(Next::Pardon)).then(|| error.clone()),
             flushed_as,
+            spent_names: spent_names.as_ref().map(|it| it.record()).unwrap_or_default(),
         }
     }
 }

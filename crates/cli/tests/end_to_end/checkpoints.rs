@@ -78,6 +78,9 @@ enum Odd {
     NameReplacementAndSave,
     /// Flushes so many children, each under the same name, and saves after each.
     Deal(u8),
+    NameReplacementAndDeal,
+    /// Each run flushes large children with the last of these letters under one name, saves, and errs.
+    DealInRuns(String),
     RefutedWithMuchLeft,
     SaveAllThatFits,
     Padded(String),
@@ -141,6 +144,17 @@ impl Task for Odd {
                 cx.spawn(&Odd::Leaf).and(cx.flush(0))?;
                 cx.checkpoint(&Odd::Deal(left))
             })?,
+            Odd::NameReplacementAndDeal => {
+                cx.on_failure(&Odd::Leaf)?;
+                Odd::Deal(2).run(cx)?
+            }
+            Odd::DealInRuns(mut letters) => {
+                let Some(letter) = letters.pop() else { return Ok(()) };
+                cx.spawn(&Odd::Padded(letter.into())).and(cx.spawn(&Odd::Leaf))?;
+                (0..40).try_for_each(|_| cx.spawn(&Odd::Padded("x".repeat(100_000))))?;
+                cx.flush(0).and(cx.checkpoint(&Odd::DealInRuns(letters)))?;
+                Err("no luck")?
+            }
             Odd::RefutedWithMuchLeft => {
                 cx.scope(&Odd::SaveAllThatFits, |cx| cx.spawn(&Odd::Cancel))?
             }
@@ -150,6 +164,7 @@ impl Task for Odd {
             }
             Odd::Padded(_) => {}
             Odd::LimitedAfterALargeFlush => {
+                cx.emit(&1).and(cx.checkpoint(&Odd::Leaf))?;
                 (0..40).try_for_each(|_| cx.spawn(&Odd::Padded("x".repeat(100_000))))?;
                 cx.flush(0)?;
                 Odd::Limited { counts: false }.run(cx)?
@@ -232,7 +247,21 @@ fn a_task_keeps_its_goal_its_tries_and_a_limit_that_cannot_double_anything() {
     assert_eq!(done(&submit("flushed", Odd::LimitedAfterALargeFlush)).counters["leaves"], 1);
     assert!(failure(&submit("hopeless", Odd::SaveAndErr)).contains("no luck"));
     assert!(failure(&submit("unnamed", Odd::NameReplacementAndSave)).contains("`on_failure`"));
-    assert!(failure(&submit("dealer", Odd::Deal(2))).contains("has flushed the name 0 already"));
+}
+
+#[test]
+fn children_under_a_name_from_before_a_checkpoint_are_dropped_only_if_they_are_a_repeat() {
+    let turn = Turn::take();
+    let up = cluster(&turn);
+    let submit = |name, task| up.client().submit(name, &task).unwrap();
+    assert_eq!(done(&submit("same", Odd::DealInRuns("aa".into()))).counters["leaves"], 1);
+    for (name, task) in [
+        ("dealer", Odd::Deal(2)),
+        ("replaced", Odd::NameReplacementAndDeal),
+        ("others", Odd::DealInRuns("ab".into())),
+    ] {
+        assert!(failure(&submit(name, task)).contains("has flushed the name 0 already"), "{name}");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! of whatever else the run will make. So if the run counts, its offers have reached the bank.
 //! One that names an unsettled table is postponed, and the end of its run with it.
 
-use allback_protocol::commit::ScopeEnd;
+use allback_protocol::commit::{Flush, ScopeEnd};
 use allback_protocol::link::Time;
 
 use super::waiting::Sends;
@@ -43,19 +43,18 @@ impl Sending<'_> {
         Ok(())
     }
 
-    /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.
+    /// Has the bank accept `children` now, unless an earlier run of the task flushed the same name.
     ///
     /// The run must wait for the answer.
     pub fn flush(
         &mut self,
         run: &Run,
-        name: u64,
-        version: u32,
+        flush: Flush,
         children: Vec<Call>,
         now: Time,
     ) -> Ticket {
         let then =
-            |ticket, marks: &mut Marks| Then::Flush(name, version, marks.flush(run.0), ticket);
+            |ticket, marks: &mut Marks| Then::Flush(flush, marks.flush(run.0), ticket);
         self.stage_during(run, children, Vec::new(), then, now)
     }
 
