@@ -4,6 +4,7 @@ pub(crate) mod brood;
 mod companion;
 pub(crate) mod memory;
 mod relay;
+mod shared_memory;
 mod zombies;
 
 pub use self::brood::Brood;
