@@ -10,4 +10,7 @@
 
 **Test.** `a_long_text_is_read_by_a_type_that_only_borrows_it`.
 
-**Cost.** An allocation for each such text. The name of a field still has at most 4,096 bytes, and so has a key under `#[serde(flatten)]`.
+**Cost.** An allocation for each such text.
+
+**The same held for a key under `#[serde(flatten)]`,** which serde asks for as a field's name. That is now read as any value, by a visitor that takes only texts and bytes.
+The test is `a_long_key_is_read_under_flatten_and_a_number_is_no_fields_name`.

@@ -123,11 +123,27 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
     }
 }
 
+/// Takes only a name. The visitor itself would take a number for the place of a field.
+struct Identifier<T>(T);
+
+impl<'de, T: Visitor<'de>> Visitor<'de> for Identifier<T> {
+    type Value = T::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    unchanged! {
+        visit_str(it: &str) visit_borrowed_str(it: &'de str)
+        visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8])
+    }
+}
+
 impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
     type Error = T::Error;
 
     with_visitor! {
-        deserialize_any() deserialize_identifier()
+        deserialize_any()
         deserialize_unit() deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
@@ -145,6 +161,10 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         self.deserialize_byte_buf(visitor)
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        self.deserialize_any(Identifier(visitor))
     }
 
     /// Nothing inside is read, and so nothing in it is a field that the type lacks.

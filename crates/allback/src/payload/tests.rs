@@ -784,6 +784,24 @@ fn many_infinities_are_read_from_serdes_copy_by_a_type_that_holds_them() {
 }
 
 #[test]
+fn a_long_key_is_read_under_flatten_and_a_number_is_no_fields_name() {
+    use std::collections::BTreeMap;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flat {
+        #[serde(flatten)]
+        proofs: BTreeMap<String, bool>,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Plain {
+        proved: bool,
+    }
+    let flat = Flat { proofs: [("x".repeat(5000), true)].into() };
+    assert_eq!(read::<Flat>(&flat).unwrap(), flat);
+    read::<Plain>(&BTreeMap::from([(0, true)])).unwrap_err();
+}
+
+#[test]
 fn a_long_text_is_read_by_a_type_that_only_borrows_it() {
     let long = "x".repeat(5000);
     let keyed = json!({ &long: true });
