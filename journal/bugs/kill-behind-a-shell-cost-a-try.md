@@ -8,6 +8,6 @@
 
 **Fix.** An exit code above 128 stands for a signal if the prover had children when it greeted. To read every such code so would retry a shell prover for ever that ends with its solver's `timeout -s KILL`.
 
-**Cost.** A wrapped prover that exits with 129, 130, 137 or 143 of its own accord is not charged.
+**Cost.** A wrapped prover that exits with 129, 130, 137 or 143 of its own accord is [charged late](own-limit-was-excused.md).
 
 **Test.** `a_prover_that_is_killed_behind_a_shell_is_not_charged_but_one_that_only_exits_so_is`.

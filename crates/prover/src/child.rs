@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::Brood;
+use procfs::process::{LimitValue, Process};
 
 use crate::process::Launch;
 use crate::python::parent::Parent;
@@ -91,6 +92,22 @@ impl Child {
             let mut info: libc::siginfo_t = std::mem::zeroed();
             libc::waitid(libc::P_PID, self.pid, &mut info, flags) != 0 || info.si_pid() != 0
         }
+    }
+
+    /// Whether it, or the children that it has waited for, have had as much as `ulimit -t` allows. The kernel then
+    /// sends SIGKILL. This can be asked until it is reaped.
+    pub fn has_run_out_of_cpu_time(&self) -> bool {
+        let look = || {
+            let process = Process::new(self.pid as i32).ok()?;
+            let LimitValue::Value(seconds) = process.limits().ok()?.max_cpu_time.hard_limit else {
+                return None;
+            };
+            let stat = process.stat().ok()?;
+            let ticks = (stat.utime + stat.stime).max((stat.cutime + stat.cstime) as u64);
+            // The kernel enforces the limit by a coarser count than it shows.
+            Some((ticks + ticks / 4) / procfs::ticks_per_second() >= seconds)
+        };
+        look().unwrap_or(false)
     }
 
     /// Ends all that it has started, and says how the prover itself ended.

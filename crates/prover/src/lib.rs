@@ -205,8 +205,8 @@ pub enum Error {
         status: String,
         /// The end of its standard error.
         last_words: String,
-        /// Whether it ended by a signal that comes from outside, such as SIGKILL.
-        was_killed: bool,
+        /// Who has ended it by a signal such as SIGKILL.
+        killer: Killer,
         /// The signal that ended it, or the program that it wraps.
         signal: Option<i32>,
     },
@@ -292,6 +292,20 @@ pub enum Error {
     Worker(#[from] allback::Error),
 }
 
+/// Who has killed a prover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Killer {
+    /// It has exited, crashed or met its own limit.
+    Nobody,
+    /// Another process has, or the kernel for lack of memory.
+    Outsider,
+    /// It runs behind a script or a command such as `timeout`, which may have sent the signal itself.
+    Unknown,
+}
+
+/// A task that has been excused so often is charged for a kill by an [unknown](Killer::Unknown) sender.
+const DOUBTFUL_KILLS: u8 = 16;
+
 impl Error {
     /// For a Python that has ended before its first line. It greets before it runs any of the user's code.
     fn before_greeting(self) -> Error {
@@ -306,13 +320,17 @@ impl Error {
 
     /// Spares the task any blame, unless it or its prover is at fault.
     fn excuse(&self, cx: &mut Context) {
-        if let Error::Ended { signal: Some(libc::SIGKILL), .. } = self {
+        let is_excused = match self {
+            Error::Ended { killer: Killer::Unknown, .. } => cx.excused_runs() < DOUBTFUL_KILLS,
+            Error::Worker(allback::Error::Cancelled)
+            | Error::Ended { killer: Killer::Outsider, .. }
+            | Error::LostFiles
+            | Error::Unfit(_) => true,
+            _ => false,
+        };
+        if is_excused && matches!(self, Error::Ended { signal: Some(libc::SIGKILL), .. }) {
             cx.note_kill();
-        } else if let Error::Worker(allback::Error::Cancelled)
-        | Error::Ended { was_killed: true, .. }
-        | Error::LostFiles
-        | Error::Unfit(_) = self
-        {
+        } else if is_excused {
             cx.excuse();
         }
     }

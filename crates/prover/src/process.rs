@@ -35,7 +35,7 @@ use crate::python::serve::Link;
 use crate::python::wire::GREETING;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
-use crate::{Error, family};
+use crate::{Error, Killer, family};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -454,22 +454,30 @@ impl Process {
         while !(self.has_exited() && self.stderr.has_ended()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));
         }
-        let (status, signal) = match self.has_exited().then(|| self.kill()) {
+        let has_run_out = self.child.has_run_out_of_cpu_time();
+        let (status, own, passed_on) = match self.has_exited().then(|| self.kill()) {
             Some(Ok(status)) => {
                 // A shell passes its command's signal on as an exit code.
-                let passed_on = status.code().filter(|&code| self.is_wrapper && code > 128);
-                (status.to_string(), status.signal().or(passed_on.map(|code| code - 128)))
+                let code = status.code().filter(|&code| self.is_wrapper && code > 128);
+                (status.to_string(), status.signal(), code.map(|code| code - 128))
             }
-            Some(Err(error)) => (error.to_string(), None),
-            None => ("it closed its output".into(), None),
+            Some(Err(error)) => (error.to_string(), None, None),
+            None => ("it closed its output".into(), None, None),
         };
-        let was_killed =
-            matches!(signal, Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP));
+        let signal = own.or(passed_on);
+        let killer = match signal {
+            Some(libc::SIGKILL) if has_run_out => Killer::Nobody,
+            Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP) => {
+                if self.is_wrapper { Killer::Unknown } else { Killer::Outsider }
+            }
+            _ => Killer::Nobody,
+        };
+        let status = if has_run_out { status + ", past its `ulimit -t`" } else { status };
         let last_words = match &*self.stderr.last_words() {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
-        Error::Ended { status, last_words, was_killed, signal }
+        Error::Ended { status, last_words, killer, signal }
     }
 
     /// Ends all that it has started, and says how the prover itself ended.

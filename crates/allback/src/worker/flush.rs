@@ -59,7 +59,8 @@ impl Context {
         let children = self.take_children_to_send();
         let Flushes { version, digest, .. } = &mut **self.flushes.get_or_insert_default();
         let digest = std::mem::take(digest);
-        let flush = Flush { name, version: *version, digest: if is_spent { UNLIKE_ANY } else { digest } };
+        let flush =
+            Flush { name, version: *version, digest: if is_spent { UNLIKE_ANY } else { digest } };
         self.spending.keep_children(0, 0);
         self.tags.forget();
         let answer = self.identity.begin_asking(|worker, now| {

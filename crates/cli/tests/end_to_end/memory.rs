@@ -213,6 +213,25 @@ fn a_prover_that_is_killed_behind_a_shell_is_not_charged_but_one_that_only_exits
 }
 
 #[test]
+fn a_task_that_its_provers_own_limit_always_kills_is_given_up() {
+    const SHELL: &str = r#"echo allback 2 hard
+        while read -r _; do while :; do :; done; done"#;
+    for (wrapper, status) in [
+        (r#"ulimit -t 1; exec "$@""#, "`ulimit -t`"),
+        (r#"ulimit -t 1; "$@"; exit $?"#, "`ulimit -t`"),
+        // This limit is gone before the worker can look at it.
+        (r#"(ulimit -t 1; "$@"); exit $?"#, "137"),
+    ] {
+        let turn = Turn::take();
+        let worker = [ALLBACK, "worker", "--", "sh", "-c", wrapper, "-", "sh", "-c", SHELL];
+        let up = Up::with_program(&turn, FLAGS, &worker);
+        let job = up.client().submit_json("job", "hard", "0").unwrap();
+        assert!(job.wait_timeout(Duration::from_secs(600)).unwrap().verdict.is_some());
+        assert!(failure(&job).contains(status), "{}", failure(&job));
+    }
+}
+
+#[test]
 fn a_small_prover_is_not_charged_for_the_buffers_of_its_large_puts() {
     const SHELL: &str = r#"echo allback 2 make
         while read -r _ id _; do

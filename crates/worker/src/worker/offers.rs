@@ -46,15 +46,8 @@ impl Sending<'_> {
     /// Has the bank accept `children` now, unless an earlier run of the task flushed the same name.
     ///
     /// The run must wait for the answer.
-    pub fn flush(
-        &mut self,
-        run: &Run,
-        flush: Flush,
-        children: Vec<Call>,
-        now: Time,
-    ) -> Ticket {
-        let then =
-            |ticket, marks: &mut Marks| Then::Flush(flush, marks.flush(run.0), ticket);
+    pub fn flush(&mut self, run: &Run, flush: Flush, children: Vec<Call>, now: Time) -> Ticket {
+        let then = |ticket, marks: &mut Marks| Then::Flush(flush, marks.flush(run.0), ticket);
         self.stage_during(run, children, Vec::new(), then, now)
     }
 

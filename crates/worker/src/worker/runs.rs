@@ -86,6 +86,11 @@ impl Worker {
         self.tasks.room().needs(run.0).is_suspect
     }
 
+    /// How many earlier runs of its task were stopped through no fault of that task's.
+    pub fn hindered_runs(&self, run: &Run) -> u8 {
+        self.tasks[run.0].hindered
+    }
+
     /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
     /// worker stays live.
     pub fn is_speculative(&self, run: &Run) -> bool {
