@@ -8,9 +8,11 @@ use allback_protocol::message::Query;
 use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::tables::Likeness;
-use allback_protocol::{TableId, codec};
+use allback_protocol::{JobId, TableId, codec};
 use allback_worker::{Handle, Handles, Outcome};
+use tokio::task::JoinSet;
 
+use super::homes::Homes;
 use super::{Client, Job, new_call};
 use crate::Error;
 use crate::error::check_name;
@@ -24,6 +26,8 @@ pub(crate) struct Load<'a> {
     client: &'a Client,
     name: String,
     loader: Loader,
+    /// Lets the home know that more is to come, for as long as this lives. Any step may wait for a place or a bank.
+    reminder: JoinSet<()>,
 }
 
 impl<'a> Load<'a> {
@@ -37,7 +41,7 @@ impl<'a> Load<'a> {
         check_name(&job.name)?;
         let (name, loader) =
             (job.name.clone(), Loader::new(Head { copy, job, call: new_call()?, program }));
-        let mut load = Load { client, name, loader };
+        let mut load = Load { client, name, loader, reminder: JoinSet::new() };
         load.catch_up(&Handles::new())?;
         Ok(load)
     }
@@ -78,25 +82,6 @@ impl<'a> Load<'a> {
         self.catch_up(&tables)
     }
 
-    /// Does `work`, which may be slow, and lets the home know meanwhile that more is to come.
-    pub fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
-        let remind = async {
-            loop {
-                tokio::time::sleep(REMIND_EVERY).await;
-                if let Some(Progress::Loading { job, .. }) = self.loader.progress() {
-                    let request = Request::Resume(Order::Ask(job));
-                    _ = self.client.0.homes.ask(Query::Request(request.into())).await;
-                }
-            }
-        };
-        self.client.0.background.wait(async {
-            tokio::select! {
-                outcome = work => outcome,
-                never = remind => never,
-            }
-        })
-    }
-
     /// Lets the job end by itself from now on.
     pub fn finish(mut self) -> Result<Job, Error> {
         if let Err(flaw) = self.loader.finish() {
@@ -128,6 +113,13 @@ impl<'a> Load<'a> {
             }
             let progress = self.ask(request, tables)?;
             self.loader.handle(progress);
+            if let Progress::Loading { job, .. } = progress
+                && self.reminder.is_empty()
+            {
+                let client = &self.client.0;
+                self.reminder
+                    .spawn_on(remind(client.homes.clone(), job), &client.background.runtime);
+            }
         }
         let (Some(Progress::Ended(_)), Some(job)) = (self.loader.progress(), self.job()) else {
             return Ok(());
@@ -142,6 +134,13 @@ impl<'a> Load<'a> {
             Outcome::Resumption(progress) => Ok(progress),
             _ => Err(Error::Protocol),
         }
+    }
+}
+
+async fn remind(homes: Homes, job: JobId) {
+    loop {
+        tokio::time::sleep(REMIND_EVERY).await;
+        _ = homes.ask(Query::Request(Request::Resume(Order::Ask(job)).into())).await;
     }
 }
 

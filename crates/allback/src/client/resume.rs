@@ -110,7 +110,7 @@ fn resume(
     load.add(Page::Job(record), handle, keeps)?;
     let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
     while let Some(page) =
-        load.keep_during(next_page(saved)).or_else(|it| load.abandon().and(Err(it)))?
+        background.wait(next_page(saved)).or_else(|it| load.abandon().and(Err(it)))?
     {
         // A program that the job was given earlier is among its results, and would replace this one if it came
         // later. But tasks start as soon as the load is finished, so it must come before that.

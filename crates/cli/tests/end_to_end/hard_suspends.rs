@@ -174,3 +174,30 @@ fn a_table_without_a_live_copy_does_not_keep_its_job_paused() {
     );
     assert_eq!(done(&job).counters["bytes"], 300_000);
 }
+
+/// Pages that name a table go through the client's bank, and the home gives up a load after a minute's silence.
+#[test]
+fn a_resume_outlasts_a_long_outage_of_its_clients_bank() {
+    let prover = r#"echo allback 2 root leaf
+        read -r _ id _; printf "$id put 1\nx"; read -r _
+        for n in $(seq 100); do printf "$id spawn leaf tables=0 slots=9 : %0800000d\n" $n; done
+        echo $id done; read -r _"#;
+    let (turn, flags) = (Turn::take(), "--banks 2 --replicas 1 --workers 4 --slots 1");
+    let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", prover]);
+    let client = up.client();
+    let own = client.put(vec![0]).unwrap().account().home();
+    let name = (0..).map(|n| format!("job{n}")).find(|it| client.home_of(it).unwrap() != own);
+    let old = client.submit_json(&name.unwrap(), "root", "0").unwrap();
+    eventually("its tasks wait", || old.status().unwrap().tally.finished == 1);
+    client.suspend(old.name(), turn.path("copy")).unwrap();
+
+    let bank = up.pids("bank")[usize::from(own.0)];
+    std::thread::scope(|threads| {
+        let resume = threads.spawn(|| client.resume(turn.path("copy")));
+        while !resume.is_finished() && client.job(old.name()).unwrap().id() == old.id() {}
+        signal(bank, libc::SIGSTOP);
+        std::thread::sleep(Duration::from_secs(68));
+        signal(bank, libc::SIGCONT);
+        assert_eq!(resume.join().unwrap().unwrap().status().unwrap().verdict, None);
+    });
+}

@@ -10,10 +10,10 @@ use allback_protocol::{JobId, TableId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{Fault, require};
-use crate::bank::spent_names::SpentNames;
 use crate::Bank;
 use crate::bank::results::Results;
 use crate::bank::retries::Replacement;
+use crate::bank::spent_names::SpentNames;
 use crate::bank::task::{History, Task};
 
 /// A page has up to about so many tasks. If each took half of what is left, most would get a single unit.
@@ -53,7 +53,8 @@ impl<'a> Maker<'a> {
     pub fn check_task(&self, task: &records::Task) -> Result<(), Fault> {
         // A continuation that has its results is bounded by the size of a page.
         let fits = task.kind.has_results() || task.payload.len() <= MAX_PAYLOAD_BYTES;
-        let flushes = task.history.as_ref().map_or(0, |it| it.flushed.len().max(it.spent_names.len()));
+        let flushes =
+            task.history.as_ref().map_or(0, |it| it.flushed.len().max(it.spent_names.len()));
         require(fits && flushes <= MAX_FLUSHES, "a task is too large")?;
         self.check_tables(&task.tables)
     }
@@ -82,12 +83,27 @@ impl<'a> Maker<'a> {
             history,
         } = record;
         let history = history.map(|history| {
-            let records::History { flushed, spent_names, flushed_as, json_kind, needs, is_given_up, parked: _ } =
-                *history;
+            let records::History {
+                flushed,
+                spent_names,
+                flushed_as,
+                json_kind,
+                needs,
+                is_given_up,
+                parked: _,
+            } = *history;
             let spent_names = SpentNames::from_record(spent_names);
             let replacement = is_given_up.then_some(Replacement::Due);
-            History { flushed, spent_names, flushed_as, json_kind, needs, replacement, ..History::default() }
-                .into()
+            History {
+                flushed,
+                spent_names,
+                flushed_as,
+                json_kind,
+                needs,
+                replacement,
+                ..History::default()
+            }
+            .into()
         });
         let (job, tables) = (self.share_of_job(bank), self.shares(bank, tables.iter()));
         let first = Task::first(job, kind, tables, &payload, WorkerId::reader(bank.id));

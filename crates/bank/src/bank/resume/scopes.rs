@@ -64,6 +64,11 @@ impl ScopeLoad {
         // It never runs, so nothing would give back any other share of it.
         let holds_only_job = continuation.tables.is_empty() && continuation.scope.is_none();
         require(!is_part || holds_only_job, "a part of a goal has a continuation")?;
+        // Only a job that is ending has such a part. Its goal would never hear that it has closed.
+        require(
+            !is_part || ending != Some(records::Ending::Abandoned),
+            "a part of a goal is abandoned",
+        )?;
         let own = self.open(bank, id);
         require(self.held[own as usize].1 == Lacks::Record, "a scope is there twice")?;
         let outer = continuation.scope.map(|outer| self.open(bank, outer));

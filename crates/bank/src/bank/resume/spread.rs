@@ -34,6 +34,9 @@ pub(super) fn place(
         if let Some(mut reason) = parked {
             shorten(&mut reason);
             bank.fail_for_good(task, reason);
+        } else if task.needs().least.memory_mib > 0 && !bank.cancelled.covers(&task.label()) {
+            bank.queues.expect_a_fit(task.class());
+            bank.keep(task);
         } else if to == bank.id || bank.cancelled.covers(&task.label()) {
             bank.keep(task);
         } else {

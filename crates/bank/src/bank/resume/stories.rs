@@ -11,6 +11,7 @@ use allback_protocol::mark::Mark;
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::resumption::{Head, Loader, Order, Parcel, Progress};
 use allback_protocol::scope::{Continuation, Role};
+use allback_protocol::size::Memory;
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::*;
 use allback_protocol::task::{Counter, Kind, Label, Output, Place, Spawn};
@@ -59,7 +60,8 @@ impl Cluster {
                 apply(&mut bank, Command::Route { bank: other, reachable: true, open: true });
                 apply(&mut bank, Command::Types { bank: other, types: types() });
             }
-            let (nonce, pid, host, disk, inbox, memory) = Default::default();
+            let (nonce, pid, host, disk, inbox) = Default::default();
+            let memory = Memory { limit_mib: Some(100), killed: None };
             let profile =
                 Profile { nonce, host, pid, slots: 1, disk, inbox, types: types(), memory };
             apply(&mut bank, Command::Join(profile));
@@ -554,4 +556,38 @@ fn a_job_whose_resume_has_fallen_silent_fails_and_can_be_resumed_anew() {
     let job = cluster.resume(&pages);
     cluster.expect_the_answer(job);
     cluster.expect_nothing_left(table);
+}
+
+#[test]
+fn a_copy_in_which_live_work_passes_for_dropped_fails_its_job() {
+    // The page and the record. The last is a node.
+    for (page, nth) in [(4, 0), (5, 0), (5, 1), (5, 2), (6, 0)] {
+        let mut cluster = Cluster::new(2);
+        let table = cluster.table();
+        let mut pages = copy(table);
+        match &mut pages[page] {
+            Page::Scopes(scopes) => scopes[nth].ending = Some(Ending::Abandoned),
+            Page::Nodes(nodes) => nodes[nth].owner = Owner::Nobody,
+            _ => unreachable!(),
+        }
+        let mut loader = cluster.load(head(&pages), &pages);
+        _ = loader.finish();
+        cluster.drive(&mut loader);
+        let job = cluster.banks[0].jobs.named("job").unwrap();
+        cluster.ask(Request::Retry(job));
+        cluster.settle();
+        assert!(matches!(cluster.verdict(job), Some(Verdict::Failed { .. })), "{page}, {nth}");
+    }
+}
+
+#[test]
+fn a_task_that_had_outgrown_a_worker_waits_for_a_larger_ones_return() {
+    let mut cluster = Cluster::new(3);
+    let mut pages = copy(cluster.table());
+    let Page::Tasks(tasks) = &mut pages[9] else { unreachable!() };
+    tasks.iter_mut().for_each(|it| it.history.get_or_insert_default().needs.least.memory_mib = 101);
+    cluster.resume(&pages);
+    let queues = cluster.banks.iter().map(|bank| &bank.queues);
+    let waits = queues.flat_map(|it| it.outgrown().map(|class| it.has_ever_fitted(class)));
+    assert_eq!(Vec::from_iter(waits), [true]);
 }
