@@ -12,5 +12,6 @@ So a job's chance of a turn is the part of a round that the worker lasts for. It
 
 **Cost:** of jobs that reach a worker together, the oldest no longer starts first.
 
-**Still open:** a worker's first task in each slot is the bank's choice. A bank that has handed out a task of every job begins its next round with the same job, so that job has more than its share,
-and [all the turns](../../known/banks/worker_lasts_for_one_task.sh) if no worker lasts for a second task. Moving the bank's turn at each join should mend that, and has not been tried.
+**The bank had the same flaw.** A worker's first task in each slot is the bank's choice, and a bank that had handed out a task of every job began its next round with the same one. That job had all the turns if no worker lasted for a second task.
+Now the new worker's serial decides there too. To remember the turn would not do, since a worker that takes a whole round leaves it where it was. It costs a walk over the jobs at each join.
+The test is `workers_that_come_and_go_do_not_all_get_the_same_job_first`.

@@ -2,7 +2,7 @@
 
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
-use allback_protocol::commit::{Flush, Commit, Hindrance, Part, Report};
+use allback_protocol::commit::{Commit, Flush, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES, shorten};
 use allback_protocol::loan::Claim;
@@ -160,7 +160,9 @@ impl Bank {
             if let Some(task) = identity.tasks.get_mut(&parent) {
                 reports.extend(marks::of_flush(task, name, sums, ledger));
                 let spent = &mut task.history.get_or_insert_default().spent_names;
-                if let Err(error) = spent.get_or_insert_default().note_flush((worker, parent), name, digest) {
+                if let Err(error) =
+                    spent.get_or_insert_default().note_flush((worker, parent), name, digest)
+                {
                     reports.push(TaskReport::failing(ledger.split(&mut task.job), error));
                 }
             }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::{Flush, 
-    Cleanup, Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
+use allback_protocol::commit::{
+    Cleanup, Commit, Contents, Flush, Part, Refusal, Reply, Report, Request, WorkerDemand,
 };
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
@@ -517,7 +517,9 @@ fn one_table_too_many_is_refused_until_another_is_dropped() {
 fn a_task_that_flushes_too_many_names_fails_its_job() {
     let mut story = Story::new(Rules::default());
     let (job, task) = (story.submit(0), TaskId::delivered(0));
-    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, Flush::named(name), Default::default())).collect();
+    let flushed = (0..MAX_FLUSHES as u64)
+        .map(|name| (task, Flush::named(name), Default::default()))
+        .collect();
     story.commit(Commit { flushed, ..Commit::default() });
     assert!(story.bank.cancelled.accounts().is_empty());
     story.commit(Commit {
@@ -1163,4 +1165,23 @@ fn a_task_among_many_of_unknown_kinds_finds_a_worker_that_comes_later_here_or_el
         [((elsewhere.into(), job), (0, 0))]
     );
     assert_eq!(story.bank.queues.len(&story.bank.parts), kinds.len() - 1);
+}
+
+#[test]
+fn workers_that_come_and_go_do_not_all_get_the_same_job_first() {
+    let mut story = Story::new(Rules::default());
+    let mut unserved = Vec::from([0, 1, 2].map(|name| story.submit(name)));
+    for nonce in 2..8 {
+        let (worker, role) = (story.worker, Credential::PLAIN_TEXT.role);
+        let identity = &story.bank.identities.live[&worker];
+        let (seq, profile) = (identity.commits + 1, Profile { nonce, ..identity.profile.clone() });
+        let commit = &codec::encode(&Commit { leaving: true, ..Commit::default() });
+        story.apply(Command::Commit { worker, role, seq, commit });
+        story.worker.serial += 1;
+        story.apply(Command::Join(profile));
+        story.commit(Commit::default());
+        let first = story.bank.identities.live[&story.worker].tasks.get(&TaskId::delivered(0));
+        unserved.retain(|&job| job != first.unwrap().job());
+    }
+    assert_eq!(unserved, []);
 }

@@ -134,6 +134,14 @@ impl ReadyQueue {
         roster.turn = roster.jobs.range(..job).next_back().copied();
     }
 
+    /// Gives the turn to a job that depends on a new worker's `serial`. Workers that each last for only one task would
+    /// otherwise all get the same job first. Multiples of the golden ratio spread evenly, whatever serials are skipped.
+    pub(super) fn deal_anew(self, parts: &mut JobParts, serial: u64) {
+        let Some(Roster { jobs, turn, .. }) = parts.rosters.by_queue.get_mut(&self) else { return };
+        let fraction = serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        *turn = jobs.iter().nth(((fraction * jobs.len() as u64) >> 32) as usize).copied();
+    }
+
     /// See [`TaskQueue::pop_to_move`]. One job moves at a time, or each would have a blob in memory.
     pub(super) fn pop_to_move(self, parts: &mut JobParts, budget: &mut Budget) -> Option<Task> {
         let job = *self.roster(parts)?.jobs.last()?;

@@ -18,11 +18,11 @@ use allback_sched::retry::Tries;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::spent_names::SpentNames;
 use super::events::Stamp;
 use super::holdings::Waiting;
 use super::retries::{Next, Replacement};
 use super::sizes::{CLEANUPS, MemorySize};
+use super::spent_names::SpentNames;
 
 /// After this many fences, people are told of a task.
 const SUSPECT_FENCES: u32 = 3;
