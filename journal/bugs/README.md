@@ -198,6 +198,8 @@ Each says what happened, what found it, and what fixed it.
 - [A client's keys for S3 went to every worker](s3-keys-went-to-workers.md).
 - [A cut between two banks kept a backup's job paused](backup-paused-by-a-cut-link.md).
 - [A job whose `resume` was killed waited for ever](killed-resume-waited-for-ever.md).
+- [A resumed task did not wait for a larger worker](resumed-task-did-not-wait-for-a-larger-worker.md).
+- [Another bank's outage failed a resume that was alive](outage-failed-a-live-resume.md).
 - [A bit that flipped at a leader could change a lemma](lemmas-had-no-checksum.md).
 - [A call took effect twice if its name had moved meanwhile](repeat-at-a-new-home.md).
 - [`suspend` lost a checkpoint that had returned](suspend-lost-a-checkpoint.md).
@@ -295,7 +297,9 @@ Each says what happened, what found it, and what fixed it.
 - [Workers left on the strength of a disk that hung](released-on-a-hung-disk.md).
 - [The kernel's kill of another process was blamed on a task](neighbours-kill-was-blamed-on-a-task.md).
 - [SIGKILL to a prover behind a shell cost its task a try](kill-behind-a-shell-cost-a-try.md).
+- [A task that its prover's own limit killed was tried for ever](own-limit-was-excused.md).
 - [The kernel's cache of names counted as used memory, and some of a task's did not](memory-was-miscounted.md).
+- [A prover's shared memory counted twice while it forked](shared-memory-counted-twice.md).
 - [A resume recorded copies whose disks had gone](import-recorded-lost-copies.md).
 - [Idle copies in memory kept a large table from being mapped](idle-copies-kept-a-lock-out.md).
 - [A lone large table was lost beside idle, quick successors](rescue-kept-to-a-slow-successor.md).
@@ -340,6 +344,7 @@ Each says what happened, what found it, and what fixed it.
 - [A copy was open to all users, and closed to its own](copy-was-open-to-all.md).
 - [A suspend that was killed filled its place](dead-try-filled-its-place.md).
 - [An edited copy hung or crashed a resume](edited-copy.md).
+- [An edited copy with an abandoned part had no verdict](abandoned-part-in-a-copy.md).
 - [Runs that erred kept a backup from ending](errors-kept-a-backup-from-ending.md).
 - [A resume that failed deleted the suspended job](failed-resume-deleted-the-job.md).
 - [An interrupted suspend went on](interrupted-suspend-went-on.md).

@@ -3,10 +3,12 @@
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{ErrorKind, Read};
+use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use allback::{Context, Role, Task, TaskError, Worker};
+use allback::{Context, Place, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,52 @@ impl Task for Late {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+enum Odd {
+    /// Ends its worker without a word.
+    Exit,
+    /// Keeps its slot until it has been let go by a task that keeps away from its parent.
+    Waiter,
+    Opener,
+    Parent,
+    /// Spawns tasks that grow, and wait on a socket between two steps.
+    Crowd,
+    Grower,
+}
+
+unsafe extern "C" {
+    safe fn _exit(code: i32) -> !;
+}
+
+impl Task for Odd {
+    const NAME: &str = "odd";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Odd::Exit => _exit(1),
+            Odd::Waiter => await_go(),
+            Odd::Opener => std::fs::write(std::env::temp_dir().join("go"), "")?,
+            Odd::Parent => {
+                cx.spawn_at(Place::Away(0), &Odd::Waiter).and(cx.flush(0))?;
+                std::thread::sleep(Duration::from_secs(1));
+                cx.spawn_at(Place::Away(0), &Odd::Opener)?;
+            }
+            Odd::Crowd => (0..16).try_for_each(|_| cx.spawn(&Odd::Grower))?,
+            Odd::Grower => {
+                let ((mut socket, _other), mut kept) = (UnixStream::pair()?, Vec::new());
+                socket.set_read_timeout(Some(Duration::from_millis(10)))?;
+                while kept.len() < 60 && !cx.is_cancelled() {
+                    kept.push(std::hint::black_box(vec![1u8; 2 << 20]));
+                    if socket.read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::Interrupted) {
+                        std::fs::write(std::env::temp_dir().join("interrupted"), "")?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 fn main() -> ExitCode {
-    Worker::new().task::<Late>().main()
+    Worker::new().task::<Late>().task::<Odd>().main()
 }
