@@ -295,6 +295,12 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` succeeded while one of the host's replicas was down](ready-with-a-replica-down.md).
 - [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
 - [Workers left on the strength of a disk that hung](released-on-a-hung-disk.md).
+- [A large put from Python or a prover needed its room twice](put-needed-its-room-twice.md).
+- [Hand-overs and puts threw their copies away on a crowded link](hand-over-overran-a-link.md).
+- [With two failure domains, a damaged copy stayed after it was replaced](damaged-copy-stayed-with-two-domains.md).
+- [A damaged copy that nobody had read ended a write-off](unread-copy-ended-a-write-off.md).
+- [Clients' tables and pins were never refused for room](clients-filled-a-banks-disk.md).
+- [Workers left on the strength of a disk whose sampled copy had just been repaired](failed-sample-was-mended.md).
 - [The kernel's kill of another process was blamed on a task](neighbours-kill-was-blamed-on-a-task.md).
 - [SIGKILL to a prover behind a shell cost its task a try](kill-behind-a-shell-cost-a-try.md).
 - [A task that its prover's own limit killed was tried for ever](own-limit-was-excused.md).

@@ -21,7 +21,7 @@ A spare with a fixed time limit would need no reports, but would turn down a suc
 
 **Test.** `a_lone_large_table_gets_past_slow_successors_and_loses_little_if_all_share_one_link`.
 
-**What is left.** Of 200 tables of 200 KB behind that link, 19 to 32 are lost, with races or without. The sources' logs are full of copies that time out.
+**What was left.** Of 200 tables of 200 KB behind that link, 19 to 32 are lost, with races or without. The sources' logs are full of copies that time out.
 To run 18 copies at once in place of 144 lost 0 and 7 of those. But it lost 9 of 44 tables of 1 MB and 10 of 40 of 1.1 MB, which are otherwise all saved, so it was dropped.
 That was an unoptimised build on busy cores. On idle ones it lost none of the 200 and 2 of the 44, and made 63 copies of the 40: those that wait for their turn seem to lag, and get spares.
-Fewer streams, with spares only for the sake of a disk that has no backlog of its own, have yet to be tried.
+[The cure](hand-over-overran-a-link.md) was not fewer streams.

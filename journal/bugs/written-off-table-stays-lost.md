@@ -20,7 +20,7 @@
 
 **Fix.** A worker that finds wrong bytes leaves an empty file `damaged-TABLE` in its folder, and begins with such a copy set aside. It is tried again as before, and counts once all of it has proved sound.
 At first no error of the disk was noted, and a tester of the fix had `EIO` noted too, for a bad sector. Other errors are not, since a restart after their repair must bring every copy back at once.
-A disk that cannot make that file takes no note, so its copy can still end a write-off when its worker restarts. Write the table off again then.
+A disk that cannot make that file takes no note, so its copy could [still end a write-off](unread-copy-ended-a-write-off.md).
 
 **Tests.** `a_damaged_copy_stays_aside_through_a_restart_until_it_proves_sound` and `a_bad_sector_keeps_a_copy_aside…`.
 

@@ -187,12 +187,6 @@ impl DiskList {
         self.disks.contains_key(&disk)
     }
 
-    /// In how many failure domains the live ones of these disks are.
-    pub fn domains(&self, disks: &[DiskId]) -> usize {
-        let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
-        live.map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len()
-    }
-
     pub fn workers_with(&self, disk: DiskId) -> BTreeSet<WorkerId> {
         self.disks.get(&disk).cloned().unwrap_or_default()
     }

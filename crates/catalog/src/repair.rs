@@ -336,7 +336,14 @@ impl Repairs {
         now: Time,
     ) {
         let mut load = RepairLoad::default();
-        self.orders.values().for_each(|order| load.add(order));
+        for (&(table, _), order) in &self.orders {
+            let is_first =
+                self.orders.range(orders_of(table)).all(|(_, it)| it.began >= order.began)
+                    && catalog
+                        .get(table)
+                        .is_some_and(|it| disk_list.reliable_among(&it.disks).is_empty());
+            load.add(order, is_first, now);
+        }
         let most = self.orders.len() + ORDERS_PER_TIMEOUT;
         for turn @ Turn { table, .. } in self.next_turns() {
             if self.orders.len() == most {
@@ -373,7 +380,11 @@ impl Repairs {
                     && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
             };
             let is_challenger = self.to_race.take_if(|it| *it == table).is_some();
-            let may_win = |to: &Disk| !is_challenger || !self.races.has_lost(to.id);
+            let is_first = disks.is_empty();
+            let may_win = |to: &Disk| match is_challenger {
+                true => !self.races.has_lost(to.id),
+                false => is_first || !load.would_delay_first_copies(from, to, urgency),
+            };
             let Some(to) = placement
                 .next(disk_list, &disks, rng, |it| has_turn(it) && may_win(it) && suits(it))
             else {
@@ -397,9 +408,9 @@ impl Repairs {
                 has_failed: false,
                 left: None,
                 is_challenger,
-                patience: Some(now + LAG + Time::from_millis(record.bytes() / GOOD_BYTES_PER_MS)),
+                patience: Some(now + lags_after(record.bytes())),
             };
-            load.add(&order);
+            load.add(&order, is_first, now);
             self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
         }
@@ -473,6 +484,10 @@ impl Repairs {
     }
 }
 
+fn lags_after(bytes: u64) -> Time {
+    LAG + Time::from_millis(bytes / GOOD_BYTES_PER_MS)
+}
+
 /// The keys that the orders of `table` can have.
 fn orders_of(table: TableId) -> RangeInclusive<(TableId, DiskId)> {
     (table, DiskId(0))..=(table, DiskId(u64::MAX))
@@ -508,14 +523,33 @@ impl<'a> Live<'a> {
 struct RepairLoad {
     disks: BTreeMap<DiskId, u64>,
     pairs: BTreeMap<(DiskId, DiskId, Urgency), u64>,
+    /// The sources from which a table's first copy lags, by its target.
+    lagging: BTreeMap<DiskId, BTreeSet<DiskId>>,
+    /// The targets of any other copies.
+    further: BTreeSet<DiskId>,
 }
 
 impl RepairLoad {
-    fn add(&mut self, order: &RepairOrder) {
+    /// An order `is_first` if it is the oldest of a table that only leaving disks have.
+    fn add(&mut self, order: &RepairOrder, is_first: bool, now: Time) {
+        if !is_first {
+            self.further.insert(order.to.1.id);
+        } else if now >= order.began + lags_after(order.bytes) {
+            self.lagging.entry(order.to.1.id).or_default().insert(order.from);
+        }
         for disk in [order.from, order.to.1.id] {
             *self.disks.entry(disk).or_default() += order.weight;
         }
         *self.pairs.entry((order.from, order.to.1.id, order.urgency)).or_default() += order.weight;
+    }
+
+    /// Whether a spare or a second copy would take from a link on which first copies lag. Their source may be at
+    /// fault, so a spare from another may go, and so may one second copy at a time.
+    fn would_delay_first_copies(&self, from: &Disk, to: &Disk, urgency: Urgency) -> bool {
+        self.lagging.get(&to.id).is_some_and(|sources| match urgency {
+            Urgency::Rescue => sources.contains(&from.id),
+            Urgency::HandOver | Urgency::Routine => self.further.contains(&to.id),
+        })
     }
 
     fn of(&self, disk: &Disk) -> u64 {

@@ -79,7 +79,7 @@ impl Bank {
         }
     }
 
-    /// Samples are read in no time.
+    /// Samples and copies are read in no time.
     fn tick(&mut self, actions: &mut Vec<Action>) {
         self.placer.handle_timeout(&self.catalog, self.now);
         for action in Vec::from_iter(std::iter::from_fn(|| self.placer.poll())) {
@@ -87,7 +87,18 @@ impl Bank {
                 Action::Send(to, FromCatalog::Sample(it))
                     if !self.hung.contains(&to.serial.into()) =>
                 {
-                    self.placer.handle_message(to, ToCatalog::Sampled(it), &self.catalog, self.now);
+                    self.placer.handle_message(
+                        to,
+                        ToCatalog::Sampled(it, vec![]),
+                        &self.catalog,
+                        self.now,
+                    );
+                    self.tick(actions);
+                }
+                Action::Send(to, FromCatalog::Verify(tables)) => {
+                    for answer in tables.into_iter().map(ToCatalog::Verified) {
+                        self.placer.handle_message(to, answer, &self.catalog, self.now);
+                    }
                     self.tick(actions);
                 }
                 _ => actions.push(action),
@@ -343,6 +354,15 @@ fn a_table_of_which_a_copy_has_come_back_is_waited_for_until_it_is_written_off_a
     write_off(&mut bank, 1);
     bank.save(table(1), 1000, [0, 1, 2]);
     assert!(!is_lost_after(&mut bank, 1, 0), "it was made after the write-off");
+}
+
+#[test]
+fn a_damaged_copy_goes_once_it_is_replaced_as_well_as_two_domains_allow() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(0..10, |n| n % 2);
+    let replaced = Action::Send(worker(3), FromCatalog::Replaced(vec![table(1)]));
+    bank.save(table(1), 1000, [0, 5, 8]);
+    assert!(bank.tell(3, ToCatalog::Lost(DiskId(3), vec![table(1)])).contains(&replaced));
 }
 
 #[test]
@@ -738,9 +758,11 @@ fn a_release_rests_on_samples_that_this_leader_has_asked_for_in_this_round() {
         }
     });
     for stale in [old, Sample { asker: new.asker + 1, ..new }] {
-        assert_eq!(bank.tell(3, ToCatalog::Sampled(stale)), []);
+        assert_eq!(bank.tell(3, ToCatalog::Sampled(stale, vec![])), []);
     }
-    assert_eq!(bank.tell(3, ToCatalog::Sampled(new)), [released(2)]);
+    let loss = Action::Propose(Change::Lost(DiskId(3), tables.into()));
+    assert_eq!(bank.tell(3, ToCatalog::Sampled(new, tables.into())), [loss]);
+    assert_eq!(bank.tell(3, ToCatalog::Sampled(new, vec![])), [released(2)]);
 }
 
 #[test]
@@ -774,7 +796,7 @@ fn an_operator_goes_by_a_slow_sample_but_not_by_an_ancient_one() {
         assert_eq!(ask(&mut bank), None);
         for action in unanswered {
             if let Action::Send(_, FromCatalog::Sample(sample)) = action {
-                bank.tell(3, ToCatalog::Sampled(sample));
+                bank.tell(3, ToCatalog::Sampled(sample, vec![]));
             }
         }
         assert_eq!(ask(&mut bank), short);
@@ -982,4 +1004,22 @@ fn copies_that_share_a_machine_spread_to_one_that_comes() {
     assert!(bank.orders(10_000).is_empty());
     assert_eq!(bank.leave(5, &tables), tables);
     assert_eq!(bank.crowd([to, 1]), [1]);
+}
+
+#[test]
+fn first_copies_that_lag_get_no_spares_from_sources_that_lag_too_and_few_second_copies_beside_them()
+{
+    let (mut bank, tables) = (Bank::new(), Vec::from_iter((0..200).map(table)));
+    bank.disk_list(0..6, |n| n % 3);
+    tables.iter().for_each(|&table| bank.save(table, 200_000, [0, 1, 2]));
+    bank.wait(Time::from_secs(2));
+    for leaver in (0..3).map(worker) {
+        let notice = ToCatalog::Leaving(0, tables.clone());
+        bank.placer.handle_message(leaver, notice, &bank.catalog, bank.now);
+    }
+    let first = bank.orders(1100);
+    assert_eq!(first.len(), tables.len());
+    first.iter().take(20).for_each(|&(table, _, to)| bank.report_copy(table, to));
+    let further = Vec::from_iter(&bank.orders(3000) - &first);
+    assert!((1..=3).contains(&further.len()), "{further:?}");
 }

@@ -30,7 +30,7 @@ impl Role {
 
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled};
+        use ToCatalog::{Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled, Verified};
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
@@ -39,7 +39,8 @@ impl Role {
                     | Repairing(..)
                     | Leaving(..)
                     | Crowded(..)
-                    | Sampled(_),
+                    | Sampled(..)
+                    | Verified(_),
                 ..
             }
         );

@@ -23,8 +23,8 @@ use crate::precedence::Putter;
 use crate::runs::{CHUNKS_PER_RUN, Runs};
 use crate::vetting;
 use crate::wire::{
-    CLIENT_SILENCE, Failure, Refusal, Reply, Request, Save, Step, Wish, busy, recv, recv_chunk,
-    recv_reply, send,
+    CLIENT_SILENCE, Failure, Refusal, Reply, Request, SAVE_SILENCE, Save, Step, Wish, busy, recv,
+    recv_chunk, recv_reply, send,
 };
 
 /// The copies that are on their way to this node's disk, by their checksums.
@@ -127,7 +127,7 @@ impl Arrival {
         let state =
             watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
         let write = async move {
-            let mut writer = CopyWriter::new(&node, table, &manifest, putter).await?;
+            let mut writer = CopyWriter::new(&node, table, &manifest, putter, None).await?;
             let mut runs = Runs::new(manifest.chunks());
             while !runs.is_done() {
                 let mut chunks = Vec::new();
@@ -264,7 +264,7 @@ impl Exchange for ChunkPass {
             }
             Ok(to.send(&[encode(&Step::End)]).await?)
         };
-        tokio::try_join!(recv_reply(from), send).map(drop)
+        tokio::try_join!(recv_reply(from, SAVE_SILENCE), send).map(drop)
     }
 }
 

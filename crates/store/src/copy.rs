@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::folder::SavedCopy;
-use crate::given::TableBytes;
+use crate::given::{Place, Spool, TableBytes};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
@@ -29,7 +29,9 @@ use crate::precedence::Putter;
 use crate::runs::CHUNKS_PER_RUN;
 use crate::uplink::{Rank, Sending};
 use crate::vetting;
-use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
+use crate::wire::{
+    Failure, Reply, Request, SAVE_SILENCE, SIGN_OF_LIFE, Save, Step, Wish, recv_reply,
+};
 
 /// What a copy is made from.
 pub(crate) enum Original {
@@ -96,6 +98,11 @@ impl Original {
         if let Original::Given(.., putter) = self { *putter } else { None }
     }
 
+    fn spool(&self) -> Option<Arc<Spool>> {
+        let Original::Given(TableBytes(Place::Spool(spool)), ..) = self else { return None };
+        Some(spool.clone())
+    }
+
     async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         let chunk = match self {
             Original::Given(bytes, manifest, _) => bytes.chunk(manifest, index).await,
@@ -147,8 +154,9 @@ impl Transfer {
         let manifest = self.original.manifest();
         if self.node.owns(self.disk.id) {
             vetting::admit(&self.node, self.table, manifest.digest(self.table), true).await?;
+            let (putter, spool) = (self.original.putter(), self.original.spool());
             let mut writer =
-                CopyWriter::new(&self.node, self.table, manifest, self.original.putter()).await?;
+                CopyWriter::new(&self.node, self.table, manifest, putter, spool).await?;
             for first in (0..manifest.chunks()).step_by(CHUNKS_PER_WRITE) {
                 let (end, mut chunks) =
                     (manifest.chunks().min(first + CHUNKS_PER_WRITE), Vec::new());
@@ -246,7 +254,11 @@ impl Exchange for LeadStream<'_> {
         let (transfer, mut frames) = (round.transfer, vec![round.request()]);
         let all = transfer.original.manifest().chunks();
         loop {
-            match tokio::try_join!(recv_reply(from), round.lead(to, std::mem::take(&mut frames)))?.0
+            match tokio::try_join!(
+                recv_reply(from, SAVE_SILENCE),
+                round.lead(to, std::mem::take(&mut frames))
+            )?
+            .0
             {
                 Reply::Saved => return Ok(()),
                 Reply::Lacking(chunks) if chunks.iter().all(|&index| index < all) => {
@@ -267,6 +279,6 @@ impl Exchange for ExtraStream<'_> {
             frames.push(encode(&Step::End));
             Ok(to.send(&frames).await?)
         };
-        tokio::try_join!(recv_reply(from), send).map(drop)
+        tokio::try_join!(recv_reply(from, SAVE_SILENCE), send).map(drop)
     }
 }

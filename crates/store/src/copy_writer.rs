@@ -7,6 +7,7 @@ use allback_protocol::TableId;
 
 use crate::drive::is_disk_full;
 use crate::folder::{Folder, OWN_FILE_BYTES, PartialCopy};
+use crate::given::Spool;
 use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::precedence::Putter;
@@ -40,11 +41,13 @@ pub(crate) const CHUNKS_PER_WRITE: usize = 16;
 const SYNC_BYTES: usize = 8 << 20;
 
 impl<'a> CopyWriter<'a> {
+    /// If the disk lacks room, the copy takes the place of the `spool` that its bytes come from.
     pub async fn new(
         node: &'a StoreState,
         table: TableId,
         of: &Arc<Manifest>,
         putter: Option<Putter>,
+        spool: Option<Arc<Spool>>,
     ) -> Result<Self, Refusal> {
         let ours = node.folder.clone().zip(node.cluster.get().copied());
         let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
@@ -61,7 +64,13 @@ impl<'a> CopyWriter<'a> {
             bytes.resize(len as usize, 0);
             Target::Pack(folder, bytes)
         } else {
-            let partial = drive.write(move || folder.partial(table, len)).await;
+            let start = move || match (folder.clone().partial(table, len), spool) {
+                (Err(full), Some(spool)) if is_disk_full(&full) => {
+                    folder.partial_in(table, &spool).or(Err(full))
+                }
+                (outcome, _) => outcome,
+            };
+            let partial = drive.write(start).await;
             if partial.as_ref().is_err_and(is_disk_full) {
                 node.cache.make_way_for_saves().await;
             }

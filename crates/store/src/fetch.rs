@@ -215,7 +215,7 @@ pub(crate) async fn recv_manifest<'a>(
     table: TableId,
     outline: &'a Outline,
 ) -> Result<&'a Arc<Manifest>, Failure> {
-    match (recv_reply(incoming).await?, outline.manifest.get()) {
+    match (recv_reply(incoming, SERVER_SILENCE).await?, outline.manifest.get()) {
         (Reply::Sending(_), Some(known)) => Ok(known),
         (Reply::Sending(Some(sent)), None) if sent.digest(table) == outline.digest => {
             Ok(outline.manifest.get_or_init(|| sent))

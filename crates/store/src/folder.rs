@@ -31,6 +31,7 @@ use tokio::sync::OnceCell;
 use crate::StoreError;
 use crate::direct::Direct;
 use crate::drive::{Drive, check_room};
+use crate::given::Spool;
 use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
 use crate::pack::{damage, is_damage, read_manifest, room_for};
 use crate::packs::{Location, Packs};
@@ -158,6 +159,11 @@ impl Folder {
         self.standing.lock().take_due()
     }
 
+    /// How often this process has set a copy aside.
+    pub fn failures(&self) -> u64 {
+        self.standing.lock().failures()
+    }
+
     /// The tables of which it remembers anything until they are freed, with or without a copy.
     pub fn remembered(&self) -> Vec<TableId> {
         self.standing.lock().tables()
@@ -201,7 +207,7 @@ impl Folder {
 
     /// Starts a copy of `len` bytes, if there is room for it.
     pub fn partial(self: Arc<Self>, table: TableId, len: u64) -> io::Result<PartialCopy> {
-        let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
+        let path = self.draft_path(table);
         let room = self.reserve(table, len)?;
         let (file, size) = (File::create_new(&path)?, room.size);
         let direct = Direct::open(&file, true);
@@ -217,6 +223,15 @@ impl Folder {
             }
         }
         Ok(partial)
+    }
+
+    /// Starts a copy in the nameless file of `spool`, which has its bytes already, so that it needs no more room.
+    pub fn partial_in(self: Arc<Self>, table: TableId, spool: &Spool) -> io::Result<PartialCopy> {
+        let path = self.draft_path(table);
+        let room = self.reserve(table, spool.manifest.len())?;
+        let file = spool.name(&path)?;
+        let direct = Direct::open(&file, true);
+        Ok(PartialCopy { room, table, path, file, direct, is_named: false.into() })
     }
 
     /// Opens a saved copy, unless the disk hangs.
@@ -434,6 +449,10 @@ impl Folder {
 
     fn path(&self, table: TableId) -> PathBuf {
         self.tables.join(table.to_string())
+    }
+
+    fn draft_path(&self, table: TableId) -> PathBuf {
+        self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)))
     }
 
     fn unlink(&self, table: TableId) {

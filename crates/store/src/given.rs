@@ -3,13 +3,16 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use allback_protocol::limits::MAX_TABLE_BYTES;
 use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, linkat};
 
 use crate::StoreError;
 use crate::blocking::{blocking, joined, start_blocking};
@@ -38,6 +41,7 @@ pub(crate) struct Spool {
     pub file: File,
     pub drive: Drive,
     pub manifest: Arc<Manifest>,
+    is_named: AtomicBool,
 }
 
 /// All that was written is lost when a spool's disk is given up, so this is longer than others wait.
@@ -181,6 +185,23 @@ impl TableBytes {
         let mut chunk = vec![0; range.len()];
         file.read_exact_at(&mut chunk, range.start as u64)?;
         Ok(chunk.into())
+    }
+}
+
+impl Spool {
+    pub fn new(file: File, drive: Drive, manifest: Manifest) -> Spool {
+        Spool { file, drive, manifest: Arc::new(manifest), is_named: false.into() }
+    }
+
+    /// Gives the file a name on its own disk. That works only once, since a copy ends with its own table's checksum.
+    pub fn name(&self, path: &Path) -> io::Result<File> {
+        if self.is_named.swap(true, Relaxed) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        let file = self.file.try_clone()?;
+        let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
+        linkat(CWD, nameless, CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+        Ok(file)
     }
 }
 

@@ -53,6 +53,7 @@ mod put;
 mod rent;
 mod repairs;
 mod runs;
+mod samples;
 mod serve;
 mod source;
 mod standing;

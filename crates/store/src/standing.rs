@@ -16,6 +16,7 @@ pub(crate) struct Standing {
     /// It begins empty in each process, since a copy's own checksum proves only that it is whole.
     expected: FxHashMap<TableId, Expected>,
     aside: FxHashMap<TableId, Retry>,
+    failures: u64,
 }
 
 /// The bytes that a table has on this disk, or is being given.
@@ -76,7 +77,12 @@ impl Standing {
     pub fn set_aside(&mut self, table: TableId) -> bool {
         let (is_new, pause) = (!self.is_aside(table), FIRST_RETRY);
         self.aside.entry(table).or_insert(Retry { at: Instant::now() + pause, pause });
+        self.failures += u64::from(is_new);
         is_new
+    }
+
+    pub fn failures(&self) -> u64 {
+        self.failures
     }
 
     /// The copy has proved sound, or has been replaced or deleted. Says whether it was set aside.

@@ -136,7 +136,7 @@ impl Exchange for Inquiry<'_> {
         let wish = Wish::Unsaved { is_whole };
         on.send(&encode(&Request { to: node.name(saver), table, wish })).await?;
         let (incoming, mut chunks) = (on.split().0, Vec::new());
-        let Reply::Sending(manifest) = recv_reply(incoming).await? else {
+        let Reply::Sending(manifest) = recv_reply(incoming, SERVER_SILENCE).await? else {
             return Err(Failure::WrongBytes);
         };
         let Some(manifest) = manifest else { return Ok(()) };

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use allback_protocol::limits::MAX_LISTED;
-use allback_protocol::tables::{Digest, FromCatalog, Sample, ToCatalog};
+use allback_protocol::tables::{Digest, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, TableId};
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
@@ -20,6 +20,7 @@ use crate::folder::Folder;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::repairs::Repairs;
+use crate::samples::Samples;
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
 const AUDIT_PERIOD: Duration = Duration::from_secs(7);
@@ -36,6 +37,7 @@ pub(crate) async fn obey_homes(
     mut orders: mpsc::UnboundedReceiver<FromCatalog>,
 ) {
     let mut repairs = Repairs::new(node.clone());
+    let samples = Arc::<Samples>::default();
     while let Some(order) = orders.recv().await {
         repairs.tidy();
         match order {
@@ -54,7 +56,12 @@ pub(crate) async fn obey_homes(
                 }
             }
             FromCatalog::Released(..) => {}
-            FromCatalog::Sample(sample) => drop(tokio::spawn(read_sample(node.clone(), sample))),
+            FromCatalog::Sample(sample) => {
+                drop(tokio::spawn(samples.clone().answer(node.clone(), sample)))
+            }
+            FromCatalog::Verify(tables) => {
+                drop(tokio::spawn(samples.clone().verify(node.clone(), tables)))
+            }
             FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
             FromCatalog::CallOff(table, to) => repairs.call_off(table, to),
         }
@@ -80,16 +87,6 @@ fn expect(node: &StoreState, tables: Vec<(TableId, Option<Digest>)>) {
             _ = folder.clone().read(table).await;
         }
     });
-}
-
-/// Shows a home that the disk works, if it does.
-async fn read_sample(node: Arc<StoreState>, sample: Sample) {
-    let (Some(folder), table) = (&node.folder, sample.table) else { return };
-    if folder.sample(table).await.is_ok() {
-        (node.homes.send)(table.home(), ToCatalog::Sampled(sample));
-    } else if !folder.contains(table) {
-        report_lost(&node, folder, vec![table]);
-    }
 }
 
 fn report_lost(node: &StoreState, folder: &Folder, mut tables: Vec<TableId>) {

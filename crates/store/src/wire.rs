@@ -137,6 +137,8 @@ pub(crate) enum Failure {
 
 /// How long a client bears with a silent server.
 pub(crate) const SERVER_SILENCE: Duration = Duration::from_millis(1500);
+/// The same in a save. To give that up wastes all that it has sent, and a spare can begin beside it instead.
+pub(crate) const SAVE_SILENCE: Duration = CLIENT_SILENCE;
 /// How long a server bears with a client, which has no other server's time to waste.
 pub(crate) const CLIENT_SILENCE: Duration = Duration::from_secs(10);
 pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
@@ -154,8 +156,11 @@ pub(crate) async fn recv(incoming: &mut Incoming, silence: Duration) -> Result<B
     }
 }
 
-pub(crate) async fn recv_reply(incoming: &mut Incoming) -> Result<Reply, Failure> {
-    match decode(&recv(incoming, SERVER_SILENCE).await?)? {
+pub(crate) async fn recv_reply(
+    incoming: &mut Incoming,
+    silence: Duration,
+) -> Result<Reply, Failure> {
+    match decode(&recv(incoming, silence).await?)? {
         Reply::Refused(refusal) => Err(refusal.into()),
         reply => Ok(reply),
     }

@@ -34,7 +34,7 @@ struct Spooled {
     file: File,
     drive: Drive,
     len: u64,
-    /// Half of the largest disk that it might have waited on, had all been well.
+    /// Four fifths of the largest disk that it might have waited on, had all been well.
     max_len: u64,
     hashes: Vec<[u8; 32]>,
 }
@@ -89,7 +89,7 @@ impl From<TableWriter> for TableBytes {
         TableBytes(match writer.wait().expect("a batch was just started") {
             Ok(Spooled { file, drive, len, hashes, .. }) => {
                 let manifest = Manifest::try_from((len, hashes)).expect("each chunk was hashed");
-                Place::Spool(Arc::new(Spool { file, drive, manifest: Arc::new(manifest) }))
+                Place::Spool(Arc::new(Spool::new(file, drive, manifest)))
             }
             Err(cause) => Place::Spilled(Arc::new(cause)),
         })
@@ -107,8 +107,8 @@ impl Spooled {
                 drive.read(move || Ok(rustix::fs::statvfs(&path)?)).await
             };
             let space = measure.await;
-            max_len =
-                max_len.max(space.as_ref().map_or(u64::MAX, |it| it.f_blocks * it.f_frsize / 2));
+            max_len = max_len
+                .max(space.as_ref().map_or(u64::MAX, |it| it.f_blocks * it.f_frsize / 5 * 4));
             if let Err(error) = space {
                 outcome = Err(error);
                 continue;
@@ -144,11 +144,11 @@ impl Spooled {
         timeout(SPOOL_PATIENCE, append).await.map_err(|_| io::Error::from(ErrorKind::TimedOut))?
     }
 
-    /// Refuses a table that takes over half the disk. No free would make room for the rest of it and
-    /// its copy, so trying again would go on for ever.
+    /// Refuses a table that takes nearly all of the disk. No free might make room for the rest of it,
+    /// so trying again would go on for ever.
     fn check_size(&self) -> io::Result<()> {
         if self.len > self.max_len {
-            let why = "a written table may take at most half of the disk that it waits on";
+            let why = "a written table may take at most four fifths of the disk that it waits on";
             return Err(io::Error::new(ErrorKind::FileTooLarge, why));
         }
         Ok(())

@@ -9,7 +9,7 @@ use allback_protocol::message::{FromBank, Profile};
 use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
 use allback_protocol::window::{Pause, WindowNews};
-use allback_protocol::{BankId, ClusterId, JobId, WorkerId, codec};
+use allback_protocol::{BankId, ClusterId, JobId, TableId, WorkerId, codec};
 use allback_worker::{Emitted, Event, Made, Outcome, Run, WaitsFor, Worker, WorkerConfig};
 
 /// A worker with one slot, whose bank does no more than to renew its lease.
@@ -355,4 +355,16 @@ fn a_seated_run_that_waits_for_that_pause_is_unseated_unconfirmed() {
     let _seat = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Bank, 0, story.now);
     assert!(story.is_unseated_within(4, &run));
     assert_eq!(story.confirms(), Some(false));
+}
+
+#[test]
+fn a_disk_takes_copies_for_as_long_as_its_leaving_worker_waits_for_others() {
+    for copies in [vec![], vec![TableId::new(BankId::FIRST, 1)]] {
+        let Story { mut worker, now, .. } = Story::new();
+        worker.departure().give_notice(copies.clone());
+        worker.handle_timeout(now);
+        let closes =
+            std::iter::from_fn(|| worker.poll_event()).any(|it| matches!(it, Event::CloseDisk));
+        assert_eq!(closes, copies.is_empty());
+    }
 }

@@ -41,6 +41,8 @@ impl Bank {
                 Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
             } else if is_for_more && clients_are_full {
                 Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences))
+            } else if is_for_more && is_client && self.jobs.are_refused && opens_tables(&request) {
+                Reply::Refused(Refusal::OverLimit(Limit::Room))
             } else {
                 self.reply(worker, envelope, request).unwrap_or_else(Reply::Refused)
             };
@@ -186,6 +188,9 @@ impl Bank {
             }
             Request::Pin { name, extent, .. } => {
                 self.pins.admit(&name)?;
+                if self.jobs.are_refused && !self.pins.contains(&name) {
+                    return Err(Refusal::OverLimit(Limit::Room));
+                }
                 let share = shares.pop().ok_or(Refusal::NoSuchTable)?;
                 let position = made_by.min(self.position);
                 let pin =
@@ -300,4 +305,8 @@ fn is_for_more(identity: &Identity, request: &Request) -> bool {
         | Request::KeepOutput { .. } => true,
         _ => false,
     }
+}
+
+fn opens_tables(request: &Request) -> bool {
+    matches!(request, Request::OpenTable | Request::OpenTableWith(_) | Request::ReserveIds { .. })
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Disk, DiskId, FromCatalog, Redundancy, Reliance};
+use allback_protocol::tables::{Disk, DiskId, FromCatalog, Redundancy, Reliance, Sample};
 use allback_protocol::{TableId, WorkerId};
 
 use super::{Action, Placer};
@@ -139,6 +139,24 @@ impl Placer {
         if let Some(releases) = self.releases.get_mut(&from).filter(|_| is_on_record) {
             releases.needless.extend(needless);
             releases.candidates.extend(candidates);
+        }
+    }
+
+    /// Takes the answer to a `sample`, unless the records still count copies that its disk has `lost`.
+    pub(super) fn note_sample(
+        &mut self,
+        from: WorkerId,
+        sample: Sample,
+        mut lost: Vec<TableId>,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        let Some(disk) = self.disk_list.by_worker(from).map(|(_, disk)| disk.id) else { return };
+        lost.retain(|&table| catalog.get(table).is_some_and(|it| it.disks.contains(&disk)));
+        if lost.is_empty() {
+            self.samples.handle_answer(from, sample, now);
+        } else {
+            self.lose(from, disk, lost, catalog);
         }
     }
 

@@ -229,7 +229,8 @@ impl Placer {
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
-            ToCatalog::Sampled(sample) => self.samples.handle_answer(from, sample, now),
+            ToCatalog::Verified(table) => self.note_verified(from, table, catalog, now),
+            ToCatalog::Sampled(sample, lost) => self.note_sample(from, sample, lost, catalog, now),
         }
     }
 
@@ -510,16 +511,15 @@ impl Placer {
         now: Time,
     ) {
         let disk = self.disk_list.by_worker(from).map(|(_, disk)| disk.id);
-        let mut found = Vec::new();
+        let (mut found, mut doubtful) = (Vec::new(), Vec::new());
         for table in saved {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
             if record.digest.is_none() {
                 // Its put may yet begin anew with other bytes, so this is no copy of it so far.
                 self.holders.entry(table).or_default().insert(from, now);
             } else if catalog.has_given_up_on_table(table) {
-                // As for a disk, the first word of it may be older than its loss.
-                let is_back = now >= *self.returning_tables.entry(table).or_insert(now) + RETURN;
-                found.extend(is_back.then_some(table));
+                // It may be the damaged copy that led to the write-off.
+                doubtful.push(table);
             } else if disk.is_some_and(|disk| !record.disks.contains(&disk)) {
                 found.push(table);
             }
@@ -530,10 +530,23 @@ impl Placer {
         {
             self.actions.push_back(Action::Propose(Change::Found(disk, found)));
         }
+        self.send_lists([(from, doubtful)].into(), FromCatalog::Verify);
         for table in cached {
             if self.look_up(from, table, catalog).is_some() {
                 self.holders.entry(table).or_default().insert(from, now);
             }
+        }
+    }
+
+    /// Ends the write-off of a table of which `from` has a sound copy.
+    fn note_verified(&mut self, from: WorkerId, table: TableId, catalog: &Catalog, now: Time) {
+        // As for a disk, the first word of it may be older than its loss.
+        if let Some((_, disk)) = self.disk_list.by_worker(from)
+            && catalog.contains(table)
+            && catalog.has_given_up_on_table(table)
+            && now >= *self.returning_tables.entry(table).or_insert(now) + RETURN
+        {
+            self.actions.push_back(Action::Propose(Change::Found(disk.id, vec![table])));
         }
     }
 
@@ -550,7 +563,7 @@ impl Placer {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
             if record.disks.contains(&disk) {
                 lost.push(table);
-            } else if self.disk_list.domains(&record.disks) >= self.placement.copies {
+            } else if self.keepers(record, disk).is_some() {
                 replaced.push(table);
             }
         }

@@ -51,7 +51,7 @@ impl Placer {
     }
 
     /// The disks beside `disk` that a table can rely on, if they are all that it needs.
-    fn keepers(&self, record: &Record, disk: DiskId) -> Option<Vec<DiskId>> {
+    pub(super) fn keepers(&self, record: &Record, disk: DiskId) -> Option<Vec<DiskId>> {
         let mut others = self.disk_list.reliable_among(&record.disks);
         others.retain(|other| other.id != disk);
         let need = self.placement.need(&self.disk_list, &others);

@@ -18,7 +18,7 @@ use super::{Done, Errand, MoveError, Order, TABLE_PATIENCE, Turns};
 use crate::StoreError;
 use crate::node::StoreState;
 use crate::peers::Exchange;
-use crate::wire::{Failure, Reply, Request, Wish, recv_reply};
+use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_reply};
 
 /// How many errands a client has under way, or waiting for a worker. Each takes a connection.
 pub(super) const UNDER_WAY: usize = 256;
@@ -148,7 +148,7 @@ struct Call {
 impl Exchange for Call {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
         on.send(&self.request).await?;
-        if let Reply::Errand(done) = recv_reply(on.split().0).await? {
+        if let Reply::Errand(done) = recv_reply(on.split().0, SERVER_SILENCE).await? {
             self.done = done;
         }
         Ok(())

@@ -194,7 +194,7 @@ impl Cluster {
         BTreeSet::from_iter(disks).len()
     }
 
-    fn copies(&self, table: TableId) -> impl Iterator<Item = Found> {
+    pub fn copies(&self, table: TableId) -> impl Iterator<Item = Found> {
         let folders = std::fs::read_dir(self.dir.path()).unwrap().flatten();
         let files = folders.flat_map(|folder| std::fs::read_dir(folder.path().join("tables")));
         let found = files.flatten().flatten().flat_map(|file| copies::in_file(file.path()));

@@ -68,3 +68,25 @@ async fn pass(
     }
     Ok(())
 }
+
+/// Puts a relay in front of a worker, which lets each connection stall for so long once it has taken 100 KB.
+pub async fn stall(cluster: &Cluster, node: &Node, time: Duration) {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (disk, address) = (node.store.disk().unwrap(), relay.local_addr().unwrap().to_string());
+    cluster.list(node.id, Some(Disk { address, ..disk.clone() }));
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = relay.accept().await {
+            let mut server = TcpStream::connect(&disk.address).await.unwrap();
+            tokio::spawn(async move {
+                let ((asks, mut to), (mut from, mut asked)) = (client.split(), server.split());
+                let mut start = asks.take(100_000);
+                tokio::select! {
+                    _ = tokio::io::copy(&mut start, &mut asked) => {}
+                    _ = tokio::io::copy(&mut from, &mut to) => {}
+                }
+                tokio::time::sleep(time).await;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+}

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::MB;
 use crate::cluster::{CLUSTER, Cluster, Node, Table, still_waiting, within};
-use crate::relay::cap;
+use crate::relay::{cap, stall};
 
 /// A named pipe in the place of a file. Opening it hangs, as on a disk that does not answer, until
 /// this is dropped.
@@ -223,4 +223,13 @@ async fn tiny_tables_take_no_more_than_the_disk_budget() {
         assert!(taken <= budget, "they take {taken} bytes");
     }
     assert!(nodes[0].store.usage().saved_bytes > budget * 9 / 10);
+}
+
+#[tokio::test]
+async fn a_copy_outlasts_some_seconds_in_which_its_link_carries_nothing() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    stall(&cluster, &nodes[2], Duration::from_secs(3)).await;
+    let table = timeout(Duration::from_secs(60), cluster.put(&nodes[0], 2 * MB)).await.unwrap();
+    assert_eq!(cluster.sound_copies(&table), 3);
 }

@@ -71,6 +71,23 @@ fn a_writer_whose_data_disk_is_full_for_now_is_not_held_to_the_temporary_folder(
         };
         write(10 * MB).unwrap();
         fs::remove_file(dir.join("filler")).unwrap();
-        assert!(matches!(write(17 * MB), Err(error) if !matches!(error, StoreError::NoSpool(_))));
+        assert!(matches!(write(26 * MB), Err(error) if !matches!(error, StoreError::NoSpool(_))));
+    });
+}
+
+#[test]
+fn a_written_table_needs_its_room_only_once() {
+    with_small_temp_dir(200, async || {
+        let cluster = Cluster::new();
+        let (_others, options) = (cluster.workers(2).await, cluster.options("small"));
+        assert!(mount(options.dir.as_ref().unwrap(), 20));
+        let small = cluster.start(options).await;
+        let (table, mut writer) = (Table::new(cluster.open(), 12 * MB + 1), small.store.writer());
+        writer.write_all(&table.bytes).unwrap();
+        let bytes = TableBytes::from(writer);
+        small.store.save(table.id, bytes.clone()).await.unwrap();
+        assert_eq!(cluster.sound_copies(&table), 3);
+        let again = small.store.save(cluster.open(), bytes).await;
+        assert!(matches!(again, Err(StoreError::TablesFull { .. })), "two tables share a file");
     });
 }

@@ -97,10 +97,12 @@ impl Departure<'_> {
     }
 
     /// Its last task has ended. Until now its disk had to stay open: their puts may have had no other.
+    ///
+    /// It stays so while the worker must stay anyway. A copy that is on its way here may outlive its source.
     pub(super) fn end_drain(&mut self) {
         match &self.worker.hand_over {
             None => self.worker.lifecycle.advance(Stage::Leaving),
-            Some(hand_over) if hand_over.is_closed() => {}
+            Some(hand_over) if hand_over.is_closed() || hand_over.awaited() > 0 => {}
             Some(_) => self.worker.events.push_back(Event::CloseDisk),
         }
     }
