@@ -418,6 +418,10 @@ Each says what happened, what found it, and what fixed it.
 - [A task's child program read the worker's variable](child-read-the-workers-variable.md).
 - [An element of one of sympy's rings could be neither spawned nor returned](sympy-ring-could-not-be-spawned.md).
 - [A later client ran a result's constructor](later-client-ran-a-constructor.md).
+- [A forked child deleted its parent's `LocalCluster`](forked-child-deleted-the-cluster.md).
+- [Threads that shared `job.results()` got a result twice](threads-got-a-result-twice.md).
+- [A pool's `callback` spawned outside its scope](pools-callback-left-its-scope.md).
+- [After a new program, paths and terms in a job's tables were useless](new-program-spoilt-tables.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
 - [A serde alias hid a changed enum](alias-kept-the-shape.md).
 - [A task that could not be read was accepted](missing-variant-was-accepted.md).

@@ -213,8 +213,10 @@ class Client(Tables):
 
     def close(self) -> None:
         """Gives up this client's table references. Its jobs carry on, but for those of `run`."""
-        _abandon_runs(self)
-        self._native.close()
+        # A forked child shares its parent's connections, and must leave them alone.
+        if self._pid == os.getpid():
+            _abandon_runs(self)
+            self._native.close()
 
     def __enter__(self) -> Self:
         return self
@@ -320,7 +322,7 @@ class Client(Tables):
         self._data = [os.path.abspath(it) for it in paths]
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
-        self.join, self._timeout = join, timeout
+        self.join, self._timeout, self._pid = join, timeout, os.getpid()
         patience = timedelta(seconds=timeout)
         # Here, since Python may end a daemon thread wherever that runs Python's code.
         folder = None if credentials is None else os.fspath(credentials)
@@ -452,16 +454,29 @@ class _Results(Iterator[Any]):
         self._results = job._client.results(job._job)
         # A result that has been read but not returned, as after Ctrl-C.
         self._held: list[Any] = []
+        self._lock = threading.Lock()
 
     def __next__(self) -> Any:
-        if not self._held:
-            self._await_next()
-        for result in self._held or self._results:
-            self._held = [result]
-            if not self._job._owner._ship:
-                _pickling.dumps_noting(result, self._job._owner._hashes().check_unless_renewed)
-            self._held, self._count = [], self._count + 1
-            return result
+        taken: list[Any] = []
+        try:
+            with self._lock:
+                if not self._held:
+                    self._read_next()
+                if not self._job._owner._ship:
+                    check = self._job._owner._hashes().check_unless_renewed
+                    _pickling.dumps_noting(self._held[0], check)
+                taken, self._held[:1] = self._held[:1], []
+            return taken[0]
+        except BaseException:
+            self._held += taken
+            raise
+
+    def _read_next(self) -> None:
+        self._await_next()
+        for result in self._results:
+            self._held += [result]
+            self._count += 1
+            return
         status = self._job.wait(check=self._check)
         if status.verdict == "done" and self._count < status.result_count:
             raise AllbackError("an error has cut these results short: call `results()` again")

@@ -306,7 +306,6 @@ class Context(Tables):
             self._has_had_scopes = True
             self._scope_of_caller()
             self._scopes.append(scope)
-        _threads.follow_pools()
         token, is_whole = _threads.opened.set(scope), False
         try:
             yield
@@ -323,7 +322,6 @@ class Context(Tables):
                     self._misuse = "a `with cx.scope` block ended before one that began inside it"
                     self._scopes.remove(scope)
             members, scope.members = scope.members, []
-            _threads.follow_pools()
             try:
                 _threads.opened.reset(token)
             except ValueError:
@@ -348,7 +346,7 @@ class Context(Tables):
             "a thread or a coroutine spawned beside another's `with cx.scope` block, or after its "
             "own, so it is unclear which scope it meant: open scopes and spawn in one thread"
         )
-        raise AllbackError(self._misuse)
+        raise _threads.UnclearScope(self._misuse)
 
     def _check_scopes(self) -> None:
         """As the task returns."""

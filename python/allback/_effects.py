@@ -60,11 +60,8 @@ def forbid_draws(module: str) -> None:
     """Until the job seeds that generator itself, by whichever name a module has for that."""
     unseeded[module] = GENERATORS[module](sys.modules[module])
     seeders = (getattr(sys.modules[module], it, None) for it in ("seed", "setstate", "set_state"))
-    watched = {id(it): partial(_seed, module, it) for it in seeders if it}
-    for space in map(_modules.variables, _modules.loaded().values()):
-        space.update(
-            {name: watched[id(it)] for name, it in space.copy().items() if id(it) in watched}
-        )
+    for seeder in filter(None, [*seeders]):
+        _modules.replace(seeder, partial(_seed, module, seeder))
 
 
 def _seed(module: str, usual: Callable[..., object], /, *args: object, **kwargs: object) -> object:

@@ -24,6 +24,7 @@ from . import (
     _packages,
     _paths,
     _poison,
+    _rehashing,
     _settings,
 )
 from ._sending import State
@@ -76,6 +77,8 @@ class Plan(NamedTuple):
     tracked_classes: Sequence[_cloudpickling.Tracked] = ()
     # The variables of the environment that travel though no task names them.
     harmless: dict[str, str] | None = None
+    # Whether it takes the place of a running job's program.
+    is_new_program: bool = False
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -177,6 +180,8 @@ def _load_clients(copy: str, launch: Launch) -> None:
     _earlier.guard_unlisted_folders(copy)
     _cloudpickling.send_by_value(plan.imports.script)
     _cloudpickling.track(plan.tracked_classes)
+    if plan.is_new_program:
+        _rehashing.renew_in_users_pickles()
 
 
 def import_in(

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import weakref
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -62,7 +63,8 @@ class LocalCluster(Client):
             if dir is None:
                 # /tmp is often in memory.
                 parent = os.environ.get("TMPDIR", "/var/tmp")
-                dir = cleanup.enter_context(tempfile.TemporaryDirectory("", "allback-", parent))
+                dir = tempfile.mkdtemp("", "allback-", os.path.abspath(parent))
+                cleanup.callback(weakref.finalize(self, _remove, dir, os.getpid()))
                 cleanup.callback(self._keep_logs)
             self.dir = Path(dir).absolute()
             self.logs = self.dir / "logs"
@@ -72,8 +74,9 @@ class LocalCluster(Client):
 
     def close(self) -> None:
         """Ends the cluster's processes, and removes its folder but for the logs, unless that was given."""
-        with self._cleanup:
-            super().close()
+        if self._pid == os.getpid():
+            with self._cleanup:
+                super().close()
 
     def _keep_logs(self) -> None:
         """Moves them out of a temporary folder, to those of the last few clusters."""
@@ -87,6 +90,12 @@ class LocalCluster(Client):
             self.logs = Path(shutil.move(self.logs, kept / name))
             for old in sorted(kept.glob("*-allback-*"))[:-LOGS_KEPT]:
                 shutil.rmtree(old)
+
+
+def _remove(folder: StrPath, owner: int) -> None:
+    """A forked child comes here too, as it drops the cluster or exits."""
+    if os.getpid() == owner:
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def _up(arguments: list[str], cleanup: ExitStack) -> str:

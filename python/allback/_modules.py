@@ -201,6 +201,12 @@ def loaded() -> dict[str, ModuleType]:
     return {name: it for name, it in sys.modules.copy().items() if issubclass(type(it), ModuleType)}
 
 
+def replace(old: object, new: object) -> None:
+    """In each variable of each module."""
+    for space in map(variables, loaded().values()):
+        space.update({name: new for name, it in space.copy().items() if it is old})
+
+
 def added_to_builtins() -> dict[str, Any]:
     """Each module finds these as if they were its own variables."""
     names = variables(builtins).copy().items()

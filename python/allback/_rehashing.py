@@ -4,14 +4,16 @@ An object that keeps its hash would be found in no set here. Unless its writer h
 class's formula. If there is none, its hash is poison, and the rest of it can still be read.
 """
 
+import functools
 import io
 import pickle
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import PosixPath, PurePosixPath
 from typing import Any, ClassVar
 
-from . import _pickling, _renewing
+from . import _modules, _pickling, _renewing
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._parts import assign
@@ -42,6 +44,20 @@ def loads(
         if slow.why_lost:
             raise AllbackError(slow.why_lost) from error
         raise
+
+
+def renew_in_users_pickles() -> None:
+    """In a job's new program. Its tables may have pickles that the earlier one has made, with other hashes."""
+    usual = pickle.loads
+
+    @functools.wraps(usual)
+    def renewing(data: Any, /, **options: Any) -> Any:
+        is_ours = sys._getframe(1).f_globals.get("__package__") == __package__
+        if is_ours or options or not _renewing.may_be_in(data):
+            return usual(data, **options)
+        return loads(data, ())
+
+    _modules.replace(usual, renewing)
 
 
 class _MayKeepAHash(Exception):

@@ -10,6 +10,7 @@ import copyreg
 import functools
 import gc
 import pickle
+import re
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -105,6 +106,11 @@ def of(cls: type) -> list[Renewal]:
 def is_needed(data: bytes) -> bool:
     """Whether this usual pickle may have such an object."""
     return pickle.STACK_GLOBAL in data and any(map(data.__contains__, _names(len(sys.modules))))
+
+
+def may_be_in(buffer: Any) -> bool:
+    """The same for one that is too large to be copied."""
+    return any(re.search(re.escape(name), buffer) for name in _names(len(sys.modules)))
 
 
 def renew(it: object) -> bool:

@@ -7,11 +7,15 @@ after another. So the block goes along wherever work is handed to a thread.
 from __future__ import annotations
 
 import functools
+import inspect
 import sys
 import threading
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
+
+from . import _modules
+from .errors import AllbackError
 
 if TYPE_CHECKING:
     from ._context import _Scope
@@ -20,14 +24,23 @@ if TYPE_CHECKING:
 opened: ContextVar[_Scope | None] = ContextVar("scope", default=None)
 # The attribute of a thread that has the block in which it was started or given its present work.
 GIVEN_IN = "_allback_block"
-# The methods that give work to a pool's threads.
-_unfollowed = {
-    ("concurrent.futures.thread", "ThreadPoolExecutor"): "submit",
-    ("concurrent.futures._base", "Future"): "add_done_callback",
-    ("multiprocessing.pool", "ThreadPool"): (
-        "apply_async map map_async starmap starmap_async imap imap_unordered"
-    ),
+# The classes and methods that give work to a pool's threads, and the parameters that have it.
+POOLS = {
+    "concurrent.futures.thread": [("ThreadPoolExecutor", "submit", "fn")],
+    "concurrent.futures._base": [("Future", "add_done_callback", "fn")],
+    "multiprocessing.pool": [
+        ("Pool", "apply_async map_async starmap_async", "callback error_callback"),
+        (
+            "ThreadPool",
+            "apply_async map map_async starmap starmap_async imap imap_unordered",
+            "func",
+        ),
+    ],
 }
+
+
+class UnclearScope(AllbackError):
+    """The run fails of this, whoever catches it."""
 
 
 def block() -> _Scope | None:
@@ -49,31 +62,36 @@ def follow_starts() -> None:
         start(self)
 
     threading.Thread.start = start_in_block  # type: ignore[method-assign]
+    # It imports none, since the user's own modules may have their names.
+    _modules.after_import(POOLS.__contains__, _follow_pools)
 
 
-def follow_pools() -> None:
-    """As a block begins or ends. It imports none, since the user's own modules may have their names."""
-    for module, name in list(_unfollowed):
-        if owner := getattr(sys.modules.get(module), name, None):
-            for method in _unfollowed.pop((module, name), "").split():
-                _hand_over(owner, method)
+def _follow_pools(module: str) -> None:
+    for name, methods, parameters in POOLS[module]:
+        if owner := getattr(sys.modules[module], name, None):
+            for method in methods.split():
+                _hand_over(owner, method, parameters.split())
 
 
-def _hand_over(owner: type, name: str) -> None:
-    """For a method whose first parameter is a function that another thread will call."""
+def _hand_over(owner: type, name: str, parameters: list[str]) -> None:
+    """For a method in which these are functions that another thread will call."""
     method = getattr(owner, name)
+    code = inspect.unwrap(method).__code__
+    places = {at for at, it in enumerate(code.co_varnames[: code.co_argcount]) if it in parameters}
+    keys = {*parameters} - {*code.co_varnames[: code.co_posonlyargcount]}
+    wrap = functools.partial(_in_block, is_callback="callback" in parameters)
 
     @functools.wraps(method)
-    def hand_over(self: object, /, *args: Any, **kwargs: Any) -> Any:
-        if args:
-            return method(self, _in_block(args[0]), *args[1:], **kwargs)
-        work = {key: _in_block(kwargs[key]) for key in ("fn", "func") if key in kwargs}
-        return method(self, **kwargs | work)
+    def hand_over(*args: Any, **kwargs: Any) -> Any:
+        given = (wrap(it) if at in places else it for at, it in enumerate(args))
+        return method(*given, **{k: wrap(v) if k in keys else v for k, v in kwargs.items()})
 
     setattr(owner, name, hand_over)
 
 
-def _in_block(function: Callable[..., Any]) -> Callable[..., Any]:
+def _in_block(function: Callable[..., Any] | None, is_callback: bool) -> Callable[..., Any] | None:
+    if function is None:
+        return None
     given_in = block()
 
     def work(*args: Any, **kwargs: Any) -> Any:
@@ -82,6 +100,10 @@ def _in_block(function: Callable[..., Any]) -> Callable[..., Any]:
         setattr(thread, GIVEN_IN, given_in)
         try:
             return function(*args, **kwargs)
+        except UnclearScope:
+            # A pool waits for ever once an error has ended its thread for callbacks.
+            if not is_callback:
+                raise
         finally:
             setattr(thread, GIVEN_IN, before)
 

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from support import within
 from test_same_when_shipped import join_env
 
 import allback
@@ -54,3 +55,60 @@ def test_parked_tasks_run_in_mended_code_but_never_with_another_signature(by_com
         assert "runs in its old program" in parked(ship("retry", parameters="factor: int, n: int"))
         status = ship("retry").wait()
     assert (status.counters, status.tasks) == ({"sum": 20}, 6)
+
+
+OF_A_TABLE = """
+import allback, os, pickle, sys, time
+class Term:
+    def __init__(self, name): self.name, self._hash = name, hash(name)
+    def __hash__(self): return self._hash
+    def __eq__(self, other): return self.name == other.name
+@allback.task
+def solve(cx): cx.add("solved")
+@allback.task
+def first(cx):
+    cx.spawn_once(__file__, solve)
+    cx.spawn(second, cx.put(pickle.dumps({Term("a")})), cx.put(__file__.encode()))
+@allback.task
+def second(cx, *tables):
+    assert sys.argv[2:]
+    cx.spawn(third, *tables)
+@allback.task
+def third(cx, terms, path):
+    assert os.path.exists(sys.argv[1])
+    cx.spawn_once(__file__, solve)
+    return Term("a") in pickle.loads(cx.map(terms)), os.path.exists(bytes(cx.map(path)))
+if __name__ == "__main__":
+    client = allback.Client()
+    client.job("job").retry(first) if sys.argv[2:] else client.submit("job", first, on_failure="park")
+    client.job("job").wait(check=False)
+"""
+
+
+def test_terms_paths_and_tags_outlast_the_program_that_has_made_them(tmp_path_factory):
+    Path("job.py").write_text(OF_A_TABLE)
+    top = tmp_path_factory.mktemp("top")
+    with allback.LocalCluster(1, dir=top / "cluster") as cluster:
+        for words in [], ["again"]:
+            command = [sys.executable, "job.py", top / "go", *words]
+            subprocess.run(command, env=join_env(cluster), check=True)
+    # The worker has removed its copies.
+    (top / "go").touch()
+    with allback.LocalCluster(1, dir=top / "cluster") as cluster:
+        (job := cluster.job("job")).retry()
+        assert job.wait().counters["solved"] == 1
+        assert [*job.results()] == [(True, True)]
+
+
+def test_the_log_tells_of_a_task_that_has_counted_in_its_old_program(tmp_path):
+    with allback.LocalCluster(1) as cluster:
+        for verb, parameters in ("submit", "n, factor"), ("retry", "factor, n"):
+            sum = f"len(open('{tmp_path}/retry').read())"
+            Path(verb).write_text("1")
+            Path("job.py").write_text(SCRIPT.format(has_root=True, parameters=parameters, sum=sum))
+            subprocess.run([sys.executable, "job.py", verb], env=join_env(cluster), check=True)
+            status = (job := cluster.job("job")).wait(check=False)
+        assert status.verdict == "done"
+        within(
+            30, lambda: any(it.count("\n") == 0 and "its old program" in it for it in job.logs())
+        )

@@ -14,10 +14,10 @@ use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
 
 use crate::copy::{self, Copy, Name};
-use crate::mending::{self, Mended};
+use crate::mending::{self, Lineage, Mended};
 use crate::placeholders::{WIRES, Witness};
 use crate::process::{Launch, Process};
-use crate::program::{Program, Start};
+use crate::program::{self, Program, Start};
 use crate::python::parent::{Parents, Settings};
 use crate::python::starts::Starts;
 use crate::scratch::Scratch;
@@ -107,16 +107,27 @@ impl Host {
         earlier: Option<&TableRef>,
         cx: &mut Context,
     ) -> Result<(), Error> {
-        let table = task.tables.pop().ok_or(Error::NoProgram)?;
+        let mut programs = program::take_from(&mut task)?;
+        let table = programs.pop().ok_or(Error::NoProgram)?;
         let common = self.unpacked(&table, cx)?;
-        // It stays unpacked during the run, since a table may have paths that lead into it.
-        let earlier = earlier.filter(|_| common.python.is_some());
-        let earlier = earlier.map(|it| self.unpacked(it, cx)).transpose()?;
-        earlier.iter().for_each(|it| common.take_over(&mut task, it));
+        // These stay unpacked for as long as any descendant runs, since a table may have paths that lead into them.
+        programs.extend(earlier.cloned());
+        programs.retain(|_| common.python.is_some());
+        let copies: Vec<_> =
+            programs.iter().map(|it| self.unpacked(it, cx)).collect::<Result<_, _>>()?;
+        earlier.and(copies.last()).iter().for_each(|it| common.take_over(&mut task, it));
+        let witnesses =
+            Vec::from_iter(copies.iter().map(|it| Witness::from_now_on(&it.copy.placeholders)));
+        programs.push(table.clone());
+        let names = copies.iter().chain([&common]).filter_map(|it| it.name()).collect();
+        let programs = Lineage { tables: programs, names };
         let result = match common.is_spoilt() {
-            false => self.run_in(&common, task, &table, cx),
-            true => self.run_in_spare(&common, task, &table, cx),
+            false => self.run_in(&common, task, &programs, cx),
+            true => self.run_in_spare(&common, task, &programs, cx),
         };
+        let result = result.and_then(|()| {
+            witnesses.iter().try_for_each(Witness::ensure_unmisled).inspect_err(|it| it.excuse(cx))
+        });
         if result.is_err() && common.has_lost_its_files() {
             cx.excuse();
             // Otherwise its next task would find the same copy under that name.
@@ -132,13 +143,14 @@ impl Host {
         &self,
         common: &Unpacked,
         task: DynamicTask,
-        table: &TableRef,
+        programs: &Lineage,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let spare = std::iter::from_fn(|| common.spares.lock().pop()).find(|it| !it.is_spoilt());
+        let table = programs.tables.last().ok_or(Error::NoProgram)?;
         let unpack = || self.unpack_table(&cx.map_here(table)?, Some(common), cx);
         let own = spare.map_or_else(unpack, Ok)?;
-        let result = self.run_in(&own, task, table, cx);
+        let result = self.run_in(&own, task, programs, cx);
         if result.is_err() && own.has_lost_its_files() {
             cx.excuse();
         } else if !own.is_spoilt() {
@@ -151,7 +163,7 @@ impl Host {
         &self,
         program: &Arc<Unpacked>,
         mut task: DynamicTask,
-        table: &TableRef,
+        programs: &Lineage,
         cx: &mut Context,
     ) -> Result<(), Error> {
         // A digest may follow the name, and before that a prover's version. A Python task's name may have an `@`.
@@ -166,7 +178,7 @@ impl Host {
         };
         let take_idle = |cx: &Context| self.take_idle(program, cx.slots());
         let (result, idle) =
-            run::in_prover(&program.starts, take_idle, start, &task, Some(table), cx);
+            run::in_prover(&program.starts, take_idle, start, &task, Some(programs), cx);
         *program.used_at.lock() = Instant::now();
         if let Some(process) = idle {
             let mut idle = self.idle.lock();
@@ -333,7 +345,7 @@ impl Unpacked {
 
     /// Fits a task to this program that the job's `earlier` one has spawned.
     fn take_over(&self, task: &mut DynamicTask, earlier: &Unpacked) {
-        // The task's children will not keep the earlier copy. But a project that was moved has other paths in this one.
+        // It is to find the mended files. But a project that was moved has other paths in this one.
         let is_outermost =
             |it: &&PathBuf| !it.parent().is_some_and(|it| earlier.folders.contains(it));
         let has_stayed =

@@ -10,6 +10,7 @@ use allback::{Context, DynamicTask, JobId, NewProgram, TableRef, WorkerId};
 use parking_lot::Mutex;
 
 use crate::Error;
+use crate::copy::Name;
 use crate::message::Types;
 
 /// Comes between a task's name and its shape. That has no space, and a digest may follow after one.
@@ -77,6 +78,20 @@ impl Mended {
             let (table, used_at, misfits) = (table.clone(), Instant::now(), HashSet::new());
             self.0.lock().entry(key).or_insert(Known { table, used_at, misfits });
         }))
+    }
+}
+
+/// The programs that a task's ancestors have run in, and then its own.
+pub(crate) struct Lineage {
+    pub tables: Vec<TableRef>,
+    /// Those of their copies, if they are in Python.
+    pub names: Vec<Name>,
+}
+
+impl Lineage {
+    /// Has a path in a tag or a statement stay as it was under the job's first program.
+    pub fn respell(&self, key: &mut [u8]) {
+        self.names.iter().skip(1).for_each(|later| later.replace(&self.names[0], key));
     }
 }
 

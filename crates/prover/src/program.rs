@@ -210,14 +210,19 @@ impl Shipped {
     pub fn first_task(&self, name: &str, arguments: Vec<u8>, tables: Vec<TableRef>) -> DynamicTask {
         // A submission that repeats a job's name gets that job, if the first task is the same. With
         // the digest, it is not the same after an edit.
-        task(format!("{name}@{}", self.digest), arguments, tables, &self.table)
+        task(
+            format!("{name}@{}", self.digest),
+            arguments,
+            tables,
+            std::slice::from_ref(&self.table),
+        )
     }
 
     /// The same for arguments that are no JSON, and that only a type of this `shape` can read.
     #[doc(hidden)]
     pub fn first_task_shaped(&self, name: &str, shape: &str, tables: Vec<TableRef>) -> DynamicTask {
         let name = format!("{} {}", crate::mending::shaped(name, shape), self.digest);
-        task(name, Vec::new(), tables, &self.table)
+        task(name, Vec::new(), tables, std::slice::from_ref(&self.table))
     }
 
     /// The table that it is in, for [`Job::retry_with`](allback::Job::retry_with).
@@ -227,15 +232,26 @@ impl Shipped {
 }
 
 /// Each of a program's tasks refers to it, after its own tables. That alone keeps the program for
-/// exactly as long as it is needed.
+/// exactly as long as it is needed. Before it come the programs that the task's ancestors have had.
 pub(crate) fn task(
     name: String,
     arguments: Vec<u8>,
     mut tables: Vec<TableRef>,
-    program: &TableRef,
+    programs: &[TableRef],
 ) -> DynamicTask {
-    tables.push(program.clone());
+    tables.extend_from_slice(programs);
+    let name = name + &EARLIER.repeat(programs.len() - 1);
     DynamicTask { name, shape: DynamicTask::SHIPPED.into(), arguments, tables, priority: 0 }
+}
+
+/// A task's name ends in one of these for each earlier program that it refers to.
+pub(crate) const EARLIER: &str = " +";
+
+/// Takes them out of its tables, the one that it runs in last.
+pub(crate) fn take_from(task: &mut DynamicTask) -> Result<Vec<TableRef>, Error> {
+    let marks = task.name.len() - task.name.trim_end_matches(EARLIER).len();
+    let first = task.tables.len().checked_sub(1 + marks / EARLIER.len());
+    Ok(task.tables.split_off(first.ok_or(Error::NoProgram)?))
 }
 
 /// A file's name need not be UTF-8, as serde demands of a path. One that is has the same encoding either way.

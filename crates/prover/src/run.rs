@@ -12,6 +12,7 @@ use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use tempfile::TempDir;
 
+use crate::mending::Lineage;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
 use crate::process::{Process, breach};
@@ -19,7 +20,7 @@ use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
 use crate::{Error, mending, own_folder, program};
 
-/// Runs a task in an idle prover, or else in one that it starts. `program` is the table that it came in, if any.
+/// Runs a task in an idle prover, or else in one that it starts. `program` ends in the table that it came in, if any.
 ///
 /// Gives the prover back only if it saw the task through. After any other end, nobody knows its state.
 pub(crate) fn in_prover(
@@ -27,7 +28,7 @@ pub(crate) fn in_prover(
     take_idle: impl Fn(&Context) -> Option<Process>,
     start: impl Fn(&mut Context) -> Result<Process, Error>,
     task: &DynamicTask,
-    program: Option<&TableRef>,
+    program: Option<&Lineage>,
     cx: &mut Context,
 ) -> (Result<(), Error>, Option<Process>) {
     let (mut idle, mut turn) = match starts.idle_or_turn(|| take_idle(cx), cx) {
@@ -71,7 +72,7 @@ pub(crate) fn in_prover(
 fn converse(
     process: &mut Process,
     task: &DynamicTask,
-    program: Option<&TableRef>,
+    program: Option<&Lineage>,
     cx: &mut Context,
 ) -> Result<(), Error> {
     mending::ensure_fit(task, &process.types)?;
@@ -105,7 +106,7 @@ fn converse(
 
 struct Conversation<'a> {
     process: &'a mut Process,
-    program: Option<&'a TableRef>,
+    program: Option<&'a Lineage>,
     /// The prover names tables by their index here. One that it has dropped leaves a gap.
     tables: Vec<Option<TableRef>>,
     /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
@@ -324,7 +325,7 @@ impl Conversation<'_> {
         let is_known = types.get(name).is_some_and(|known| known == version);
         let task = match self.program.filter(|_| is_known) {
             Some(program) => {
-                program::task(mending::shaped(name, version), arguments, tables, program)
+                program::task(mending::shaped(name, version), arguments, tables, &program.tables)
             }
             None => DynamicTask {
                 name: name.into(),

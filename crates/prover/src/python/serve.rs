@@ -19,6 +19,7 @@ use super::wire::{
     Table, Task,
 };
 use crate::copy::Name;
+use crate::mending::Lineage;
 use crate::process::{IsCancelled, Process, breach};
 use crate::{Error, mending, program};
 
@@ -70,12 +71,12 @@ impl Link {
         }
     }
 
-    /// Runs one task. `program` is the table that it came in, if any.
+    /// Runs one task. `program` ends in the table that it came in, if any.
     pub fn run(
         &mut self,
         process: &mut Process,
         task: &DynamicTask,
-        program: Option<&TableRef>,
+        program: Option<&Lineage>,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let tables = self.held.lend_all(task.tables.iter().cloned());
@@ -99,7 +100,7 @@ impl Link {
     fn obey(
         &mut self,
         process: &mut Process,
-        program: Option<&TableRef>,
+        program: Option<&Lineage>,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
@@ -225,7 +226,7 @@ impl Held {
 /// Turns the process's numbers and names into tables and tasks.
 struct Calls<'a> {
     held: &'a mut Held,
-    program: Option<&'a TableRef>,
+    program: Option<&'a Lineage>,
 }
 
 impl Calls<'_> {
@@ -299,7 +300,10 @@ impl Calls<'_> {
         answer(())
     }
 
-    fn spawn(&self, child: Child, cx: &mut Context) -> Result<(), Fault> {
+    fn spawn(&self, mut child: Child, cx: &mut Context) -> Result<(), Fault> {
+        if let Child::Once(key, _) | Child::Wait(_, key, _) = &mut child {
+            self.program.iter().for_each(|it| it.respell(key));
+        }
         match child {
             Child::Plain(call) => Ok(cx.spawn_at(place(&call), &self.task(call)?)?),
             Child::Once(tag, call) => Ok(cx.spawn_once(tag, &self.task(call)?)?),
@@ -315,7 +319,9 @@ impl Calls<'_> {
         let (arguments, tables) = (arguments.into_vec(), self.held.tables(&tables)?);
         let task = match self.program {
             None => DynamicTask { name, shape, arguments, tables, priority: 0 },
-            Some(it) => program::task(mending::shaped(&name, &shape), arguments, tables, it),
+            Some(it) => {
+                program::task(mending::shaped(&name, &shape), arguments, tables, &it.tables)
+            }
         };
         Ok(task.with_priority(priority).with_slots(slots))
     }

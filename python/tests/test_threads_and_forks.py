@@ -1,0 +1,73 @@
+"""A client's or a task's threads and forked children lose nothing, and repeat nothing."""
+
+# ruff: noqa: F811
+
+import pytest
+from test_right_code import bare, output, put  # noqa: F401
+from test_same_when_shipped import join_env
+
+
+def test_threads_that_share_results_get_each_once():
+    work = """
+        import allback, time
+        class Slow:
+            def __reduce__(self): return time.sleep(0.05) or (Slow, ())
+        @allback.task
+        def make(cx):
+            for n in range(8): cx.emit((n, Slow()))
+    """
+    main = """
+        import allback, work
+        from concurrent.futures import ThreadPoolExecutor
+        with allback.LocalCluster(1, ship=False, modules=["work"]) as cluster:
+            results = cluster.submit("job", work.make).results()
+            parts = ThreadPoolExecutor(4).map(list, [results] * 4)
+            print(*sorted(n for part in parts for n, _ in part))
+    """
+    put({"work.py": work, "main.py": main})
+    assert output("main.py") == "0 1 2 3 4 5 6 7"
+
+
+@pytest.mark.parametrize("child", ["cluster = None; gc.collect(); os._exit(0)", "cluster.close()"])
+def test_a_forked_child_leaves_its_parents_cluster_alone(child):
+    main = f"""
+        import allback, gc, os, sys
+        cluster = allback.LocalCluster(1)
+        table = cluster.put(b"lemmas")
+        if not (pid := os.fork()):
+            {child}
+            sys.exit()
+        os.waitpid(pid, 0)
+        assert cluster.dir.exists()
+        print(bytes(cluster.map(table)))
+        cluster.close()
+        assert not cluster.dir.exists()
+    """
+    put({"main.py": main})
+    assert output("main.py") == "b'lemmas'"
+
+
+@pytest.mark.parametrize("kind", ["Pool", "ThreadPool"])
+@pytest.mark.parametrize(("is_inside", "wanted"), [(True, "[[1]]"), (False, "which scope")])
+def test_a_pools_callback_belongs_to_the_block_that_gave_it(bare, kind, is_inside, wanted):
+    main = f"""
+        import allback, multiprocessing.pool, threading
+        @allback.task
+        def leaf(cx, n): return n
+        @allback.task
+        def then(cx): return cx.results()
+        @allback.task
+        def first(cx):
+            go = threading.Event()
+            def spawn(n): go.wait(), cx.spawn(leaf, n)
+            with multiprocessing.pool.{kind}(1) as pool:
+                with cx.scope(then):
+                    work = pool.apply_async(abs, [-1], callback=spawn)
+                    if {is_inside}: go.set(), work.wait()
+                go.set(), work.wait()
+        if __name__ == "__main__":
+            try: print(allback.Client().run(first).results)
+            except allback.JobFailed as error: print(error)
+    """
+    put({"main.py": main})
+    assert wanted in output("main.py", env=join_env(bare))
