@@ -2,31 +2,28 @@
 
 ## The problem
 
-A prover's terms often have `self._hash = hash((name, args))`. Pickle copies that number, but hashes of texts, of classes and of `None` differ between processes. The copy is then [found in no set](bugs/kept-hashes-were-overlooked.md).
+A prover's terms often have `self._hash = hash((name, args))`. Pickle copies that number, but hashes of texts, of classes and of `None` differ between processes.
+The copy is then [found in no set](bugs/kept-hashes-were-overlooked.md), and [to mend it by its constructor](bugs/mending-changed-sound-objects.md) has effects. Both are open.
 
-## What we built
+## What we tried
 
-`_formulas.py` cuts out of a class's source the statements that the stored number depends on, with attributes in place of parameters. The writer of a pickle runs this formula. Only if it gives the very number that the object has does the pickle have each reader run it too.
-So a wrong guess costs nothing: the object travels as before.
+Commit 5584c620 cut out of a class's source the statements that the number depends on. A pickle's writer ran this formula, and only if it gave the very number that the object had did each reader run it too.
+Ten kinds of term were then found in a child, a result and a later client, where one had been. Each took 18 µs to write instead of 2.4.
 
-## Options
+## Why it was undone
 
-| option | outcome |
+A model that tested it found five kinds of silent wrong answer within half an hour, and one sound program that was refused.
+
+| case | what happened |
 |---|---|
-| **A formula that the writer has checked** | All ten kinds of term in `test_kept_hashes.py` are found in a child, a result and a later client. Before, one was. |
-| The reader calls the constructor | It [changed sound objects](bugs/mending-changed-sound-objects.md). A reader has nothing to check its guess against. |
-| Refuse a number that equals the hash | So do serial numbers and masks of bits. |
-| One hash secret for all | A running client cannot change its own, and addresses would still differ. |
+| `uid = hash((name, id(self)))`, or a hash that other objects have as a key | Copies of one object became unequal, and references dangled. |
+| A hash of an owner's name, in a circle | The reader used the default of an owner that was half read. |
+| The same, if that raised | The stale number stayed, where `submit` had refused it before. |
+| A helper that draws or counts | Each spawn advanced it. |
+| `self.row = row - 1`, beside `hash((row, col))` | A later client spoilt a sound hash. |
+| `hash(self.key())` | A later client could no longer read the result. |
 
-The formula's text is in the pickle, since the reader's file may have been edited. An object in a circle gets none, since its parts may not be whole as it is read.
-A pickle without one, as from an earlier release, gets its reader's formula unchecked, and only if its writer hashed texts in another way.
+## The wrong guess
 
-## What it costs
-
-For 9,000 terms, in one run on a busy machine, each took 18 µs to write instead of 2.4, 7 µs to read instead of 2.1, and 40 bytes instead of 31. A class with a `__reduce__` pays nothing.
-
-A repeated `submit` of an earlier release's job with such an argument counts as another job.
-
-## What is left
-
-A hash that a factory hands in, or that comes from a call which might have effects. Nothing tells it from a drawn key, which must stay as it is.
+That a formula which fits in the writer proves the number to be a cache. It may as well be an identity, which must not change, and only its class's author knows which. A `__reduce__` says so.
+To refuse every such number instead stops sound programs: serial numbers and masks of bits equal their hashes too.

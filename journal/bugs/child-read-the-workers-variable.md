@@ -6,10 +6,10 @@
 
 **The cause.** Any value may be a secret, so only variables that a task names travelled, and nothing shows what a child reads.
 
-**The fix.** A variable that the user's code sets by name travels if it is no secret: a number below 1000, or a text that a shipped file has anyway. For the others, a task fails if it starts a shipped script that spells a read of one. Python's plans have format 7.
+**The fix.** A variable that the user's code sets by name travels if it is no secret: a number below 1000, or a text that a shipped file has anyway. Python's plans have format 7.
 
-**The cost.** A job whose client has changed any variable runs under an audit hook, which slows `id`.
+**The cost.** Another value of such a variable makes a repeated `submit` another job, since a child may read it.
 
-**What remains.** A compiled or installed program's read of what may be a secret: `known/programs/childs_own_variable.sh`. To send it shows a password to every client. To refuse stops each script that has both `load_dotenv()` and a solver.
+**What remains.** A child's read of what may be a secret: `known/programs/childs_own_variable.sh`. To send it shows a password to every client. To refuse stops each script that has both `load_dotenv()` and a solver. We tried to refuse only a command whose scripts spell such a read. That stopped `wc -l solve.sh`, and a script that loads the file itself, and was undone.
 
 **Regression tests.** `test_only_a_task_that_depends_on_a_changed_variable_fails`.

@@ -6,16 +6,15 @@
 
 **The cause.** A job's files are read-only by their modes, and a copy takes the mode along.
 
-**The fix.** In a job, `shutil` and a stand-in for `cp` on the `PATH` make writable what they have made of such a file. Other ways were ruled out by reading:
+**The fix.** In a job, `shutil` makes writable what it has made of such a file. For other programs the first of these was built and undone, and the rest were ruled out by reading:
 
 | option | why not |
 |---|---|
+| A stand-in for `cp` on the `PATH` | A model that tested it found that a kill left the real one running, that it changed other files' modes, and that `/bin/cp` got past it. |
 | Writable modes, and a watch that fails a task after a write | A solver that tries to write its log, and does without, would fail its job. So would Python's caches. |
 | A read-only mount, or Landlock | Either stops a task from opening its worker's tables through `/proc`, and containers forbid the first. |
 | Another owner for the files | Only root can give them one. |
 
-**The cost.** A shell and a few small programs for each `cp`. A task's `PATH` has one more folder.
-
-**What remains.** `tar`, `rsync` and `/bin/cp` still pass the mode on: `known/programs/copy_of_a_file_is_read_only.sh`.
+**What remains.** `cp`, `tar` and `rsync` still pass the mode on: `known/programs/copy_of_a_file_is_read_only.sh`.
 
 **Regression tests.** `test_what_a_task_makes_of_its_files_can_be_written`.

@@ -16,6 +16,6 @@
 
 **The cost.** The overlooked hashes are a known issue, and `submit` again refuses an argument with a hash of an address, if it notices that.
 
-**Since then** [formulas](../kept-hashes.md) have replaced the constructor, also [in a later client](later-client-ran-a-constructor.md).
+**What remains.** A later client, or a job's new program, with other hashes of texts still mends by the constructor, with those guesses. Without that, the usual term with `self._hash = hash(name)` would be found in no set there. `known/calls/later_client_runs_a_constructor.sh` shows the harm.
 
 **Regression tests.** `python/tests/test_kept_hashes.py`.

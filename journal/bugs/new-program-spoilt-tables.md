@@ -6,11 +6,12 @@
 
 **The cause.** Each program has its own copy and its client's hashes. Only arguments and results were fitted to the new one.
 
-**The fix.** A moved task's descendants refer to their earlier programs too, and keep those unpacked. A path in a tag keeps the first copy's name. One name for all copies would not do, since old runs go on beside new ones. In a new program, `pickle.loads` makes [stored hashes](../kept-hashes.md) anew.
+**The fix.** A moved task's descendants refer to their earlier programs too, and keep those unpacked. A path in a tag keeps the first copy's name. One name for all copies would not do, since old runs go on beside new ones.
 
-**The cost.** An earlier program stays as long as they do. Such pickles are read by Python's slow unpickler.
+**The cost.** An earlier program stays as long as they do.
 
-**What remains.** Any other hash of a text that a task has stored: `known/programs/new_program_has_other_hashes.sh`.
+**What remains.** The terms, and any other stored hash of a text: `known/programs/new_program_has_other_hashes.sh`.
 The job would have to keep its first secret, and no request tells a client that. A worker could put the secret in, but each variable with a hash would then differ from the client's clean import, and be refused.
+To renew them in `pickle.loads` worked, but went with the [formulas](../kept-hashes.md). To refuse another secret would stop every `retry` from a new process.
 
-**Regression tests.** `test_terms_paths_and_tags_outlast_the_program_that_has_made_them`.
+**Regression tests.** `test_paths_and_tags_outlast_the_program_that_has_made_them`.

@@ -1,11 +1,15 @@
 #!/usr/bin/env python
-"""A hash that a class is handed looks like any other number, and stays as it was in a later client.
+"""A stored hash is noticed only if one method calls `hash` and stores just that, and never in a child or an own result.
 Exit 1 while the bug shows, 0 if not, 2 if there is no scene. CONTROL=1 leaves out the trigger."""
 import json, os, subprocess, sys, tempfile, textwrap
 from pathlib import Path
 # Each case: name, script's top, main block, the task's expression, shell. In <<trigger|control>>, CONTROL=1 takes the latter.
 CASES = [
-    ('handed', "class T:\n    def __init__(s, n, h, a=()): s.n, s.a = n, a; s._h = <<h|hash(n)>>\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)\n@allback.task\ndef u(cx): return T('x', hash('x'))", "print('SAME' if T('x', hash('x')) in {*allback.Client().submit(os.environ['JOB'], u).results()} else 'WRONG'); sys.exit()", '0', 'python main.py; python main.py'),
+    ('slots', "from dataclasses import *\n@dataclass(frozen=True<<, slots=True|>>)\nclass T:\n    n: str\n    a: object = ()\n    _h: int = field(init=False)\n    def __post_init__(s): object.__setattr__(s, '_h', hash((s.n, s.a)))\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)\n@allback.task\ndef u(cx): return T('x')", "print('SAME' if T('x') in {*allback.Client().submit(os.environ['JOB'], u).results()} else 'WRONG'); sys.exit()", '0', 'python main.py; python main.py'),
+    ('helper', "class T:\n    def __init__(s, n, a=()): s.n, s.a = n, a; s._h = <<s.compute()|hash((n, a))>>\n    def compute(s): return hash((s.n, s.a))\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)\n@allback.task\ndef u(cx): return T('x')", "print('SAME' if T('x') in {*allback.Client().submit(os.environ['JOB'], u).results()} else 'WRONG'); sys.exit()", '0', 'python main.py; python main.py'),
+    ('mix', "class T:\n    def __init__(s, n, a=()): s.n, s.a = n, a; s._h = <<1000003 * hash(n) + hash(a)|hash((n, a))>>\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)\n@allback.task\ndef u(cx): return T('x')", "print('SAME' if T('x') in {*allback.Client().submit(os.environ['JOB'], u).results()} else 'WRONG'); sys.exit()", '0', 'python main.py; python main.py'),
+    ('none', "from dataclasses import *\n@dataclass(frozen=True<<, slots=True|>>)\nclass T:\n    n: str\n    a: object = ()\n    _h: int = field(init=False)\n    def __post_init__(s): object.__setattr__(s, '_h', hash((s.n, s.a)))\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)", "A = [{T('x', None)}]", "T('x', None) in a[0]", ''),
+    ('child', "class T:\n    def __init__(s, n, a=()): s.n, s.a = n, a; s._h = hash((<<type(s), |>>n, a))\n    def __hash__(s): return s._h\n    def __eq__(s, o): return (s.n, s.a) == (o.n, o.a)\n@allback.task\ndef u(cx): return T('x')", "print('SAME' if T('x') in {*allback.Client().submit(os.environ['JOB'], u).results()} else 'WRONG'); sys.exit()", '0', ''),
 ]
 MAIN = """import allback, os, sys
 from pathlib import Path

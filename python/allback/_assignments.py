@@ -75,7 +75,7 @@ def targets(text: str | bytes) -> list[Target]:
                 found.append((function, is_at_top, True))
             case ast.FunctionDef() | ast.AsyncFunctionDef():
                 is_at_top = False
-            case ast.If(ast.Compare(ast.Name("__name__"))):
+            case ast.If(test) if any(getattr(it, "id", "") == "__name__" for it in ast.walk(test)):
                 is_at_top = False
         unread += ((it, is_at_top) for it in ast.iter_child_nodes(node))
     return [

@@ -267,7 +267,7 @@ class Client(Tables):
         hashes = self._hashes()
 
         def note(it: object) -> None:
-            hashes.check_unless_renewed(it)
+            hashes.check(it)
             if callable(it):
                 named.append(it)
 
@@ -463,7 +463,7 @@ class _Results(Iterator[Any]):
                 if not self._held:
                     self._read_next()
                 if not self._job._owner._ship:
-                    check = self._job._owner._hashes().check_unless_renewed
+                    check = self._job._owner._hashes().check
                     _pickling.dumps_noting(self._held[0], check)
                 taken, self._held[:1] = self._held[:1], []
             return taken[0]

@@ -10,9 +10,9 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _pickling, _poison, _threads, _unshipped
+from . import _native, _pickling, _poison, _sympy, _threads, _unshipped
 from ._native import PendingTable, TableRef
-from ._pickling import PROTOCOL, is_exact
+from ._pickling import PROTOCOL
 from ._tables import Tables
 from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
 from .errors import AllbackError
@@ -73,7 +73,7 @@ class Context(Tables):
                 # The long way takes tables and more of sympy's objects, or else raises this again.
                 pass
             else:
-                if is_exact(arguments):
+                if arguments.find(_sympy.MARK) < 0:
                     spawn = self._native.spawn_plain
                     return spawn(task._type, arguments, task._priority, task._key, task._slots)
         self._spawn((call(task, args, kwargs, self._proof), None, None))

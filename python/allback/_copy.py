@@ -12,7 +12,7 @@ import re
 import shutil
 import stat
 import subprocess
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -23,7 +23,6 @@ READ_ONLY = "a job's files are read-only, so write to an absolute path or a temp
 OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
 # One of a shell's.
 WORD = re.compile(r"""[^\s;|&<>()'"`=]+""")
-COMMANDS = Path(__file__).with_name("commands")
 
 _copy = ""
 
@@ -68,46 +67,36 @@ def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
 
 
 def make_copies_writable() -> None:
-    """The files are read-only by their modes, which `shutil` and `cp` would pass on to what a task makes of them."""
+    """The files are read-only by their modes, which `shutil` would pass on to what a task makes of them."""
+
+    def is_jobs(path: int | str) -> bool:
+        path = f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path)
+        return os.path.realpath(path).startswith(os.path.realpath(_copy) + "/")
 
     def then_writable(usual: Callable[..., None]) -> Any:
         @functools.wraps(usual)
         def copy(src: Any, dst: Any, **options: Any) -> None:
             usual(src, dst, **options)
-            source, made = (os.path.realpath(os.fsdecode(it)) for it in (src, dst))
-            top = os.path.realpath(_copy) + "/"
-            if source.startswith(top) and not made.startswith(top) and not os.path.islink(dst):
+            is_link = not isinstance(dst, int) and os.path.islink(dst)
+            if not is_link and is_jobs(src) and not is_jobs(dst):
                 os.chmod(dst, os.stat(dst).st_mode | stat.S_IWUSR)
 
         return copy
 
     shutil.copymode, shutil.copystat = map(then_writable, (shutil.copymode, shutil.copystat))
-    os.environ["PATH"] = with_commands(os.environ)
-
-
-def with_commands(environment: Mapping[str, str]) -> str:
-    """Its `PATH`, behind this package's stand-in for `cp`."""
-    return os.pathsep.join([str(COMMANDS), *os.get_exec_path(environment)])
-
-
-def paths_in(command: Any, folder: Any) -> Iterator[str]:
-    """The words of a command that may be paths into the copy."""
-    parts = command if isinstance(command, list | tuple) else [command]
-    with suppress(TypeError, ValueError):
-        for part in map(os.fsdecode, parts):
-            paths = (
-                os.path.join(os.fsdecode(folder or ""), it) for it in {part, *WORD.findall(part)}
-            )
-            yield from filter(is_inside, paths)
 
 
 def follow_links_in_commands() -> None:
     """Has it count as a use if a command names a placeholder that is a link. `find` would pass over that unnoticed."""
 
     def follow(command: Any, folder: Any) -> None:
-        for path in paths_in(command, folder):
-            if "/" in path:
-                os.path.exists(path)
+        parts = command if isinstance(command, list | tuple) else [command]
+        with suppress(TypeError, ValueError):
+            for part in map(os.fsdecode, parts):
+                for word in {part, *WORD.findall(part)}:
+                    path = os.path.join(os.fsdecode(folder or ""), word)
+                    if "/" in path and is_inside(path):
+                        os.path.exists(path)
 
     usual_start, usual_system = subprocess.Popen.__init__, os.system
 

@@ -57,16 +57,21 @@ def unused_seed(module: str) -> str | None:
 
 
 def forbid_draws(module: str) -> None:
-    """Until the job seeds that generator itself, by whichever name a module has for that."""
-    unseeded[module] = GENERATORS[module](sys.modules[module])
-    seeders = (getattr(sys.modules[module], it, None) for it in ("seed", "setstate", "set_state"))
-    for seeder in filter(None, [*seeders]):
-        _modules.replace(seeder, partial(_seed, module, seeder))
+    """While the job has not seeded that generator itself, by whichever name a module has for that."""
+    state = partial(GENERATORS[module], sys.modules[module])
+    first = unseeded[module] = state()
 
+    def seed(usual: Callable[..., object], /, *args: object, **kwargs: object) -> None:
+        check_draws()
+        unseeded.pop(module, None)
+        usual(*args, **kwargs)
+        # A task may put back a state that it has saved.
+        if state() == first:
+            unseeded[module] = first
 
-def _seed(module: str, usual: Callable[..., object], /, *args: object, **kwargs: object) -> object:
-    unseeded.pop(module, None)
-    return usual(*args, **kwargs)
+    for name in "seed", "setstate", "set_state":
+        if usual := getattr(sys.modules[module], name, None):
+            _modules.replace(usual, partial(seed, usual))
 
 
 def check_draws() -> None:

@@ -14,16 +14,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-from . import _assignments, _copy, _modules, _poison
+from . import _assignments, _modules, _poison
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
 SHELLS = "sh", "bash", "dash", "zsh"
 EXPANDED = re.compile(r"\$\{?(\w+)")
-# How programs in most languages read one, and how a shell sets one.
-READ = re.compile(r"""(?i:env|environ|environ\.get)[(\[]\s*["'](\w+)""")
-SET = re.compile(r"\b(\w+)=(?![\"']?\$\{?\1\b)")
-SCRIPT_BYTES = 1 << 16
 
 
 def harmless(imports: _modules.Imports) -> dict[str, str]:
@@ -76,28 +72,25 @@ def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
     os.environ.update({k: v for k, v in harmless.items() if os.getenv(k) == before_imports.get(k)})
 
 
-def differing(clients: dict[str, bytes], before_imports: dict[str, str]) -> list[str]:
-    """Those of the client's `changes` that are still this worker's. An import may set another path in one."""
-    return [
-        name
+def guard(
+    clients: dict[str, bytes], others: Collection[str], before_imports: dict[str, str]
+) -> None:
+    """In a job's process, after its imports. What those have set is right, though a path in it differs.
+
+    `others` are the client's `commands`.
+    """
+    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
+    differing = {
+        name: data.get(os.fsencode(name))
         for name, digest in clients.items()
         if digest not in (_digest(name), _hint(name))
         and os.environ.get(name) == before_imports.get(name)
-    ]
-
-
-def guard(names: list[str], others: Collection[str]) -> None:
-    """Has a task fail that depends on one of these. `others` are the client's `commands`."""
-    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
-    workers = {name: os.environ.get(name) for name in names}
+    }
     # One that goes through the whole environment asks for these very objects, and may need none of them.
-    listed = {name: os.fsdecode(os.fsencode(name)) for name in names}
+    listed = {name: os.fsdecode(os.fsencode(name)) for name in differing}
 
     def is_workers(name: str) -> bool:
-        if name not in workers:
-            return False
-        now = data.get(os.fsencode(name))
-        return workers[name] == (now if now is None else os.fsdecode(now))
+        return name in differing and data.get(os.fsencode(name)) == differing[name]
 
     class Guarded(os._Environ):  # type: ignore[type-arg]
         def __iter__(self) -> Iterator[str]:
@@ -110,13 +103,15 @@ def guard(names: list[str], others: Collection[str]) -> None:
 
     def audit(event: str, args: tuple[Any, ...]) -> None:
         if event == "subprocess.Popen" or event == "os.system":
-            program, words, folder, given = args if args[1:] else ("sh", args, None, None)
-            for name in filter(is_workers, _read_by(os.fsdecode(program), words, folder, others)):
-                if given is None or given.get(listed[name]) == workers[name]:
+            program, words, _, given = args if args[1:] else ("sh", args, None, None)
+            for name in filter(is_workers, _read_by(os.fsdecode(program), words, others)):
+                if given is None or given.get(listed[name]) == before_imports.get(name):
                     _refuse(name)
 
-    if names:
+    if differing:
         os.environ.__class__ = Guarded
+    # A hook slows each call of `id`.
+    if any(clients[name][1:] or (name == "PATH" and others) for name in differing):
         sys.addaudithook(audit)
 
 
@@ -134,25 +129,11 @@ def _is_users_read(name: str, is_listed: bool, others: Collection[str]) -> bool:
     )
 
 
-def _read_by(program: str, words: Any, folder: Any, others: Collection[str]) -> list[str]:
+def _read_by(program: str, words: Any, others: Collection[str]) -> list[str]:
     """The variables on which a command is seen to depend."""
     text = " ".join(map(os.fsdecode, words)) if os.path.basename(program) in SHELLS else ""
     is_other = any(it in others for it in (program, *re.findall(r"[\w./+-]+", text)))
-    read, own = set[str](), {"PATH", *SET.findall(" ".join(map(os.fsdecode, words)))}
-    for script in map(_script, _copy.paths_in([*words], folder)):
-        read.update(EXPANDED.findall(script), READ.findall(script))
-        own.update(SET.findall(script))
-    return [*EXPANDED.findall(text), *["PATH"] * is_other, *sorted(read - own)]
-
-
-def _script(path: str) -> str:
-    """Its text, if it is a script that has travelled."""
-    with suppress(OSError, ValueError):
-        if not _copy.is_absent(path) and not os.path.islink(path):
-            with open(path, errors="replace") as file:
-                if path.endswith((".sh", ".py")) or file.read(2) == "#!":
-                    return file.read(SCRIPT_BYTES)
-    return ""
+    return EXPANDED.findall(text) + ["PATH"] * is_other
 
 
 def _refuse(name: str) -> NoReturn:
@@ -167,9 +148,7 @@ def _first(imports: _modules.Imports) -> dict[str, str]:
     if any(NAME in names for names in imports.stays_behind.values()):
         return dict(os.environ)
     entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-    first = dict(it.partition("=")[::2] for it in entries if it)
-    # A task may be a client too.
-    return first | {"PATH": _copy.with_commands(first)} if _modules.is_shipped else first
+    return dict(it.partition("=")[::2] for it in entries if it)
 
 
 def _digest(name: str) -> bytes:

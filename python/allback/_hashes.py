@@ -14,7 +14,6 @@ from types import FunctionType
 from typing import Any
 
 from ._parts import attributes_of
-from ._renewing import Renewer
 from .errors import AllbackError
 
 LIBRARY = Path(__file__).parent / "bin" / "libhashes.so"
@@ -50,11 +49,6 @@ class KeptHashes:
         self._alike = (Number, str, bytes, enum.Enum) if texts_hash_alike else (Number,)
         self._names: dict[int, set[str]] = {}
         self._known: dict[int, tuple[object, bool]] = {}
-        self._renewer = Renewer()
-
-    def check_unless_renewed(self, it: Any) -> None:
-        if self.names_beside_hash(type(it)) and not self._renewer.renewal(it):
-            self.check(it)
 
     def check(self, it: Any) -> None:
         for name in self.unfit(it):

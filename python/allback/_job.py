@@ -24,7 +24,6 @@ from . import (
     _packages,
     _paths,
     _poison,
-    _rehashing,
     _settings,
 )
 from ._sending import State
@@ -77,8 +76,6 @@ class Plan(NamedTuple):
     tracked_classes: Sequence[_cloudpickling.Tracked] = ()
     # The variables of the environment that travel though no task names them.
     harmless: dict[str, str] | None = None
-    # Whether it takes the place of a running job's program.
-    is_new_program: bool = False
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -172,16 +169,13 @@ def _load_clients(copy: str, launch: Launch) -> None:
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
     _environment.restore(plan.harmless or {}, environment)
-    differing = _environment.differing(plan.environment or {}, environment)
+    _environment.guard(plan.environment or {}, {*plan.other_commands}, environment)
     _copy.make_copies_writable()
-    _environment.guard(differing, {*plan.other_commands})
     spelling.apply_to_arguments(plan.size)
     _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
     _cloudpickling.send_by_value(plan.imports.script)
     _cloudpickling.track(plan.tracked_classes)
-    if plan.is_new_program:
-        _rehashing.renew_in_users_pickles()
 
 
 def import_in(

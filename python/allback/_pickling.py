@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, ClassVar
 
-from . import _renewing, _sympy
+from . import _sympy
 from ._native import TableRef
 from .errors import UncountedReference
 
@@ -41,14 +41,9 @@ def check_size(size: int) -> None:
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     # It refuses tables, and some of sympy's objects. Any other error comes again below.
     with suppress(Exception):
-        if is_exact(data := pickle.dumps(value, PROTOCOL)):
+        if _sympy.MARK not in (data := pickle.dumps(value, PROTOCOL)):
             return data, ()
     return dumps_noting(value, lambda _: None)
-
-
-def is_exact(data: bytes) -> bool:
-    """Whether what `pickle.dumps` has made will do."""
-    return _sympy.MARK not in data and not _renewing.is_needed(data)
 
 
 def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, Sequence[TableRef]]:
@@ -74,7 +69,7 @@ def visit(value: object, see: Callable[[object], None]) -> None:
 
 def dumps_in_order(value: object, likeness: Likeness) -> tuple[bytes, Sequence[TableRef]]:
     """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
-    data, tables = dumps_noting(value, lambda _: None)
+    data, tables = dumps(value)
     if len(data) <= MAX_PAYLOAD_BYTES and _has_sets(value, data):
         with suppress(RecursionError, _TooMuch):
             steps = STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)
@@ -111,14 +106,11 @@ def table(index: int) -> TableRef:
 class _Pickler(pickle.Pickler):
     tables: list[TableRef]
     note: Callable[[object], None]
-    renewer = functools.cached_property(lambda _: _renewing.Renewer())
 
     def reducer_override(self, value: Any) -> Any:
-        if value is _renewing.Renewal or type(value) is _renewing.Renewal:
-            return NotImplemented
         self.note(value)
         if type(value) is not TableRef:
-            return _sympy.parts(value) or self.renewer.parts(value) or NotImplemented
+            return _sympy.parts(value) or NotImplemented
         self.tables.append(value)
         return table, (len(self.tables) - 1,)
 
@@ -179,7 +171,6 @@ _Slow: Any = pickle._Pickler
 
 class _OrderlyPickler(_Slow):  # type: ignore[misc]
     dispatch: ClassVar = {**_Slow.dispatch, _Set: _Slow.save_set, _FrozenSet: _Slow.save_frozenset}
-    renewer = functools.cached_property(lambda _: _renewing.Renewer())
 
     def reducer_override(self, value: Any) -> Any:
         kind: Any = type(value)

@@ -1,22 +1,21 @@
 """Reads a pickle from a process that hashed texts, or spelt paths, in another way.
 
-An object that keeps its hash would be found in no set here. Unless its writer has seen to that, it gets one by its
-class's formula. If there is none, its hash is poison, and the rest of it can still be read.
+An object that keeps its hash would be found in no set here. So an equal one is made of its attributes, and it gets
+the hash of that. If none can be made, its hash is poison, and the rest of it can still be read.
 """
 
-import functools
+import inspect
 import io
 import pickle
-import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import PosixPath, PurePosixPath
 from typing import Any, ClassVar
 
-from . import _modules, _pickling, _renewing
+from . import _pickling
 from ._hashes import KeptHashes
 from ._native import TableRef
-from ._parts import assign
+from ._parts import assign, attributes_of
 from ._poison import poison
 from .errors import AllbackError
 
@@ -46,20 +45,6 @@ def loads(
         raise
 
 
-def renew_in_users_pickles() -> None:
-    """In a job's new program. Its tables may have pickles that the earlier one has made, with other hashes."""
-    usual = pickle.loads
-
-    @functools.wraps(usual)
-    def renewing(data: Any, /, **options: Any) -> Any:
-        is_ours = sys._getframe(1).f_globals.get("__package__") == __package__
-        if is_ours or options or not _renewing.may_be_in(data):
-            return usual(data, **options)
-        return loads(data, ())
-
-    _modules.replace(usual, renewing)
-
-
 class _MayKeepAHash(Exception):
     pass
 
@@ -69,9 +54,7 @@ class _UntilAKeptHash(_pickling.Unpickler):
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
-        if issubclass(type(found), type) and (
-            self.hashes.names_beside_hash(found) or _renewing.of(found)
-        ):
+        if issubclass(type(found), type) and self.hashes.names_beside_hash(found):
             raise _MayKeepAHash
         return found
 
@@ -85,10 +68,12 @@ class _Mender(_Slow):  # type: ignore[misc]
 
     def load_build(self) -> None:
         super().load_build()
-        if self.mend and not _renewing.renew(it := self.stack[-1]):
-            for name in self.hashes.unfit(it):
-                self.why_lost = _why_lost(it, name)
-                assign(it, {name: poison(self.why_lost)})
+        if self.mend and (names := self.hashes.unfit(it := self.stack[-1])):
+            fresh = _attributes_anew(it)
+            for name in names:
+                if name not in fresh:
+                    self.why_lost = _why_lost(it, name)
+                assign(it, {name: fresh[name] if name in fresh else poison(self.why_lost)})
 
     def load_memoize(self) -> None:
         """This follows each text and each `Path`."""
@@ -103,6 +88,55 @@ class _Mender(_Slow):  # type: ignore[misc]
         pickle.BUILD[0]: load_build,
         pickle.MEMOIZE[0]: load_memoize,
     }
+
+
+def _attributes_anew(it: object) -> dict[str, Any]:
+    """Those of an equal object, if its class makes one of its attributes."""
+    kept, old = KeptHashes.names_of(it), attributes_of(it)
+    for is_guess in False, True:
+        with suppress(Exception):
+            fresh = _remake(it, kept, is_guess)
+            hash(fresh)
+            anew = dict(attributes_of(fresh))
+            if fresh is it:
+                break
+            if not is_guess and fresh == it:
+                return anew
+            if len(kept) > 1:
+                # One may be a serial number, which is its own hash.
+                break
+            # Its `__eq__` may compare the hashes in place of some attributes, so each of those must agree.
+            assign(fresh, {name: old[name] for name in kept})
+            try:
+                if fresh == it and all(old[k] == v for k, v in anew.items() if k not in kept):
+                    return anew
+            finally:
+                assign(fresh, {name: anew[name] for name in kept})
+    return {}
+
+
+def _remake(it: object, kept: list[str], is_guess: bool) -> object:
+    """Each parameter gets the attribute of its name. Another gets its default, or as a guess the next one left."""
+    parameters = inspect.signature(type(it)).parameters
+    values = {name.lstrip("_"): value for name, value in attributes_of(it).items()}
+    if is_guess:
+        taken = {*parameters, *(name.lstrip("_") for name in kept)}
+        left = [value for name, value in values.items() if name not in taken]
+        values |= zip([name for name in parameters if name not in values], left, strict=False)
+    args, kwargs = list[object](), dict[str, object]()
+    for name, parameter in parameters.items():
+        if parameter.kind is parameter.VAR_POSITIONAL:
+            args += values.get(name, ())
+        elif parameter.kind is parameter.KEYWORD_ONLY:
+            kwargs[name] = values.get(name, parameter.default)
+        elif parameter.kind is not parameter.VAR_KEYWORD:
+            args.append(values.get(name, parameter.default))
+    for value in *args, *kwargs.values():
+        # A class that is handed its hash would only give the old one back.
+        is_its_hash = type(value) is int and hash(value) == hash(hash(it))
+        if is_its_hash or value is inspect.Parameter.empty:
+            raise TypeError("its attributes do not make it")
+    return type(it)(*args, **kwargs)
 
 
 def _why_lost(it: object, name: str) -> str:

@@ -12,7 +12,6 @@ import sys
 import weakref
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
-from functools import partial
 from graphlib import TopologicalSorter
 from pathlib import PosixPath
 from types import BuiltinMethodType, MethodType
@@ -20,7 +19,7 @@ from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _contents, _modules, _native, _parts, _paths, _renewing
+from . import _contents, _modules, _native, _parts, _paths
 from ._hashes import KeptHashes
 from ._parts import ABSENT, ATOMS, Call, assign
 from ._pickling import PROTOCOL
@@ -86,7 +85,7 @@ class State:
                 orders = [Call(_order_names, it, [*vars(it)]) for it in holders.values()]
                 # These come last, and so are complete by the time that they are pickled.
                 last = Call(_rehash, sender.tables), Call(_keep, sender.weakly_held)
-                sender.dump([*chosen, *orders, Call(_confirm, sender.renewed), *last])
+                sender.dump([*chosen, *orders, *last])
                 break
             except Exception as error:
                 why = f"`{sender.key}` cannot be copied: {error}. {variables.cure(sender.key)}"
@@ -173,9 +172,7 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             for key, it in variables.all.items()
             if key in kept and "." not in it.path and _may_be_a_sentinel(it.value)
         }
-        self._hashes, self._renewer = KeptHashes(), _renewing.Renewer()
-        # The objects whose stored hashes are made anew, each after its variable and its formula.
-        self.renewed: list[tuple[str, Any, object]] = []
+        self._hashes = KeptHashes()
         self._transparent = _native.Digester("", "")
         # The variable that is being pickled.
         self.key = ""
@@ -231,12 +228,7 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         else:
             self._hashes.check(it)
             self.weakly_held += _weakly_held(it)
-            sent: Any = variables.parts.to_send(it, parts)
-            if renewal := self._renewer.renewal(it):
-                self.renewed.append((self.key, (*renewal,), it))
-                *rest, setter = (*sent, None, None, None, None)[:6]
-                return *rest, partial(_renewing.set_and_renew, (*renewal,), setter)
-            return sent
+            return variables.parts.to_send(it, parts)
         why = f"`{self.key}` has a {names[0].removeprefix('builtins.')}, which {problem}"
         return poison, (f"{why}. {variables.cure(self.key)}",)
 
@@ -357,13 +349,6 @@ def _set(variable: Variable, value: Any) -> None:
         TASKS[variable.holder] = value
     elif variable.kind == "module" and value is not ABSENT:
         sys.modules[variable.holder] = value
-
-
-def _confirm(renewed: list[tuple[str, Any, object]]) -> None:
-    for key, renewal, it in renewed:
-        _expect(key)
-        if not _renewing.is_current(renewal, it):
-            raise TypeError("a hash that it keeps needs what is defined after it")
 
 
 def _rehash(tables: dict[int, tuple[str, Any]]) -> None:

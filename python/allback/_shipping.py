@@ -168,7 +168,6 @@ def gather(
         _environment.commands(imports),
         _cloudpickling.tracked(),
         harmless,
-        given is None,
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

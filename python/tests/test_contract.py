@@ -294,10 +294,8 @@ def test_what_a_test_patches_reaches_its_job(bare):
     ("hashed", "ship", "expected"),
     [
         ("name", True, "True True"),
-        ("(type(self), name)", True, "True True"),
-        # These have a call that might have an effect, and so no formula.
-        ("name.title()", False, "`Term.h` keeps a hash"),
-        ("(type(self), name.title())", True, "`Term.h` keeps a hash"),
+        ("name", False, "`Term.h` keeps a hash"),
+        ("(type(self), name)", True, "`Term.h` keeps a hash"),
     ],
 )
 def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship, expected):
@@ -335,10 +333,7 @@ def test_no_child_of_a_task_can_change_its_files(bare, command):
         "shutil.copy('base/a', to)",
         "shutil.copy2(pathlib.Path('base/a').resolve(), to)",
         "shutil.copytree('base', to, dirs_exist_ok=True)",
-        "os.system(f'cp base/a {to}/a')",
-        "os.system(f'cd base && cp -p -t {to} a')",
-        "os.system(f'cp -aT base {to}')",
-        "subprocess.run(['cp', '-a', 'base/.', to])",
+        "shutil.copymode('base/a', os.open(shutil.copyfile('base/a', to + '/a'), 0))",
     ],
 )
 def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_factory):
@@ -348,13 +343,6 @@ def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_fact
     answer = f"[{copy}, os.system(f'echo 2 >>{{to}}/a; touch {{to}}/b'), os.access('base/a', os.W_OK)][1:]"
     assert ask(bare, answer, start) == "[0, False]"
     assert (to / "a").read_text() == "12\n"
-
-
-@pytest.mark.parametrize("option", ["-l", "-s"])
-def test_a_link_that_cp_makes_leaves_the_jobs_file_read_only(bare, option, tmp_path_factory):
-    put({"a": "1"})
-    command = f"cp {option} $PWD/a {tmp_path_factory.mktemp('out')}"
-    assert ask(bare, f"[os.system({command!r}), os.access('a', os.W_OK)][1]") == "False"
 
 
 def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):

@@ -58,26 +58,22 @@ def test_parked_tasks_run_in_mended_code_but_never_with_another_signature(by_com
 
 
 OF_A_TABLE = """
-import allback, os, pickle, sys, time
-class Term:
-    def __init__(self, name): self.name, self._hash = name, hash(name)
-    def __hash__(self): return self._hash
-    def __eq__(self, other): return self.name == other.name
+import allback, os, sys
 @allback.task
 def solve(cx): cx.add("solved")
 @allback.task
 def first(cx):
     cx.spawn_once(__file__, solve)
-    cx.spawn(second, cx.put(pickle.dumps({Term("a")})), cx.put(__file__.encode()))
+    cx.spawn(second, cx.put(__file__.encode()))
 @allback.task
 def second(cx, *tables):
     assert sys.argv[2:]
     cx.spawn(third, *tables)
 @allback.task
-def third(cx, terms, path):
+def third(cx, path):
     assert os.path.exists(sys.argv[1])
     cx.spawn_once(__file__, solve)
-    return Term("a") in pickle.loads(cx.map(terms)), os.path.exists(bytes(cx.map(path)))
+    return os.path.exists(bytes(cx.map(path)))
 if __name__ == "__main__":
     client = allback.Client()
     client.job("job").retry(first) if sys.argv[2:] else client.submit("job", first, on_failure="park")
@@ -85,7 +81,7 @@ if __name__ == "__main__":
 """
 
 
-def test_terms_paths_and_tags_outlast_the_program_that_has_made_them(tmp_path_factory):
+def test_paths_and_tags_outlast_the_program_that_has_made_them(tmp_path_factory):
     Path("job.py").write_text(OF_A_TABLE)
     top = tmp_path_factory.mktemp("top")
     with allback.LocalCluster(1, dir=top / "cluster") as cluster:
@@ -97,7 +93,7 @@ def test_terms_paths_and_tags_outlast_the_program_that_has_made_them(tmp_path_fa
     with allback.LocalCluster(1, dir=top / "cluster") as cluster:
         (job := cluster.job("job")).retry()
         assert job.wait().counters["solved"] == 1
-        assert [*job.results()] == [(True, True)]
+        assert [*job.results()] == [True]
 
 
 def test_the_log_tells_of_a_task_that_has_counted_in_its_old_program(tmp_path):

@@ -33,6 +33,13 @@ CASES = [
     ("numpy", "numpy.random.seed(1)", "numpy.random.rand()", "`numpy.random.seed`"),
     ("random", "random.seed(1)", "random.random(), 'seed'", "`random.seed`"),
     ("random, numpy", "numpy.random.seed(1)", "random.seed(2), numpy.random.rand()", "`numpy."),
+    ("random", "random.seed(1)", "random.seed(random.random())", "`random.seed`"),
+    (
+        "random as r",
+        "r.seed(1)",
+        "(s := r.getstate()), r.seed(2), r.setstate(s), r.random()",
+        "seed`",
+    ),
     # These are sound.
     ("numpy", "numpy.random.seed(1)", "numpy.random.seed(2), numpy.random.rand()"),
     ("random; from random import seed; import os", "seed(1)", "seed(2), random.random()"),
@@ -54,6 +61,12 @@ def test_a_task_agrees_with_its_script_or_names_the_call(bare, case):
     imports, call, answer, wanted = (*case, "True")[:4]
     put({"main.py": SCRIPT.format(imports=imports, call=call, answer=answer)})
     assert wanted in output("main.py", env=join_env(bare))
+
+
+def test_a_main_block_may_have_a_longer_condition(bare):
+    script = SCRIPT.format(imports="random", call="random.seed(1)", answer="random.random()")
+    put({"main.py": script.replace('"__main__"', '"__main__" and look')})
+    assert "`random.seed`" in output("main.py", env=join_env(bare))
 
 
 def test_a_job_with_other_settings_of_numpy_is_no_repeat(bare):

@@ -49,10 +49,6 @@ READS = {
     "os.system('exit $DEPTH')": "os.environ['DEPTH']",
     "subprocess.call(['false'], env=os.environ.copy())": "os.environ['PATH']",
     "subprocess.getoutput('env | grep -i -e ^mode= -e ^width= | sort').split()": "['MODE=exact', 'WIDTH=8']",
-    "os.system('sh deep.sh')": "os.environ['DEPTH']",
-    "subprocess.call(['python3', 'bin/deep.py'])": "os.environ['DEPTH']",
-    "os.system('sh plain.sh')": "[0]",
-    "os.system('DEPTH=0 sh deep.sh')": "[0]",
     "shutil.which('false')": "os.environ['PATH']",
     "subprocess.call(['true'], env={**os.environ}), os.system('true'), not shutil.which('sh')": "[0, 0, False]",
 }
@@ -61,7 +57,5 @@ READS = {
 @pytest.mark.parametrize("read", READS)
 def test_only_a_task_that_depends_on_a_changed_variable_fails(bare, read):
     put({"main.py": ENVIRONMENT % read, "bin/false": "#!/bin/sh"})
-    put({"deep.sh": "exit ${DEPTH:-3}", "plain.sh": "echo $PATH DEPTH"})
-    put({"bin/deep.py": "import os; print(os.getenv('DEPTH'))"})
     os.chmod("bin/false", 0o755)
     assert READS[read] in output("main.py", env=join_env(bare))
