@@ -23,4 +23,12 @@ The machines cannot agree on a random id while they are stopped, so the operator
 of it. A replica's tool need not understand the bank's books: it moves the log's lineage, and the first leader logs the same step for the
 cluster's id before it talks to anyone. `restore` copies and never changes a backup, so the step cannot be taken twice by mistake.
 
-**What is left.** A name that is used twice on one backup gives the same id twice. That is as bad as copying folders back, and no worse.
+**A name that is used twice** on one backup gave the same id twice, and so [another job's verdict](bugs/second-restore-repeated-the-id.md).
+
+| | why not |
+|---|---|
+| Refuse a name that was used | A backup is only read, and one machine's restore may rightly be repeated. |
+| Draw an id if one command restores every bank | Workers elsewhere could not join. |
+| **The name gives a provisional id, and the first bank's leader draws 32 more bits** | Chosen. A restored folder takes the id that it first hears, and no caller is told a provisional one. |
+
+**What is left.** Replicas elect a leader before there is such an id. So a replica's folder from the earlier restore of that name, if it is forgotten in the later one, still takes its bank forward. Its fellows look just like two that have not run yet.

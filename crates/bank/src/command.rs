@@ -89,12 +89,15 @@ pub(crate) enum Command<'a> {
         rules: Rules,
     },
     /// The lineage of the log. If it has changed, the bank has been restored from a backup.
-    Lineage(u64),
+    Lineage {
+        lineage: u64,
+        random: u64,
+    },
     /// A reader's request, which the leader has found to be allowed and to need no identity.
     Request(allback_protocol::commit::Request),
     /// Sends shelves to where they belong, and tells the first bank of new names.
     TendNames,
-    /// The first bank has admitted this one.
+    /// The first bank has admitted this one, which is new or restored.
     Enroll(ClusterId),
     /// The bank has had to trust its disks, and notes what each worker can have been sent so far.
     Doubt,

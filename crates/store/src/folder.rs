@@ -113,7 +113,11 @@ impl Folder {
     pub async fn dedicate(self: &Arc<Self>, cluster: ClusterId) -> io::Result<()> {
         let folder = self.clone();
         let mark = move || {
-            File::create(folder.root.join(format!("cluster-{cluster}")))?;
+            let marker = |cluster| folder.root.join(format!("cluster-{cluster}"));
+            if fs::exists(marker(cluster.provisional()))? {
+                fs::rename(marker(cluster.provisional()), marker(cluster))?;
+            }
+            File::create(marker(cluster))?;
             File::open(&folder.root)?.sync_all()?;
             // The folder may be new, and so may any above it. Those need not be readable, nor on a disk.
             let root = folder.root.canonicalize()?;

@@ -27,6 +27,8 @@ use crate::{TableWriter, errands};
 /// What all of a store's tasks share.
 pub(crate) struct StoreState {
     pub cluster: OnceLock<ClusterId>,
+    /// What a restored folder belongs to, until the node has joined.
+    pub provisional: Option<ClusterId>,
     pub folder: Option<Arc<Folder>>,
     /// Whether the disk takes no more copies, because its worker is about to leave.
     pub is_closed: AtomicBool,

@@ -141,7 +141,9 @@ impl<T> Reader<T> {
                 }
                 return Some((self.unanswered.remove(&id)?.1, answer));
             }
-            FromBank::Guides(cluster, banks) if self.cluster.is_none_or(|it| it == cluster) => {
+            FromBank::Guides(cluster, banks)
+                if self.cluster.is_none_or(|it| it.may_be(cluster)) =>
+            {
                 self.guides = banks
             }
             FromBank::TurnedAway(reason) => {

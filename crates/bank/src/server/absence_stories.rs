@@ -28,7 +28,9 @@ impl Story {
     fn among(banks: u16) -> Story {
         let mut bank = crate::Bank::new(OWN);
         let found = Command::Found { nonce: 1, rules: Default::default() };
-        let commands = [found, Command::Lineage(0), Command::Enroll(CLUSTER)].into_iter();
+        let commands =
+            [found, Command::Lineage { lineage: 0, random: 0 }, Command::Enroll(CLUSTER)]
+                .into_iter();
         for command in commands.chain((0..banks).map(|id| Command::Learn(info(id)))) {
             bank.apply(&codec::encode(&command));
         }

@@ -47,6 +47,10 @@ impl Leader {
         if let Some(reason) = wrong_address(bank.id, cluster, hello) {
             return state.links.dismiss(link, &FromBank::TurnedAway(reason));
         }
+        // A caller that was given this id would also fit the next restore of that name.
+        if cluster.is_provisional() {
+            return;
+        }
         match &hello.caller {
             Caller::Joining(profile) => match self.rule_on(state, link, profile, now) {
                 Ruling::Admit => self.proposals.push(&Command::Join(profile.clone())),
@@ -173,7 +177,7 @@ fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<Stri
         Caller::Returning { .. } => false,
     };
     match hello.cluster {
-        Some(theirs) if theirs != cluster => Some(format!(
+        Some(theirs) if !theirs.may_be(cluster) => Some(format!(
             "this is cluster {cluster}, not cluster {theirs}: it is another, or was restored from a backup"
         )),
         None if !may_be_new || hello.position > 0 => {

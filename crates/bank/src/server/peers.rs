@@ -120,7 +120,7 @@ impl Leader {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
                 (peer.cursor, peer.halt, peer.is_trading) = Default::default();
-                if bank.cluster.is_none() {
+                if bank.settled_cluster().is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
             }
@@ -268,6 +268,9 @@ impl Peers {
         let ServerState { bank, links, config, .. } = state;
         let listed =
             bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
+        // After a restore, only the first bank can say which cluster this is.
+        let is_provisional = bank.cluster.is_some_and(|it| it.is_provisional());
+        let listed = listed.filter(|(id, _)| *id == BankId::FIRST || !is_provisional);
         for (id, addresses) in
             listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
         {

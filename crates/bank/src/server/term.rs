@@ -61,7 +61,9 @@ impl Leader {
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
         if !bank.has_noted(*lineage) {
-            leader.proposals.push(&Command::Lineage(*lineage));
+            // A new bank's lineage is random, but two restores may give the same.
+            let random = bank.lineage.map_or(*lineage, |_| random.u64(..));
+            leader.proposals.push(&Command::Lineage { lineage: *lineage, random });
         }
         if leader.doubts() {
             leader.proposals.push(&Command::Doubt);

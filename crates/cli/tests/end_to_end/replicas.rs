@@ -415,6 +415,37 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
 }
 
 #[test]
+fn a_second_restore_under_one_name_shuts_out_what_outlived_the_first() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let workers = [0, 1, 2].map(|n| site.worker(n));
+    let client = connect(&site.join());
+    client.pin("library", &client.put("old lemmas").unwrap()).unwrap();
+    drop((client, workers));
+    site.back_up();
+
+    let mut restore = |job| {
+        site.stop_all();
+        site.generation += 1;
+        let mut restore = allback("restore --name monday --dir");
+        assert_eq!(run(restore.args([site.root(), turn.path("backup")])).code, Some(0));
+        site.run_all();
+        let (client, workers) = (connect(&site.join()), [0, 1, 2].map(|n| site.worker(n)));
+        assert_eq!(&client.map(&client.pinned("library").unwrap()).unwrap()[..], b"old lemmas");
+        let name = crate::homes::name_at(&client, 0, job);
+        (client.submit_json(&name, "unknown", "0").unwrap(), client, workers)
+    };
+    let (lost, _, _survivors) = restore("lost");
+    let (other, client, _workers) = restore("other");
+    other.cancel().unwrap();
+    let verdict = lost.wait();
+    assert!(matches!(verdict, Err(Error::TurnedAway(_))), "{verdict:?}");
+    eventually("no survivor has joined", || total(&client, |it| it.workers.len() as u64) == 3);
+    client.put("new lemmas").unwrap();
+    assert!(site.running.values_mut().all(Process::is_running));
+}
+
+#[test]
 fn leaders_end_up_spread_evenly_and_stay_put() {
     let turn = Turn::take();
     let machines = if full_size() { 10 } else { 3 };

@@ -132,7 +132,8 @@ impl Conductor {
                 self.cluster = self.cluster.or(report.cluster);
             }
             // A spare has no state, and so names no cluster.
-            is_ours = self.cluster.is_some_and(|ours| report.cluster.is_none_or(|it| it == ours));
+            is_ours =
+                self.cluster.is_some_and(|ours| report.cluster.is_none_or(|it| it.may_be(ours)));
             // Until a leader is found, any replica may know the way to its own.
             if self.cluster.is_none() {
                 let own = report.directory.iter().filter(|it| it.id == report.bank);
