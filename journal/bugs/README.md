@@ -402,6 +402,8 @@ Each says what happened, what found it, and what fixed it.
 - [A written-off bank came back, and confirmed jobs](written-off-bank-confirms.md).
 - [Two written-off banks let each other in](written-off-banks-vouched-for-each-other.md).
 - [A bank that was paused or cut off missed its write-off](paused-bank-missed-its-write-off.md).
+- [An empty folder was not filled while the first bank was down](replacement-needed-the-first-bank.md).
+- [A lone replica took its own word for who is revoked](replica-took-its-own-word.md).
 - [A second restore under one name gave a client another job's verdict](second-restore-repeated-the-id.md).
 - [A restarted worker was turned away as its own twin](restarted-worker-taken-for-a-twin.md).
 - [A file's two paths did not match, and results led into copies that were gone](two-paths-did-not-match.md).

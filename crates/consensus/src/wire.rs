@@ -26,6 +26,12 @@ pub enum Frame {
     Gone(Declaration),
 }
 
+/// The address that a replica gives as its own in the first `frame` of a link.
+pub fn address_of_caller(frame: &[u8]) -> Option<Address> {
+    let Frame::Hello { from, .. } = codec::decode(frame).ok()? else { return None };
+    Some(from.address)
+}
+
 /// A frame to the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerAnswer {

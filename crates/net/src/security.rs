@@ -1,13 +1,16 @@
 //! A node's credential, and TLS with it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fmt, io};
 
 use allback_protocol::credential::{Credential, Role};
+use allback_protocol::link::Address;
+use bytes::Bytes;
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -87,6 +90,17 @@ impl Security {
         self.tls.iter().for_each(|tls| tls.doubts_replicas.store(doubts, SeqCst));
     }
 
+    /// The first frame of the last call by each credential that was turned away for that doubt.
+    pub fn doubted_calls(&self) -> Vec<Bytes> {
+        let calls = self.tls.iter().flat_map(|tls| tls.doubted_calls.lock());
+        calls.flat_map(|it| it.clone().into_values()).collect()
+    }
+
+    /// Has this replica give `address` as its own to those who ask who is revoked, however they have reached it.
+    pub fn answer_as(&self, address: &Address) {
+        self.tls.iter().for_each(|tls| _ = tls.address.set(address.clone()));
+    }
+
     /// Whether connections are authenticated and encrypted.
     pub fn has_credentials(&self) -> bool {
         self.tls.is_some()
@@ -123,6 +137,8 @@ pub(crate) struct Tls {
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
     pub doubts_replicas: Arc<AtomicBool>,
+    pub doubted_calls: Arc<Mutex<BTreeMap<Credential, Bytes>>>,
+    pub address: Arc<OnceLock<Address>>,
 }
 
 impl Tls {
@@ -159,8 +175,19 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        let (revoked, awaits_revocations, doubts_replicas) = Default::default();
-        Ok(Tls { connector, acceptor, verifier, own, revoked, awaits_revocations, doubts_replicas })
+        let (revoked, awaits_revocations, doubts_replicas, doubted_calls, address) =
+            Default::default();
+        Ok(Tls {
+            connector,
+            acceptor,
+            verifier,
+            own,
+            revoked,
+            awaits_revocations,
+            doubts_replicas,
+            doubted_calls,
+            address,
+        })
     }
 }
 

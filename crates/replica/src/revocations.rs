@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
+use allback_consensus::address_of_caller;
 use allback_net::{Security, Service};
 use allback_protocol::codec;
 use allback_protocol::credential::Credential;
@@ -39,6 +40,7 @@ pub(crate) async fn follow(
     }
     let (options, security) = (options.clone(), security.clone());
     let own = options.address().clone();
+    security.answer_as(&own);
     let others = move |all: &[Address]| {
         BTreeSet::from_iter(all.iter().filter(|&address| *address != own).cloned())
     };
@@ -49,7 +51,7 @@ pub(crate) async fn follow(
         false => others(&seats).len().div_ceil(2),
     };
     let first = if seats.is_empty() { allback_net::read_lists(&given) } else { seats.clone() };
-    let asking = ask(others(&first), wanted, &options.dir, &security);
+    let asking = ask(others(&first), wanted, &seats, &options, &security);
     let mut is_sure = tokio::time::timeout(PATIENCE, asking).await == Ok(true);
     security.doubt_replicas(!is_sure);
     JoinSet::from_iter([async move {
@@ -59,35 +61,77 @@ pub(crate) async fn follow(
             if !is_sure {
                 let given = allback_net::look_up(&given, &security).await;
                 let all = others(&[&seats[..], &present, &given].concat());
-                is_sure = ask(all, wanted, &options.dir, &security).await;
+                is_sure = ask(all, wanted, &seats, &options, &security).await
+                    || seats.is_empty() && ask_callers(&options.dir, &security).await;
                 security.doubt_replicas(!is_sure);
             } else if !present.contains(options.address()) {
-                ask(others(&present), present.len().div_ceil(2), &options.dir, &security).await;
+                ask(others(&present), present.len().div_ceil(2), &present, &options, &security)
+                    .await;
             }
         }
     }])
 }
 
-/// Takes the word of `wanted` of the peers, and says whether so many have answered.
-async fn ask(peers: BTreeSet<Address>, mut wanted: usize, dir: &Path, security: &Security) -> bool {
-    let mut answers = JoinSet::new();
-    for address in peers {
+/// What a replica says when it is asked who is revoked.
+struct Word {
+    /// Its own, as the seats would spell it.
+    address: Address,
+    credential: Credential,
+    is_sure: bool,
+    revoked: BTreeSet<Credential>,
+}
+
+fn ask_all(peers: impl IntoIterator<Item = Address>, security: &Security) -> JoinSet<Option<Word>> {
+    JoinSet::from_iter(peers.into_iter().map(|peer| {
         let security = security.clone();
-        answers.spawn(async move {
+        async move {
             let mut peer =
-                allback_net::connect(&address, Service::Revocations, &security).await.ok()?;
-            codec::decode::<BTreeSet<Credential>>(&peer.recv().await.ok()?).ok()
-        });
-    }
-    while wanted > 0
-        && let Some(answer) = answers.join_next().await
+                allback_net::connect(&peer, Service::Revocations, &security).await.ok()?;
+            let (address, is_sure, revoked): (Option<_>, _, _) =
+                codec::decode(&peer.recv().await.ok()?).ok()?;
+            Some(Word { address: address?, credential: peer.credential(), is_sure, revoked })
+        }
+    }))
+}
+
+/// Takes the word of the `peers`, and says whether `wanted` others have answered that have `seats` or are sure.
+///
+/// Several addresses may lead to one replica, and any to this one.
+async fn ask(
+    peers: BTreeSet<Address>,
+    wanted: usize,
+    seats: &[Address],
+    options: &Options,
+    security: &Security,
+) -> bool {
+    let (mut words, mut witnesses) = (ask_all(peers, security), BTreeSet::new());
+    while witnesses.len() < wanted
+        && let Some(word) = words.join_next().await
     {
-        if let Ok(Some(revoked)) = answer {
-            learn(dir, security, &revoked);
-            wanted -= 1;
+        let Ok(Some(Word { address, is_sure, revoked, .. })) = word else { continue };
+        learn(&options.dir, security, &revoked);
+        if address != *options.address() && (is_sure || seats.contains(&address)) {
+            witnesses.insert(address);
         }
     }
-    wanted == 0
+    witnesses.len() >= wanted
+}
+
+/// Asks those whom this replica has turned away, and says whether two with different credentials agree.
+///
+/// An empty folder names no seat, so they may be all that it can find. One of them may be a thief.
+async fn ask_callers(dir: &Path, security: &Security) -> bool {
+    let callers = security.doubted_calls().into_iter().filter_map(|it| address_of_caller(&it));
+    let (mut words, mut earlier) = (ask_all(callers, security), Vec::<Word>::new());
+    while let Some(word) = words.join_next().await {
+        let Ok(Some(word @ Word { is_sure: true, .. })) = word else { continue };
+        if earlier.iter().any(|it| it.credential != word.credential && it.revoked == word.revoked) {
+            learn(dir, security, &word.revoked);
+            return true;
+        }
+        earlier.push(word);
+    }
+    false
 }
 
 /// Turns these away from now on, also after a restart.

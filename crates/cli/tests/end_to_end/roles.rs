@@ -268,6 +268,46 @@ fn a_spare_doubts_other_replicas_until_it_reaches_its_bank_and_then_hears_of_rev
 }
 
 #[test]
+fn a_replica_does_not_take_its_own_word_for_who_is_revoked() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    let (stolen, address) = (add(&up, "stolen", "replica"), free_address());
+    let alias = address.replace(':', ":0");
+    let mut lone = allback(&format!("bank --listen {address} --peers {alias} --credentials"));
+    let _lone =
+        Process::start(lone.arg(folder(&up, "replica")).arg("--dir").arg(turn.path("lone")));
+    let doubts = || matches!(why_hung_up(&address, Service::Consensus, &stolen), NetError::Doubted);
+    eventually("it doubts", doubts);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    eventually("it still doubts", doubts);
+}
+
+#[test]
+fn an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    let (seats, nowhere) = ([(); 3].map(|()| free_address()), free_address());
+    let keys = [0, 1, 2].map(|n| add(&up, &format!("seat-{n}"), "replica"));
+    let (all, dir) = (seats.join(","), |n: usize| turn.path(&format!("seat-{n}")));
+    let mut create = allback(&format!("bank create --peers {all} --dir"));
+    assert_eq!(run(create.arg(dir(0))).code, Some(0));
+    let start = |n: usize, join: &str, folder| {
+        let mut bank = allback(&format!("bank --listen {} --join {join} --credentials", seats[n]));
+        Process::start(bank.arg(&keys[n]).arg("--dir").arg(dir(folder)))
+    };
+    let [_first, _second, third] = [0, 1, 2].map(|n| start(n, &all, n));
+    let healthy = || {
+        let mut status = allback(&format!("status --json --join {all} --credentials"));
+        run(status.arg(folder(&up, "operator"))).stdout.matches(r#""healthy":true"#).count()
+    };
+    eventually("the bank is whole", || healthy() == 3);
+    drop(third);
+    eventually("a seat is missed", || healthy() == 2);
+    let _third = start(2, &nowhere, 3);
+    eventually("the empty folder is filled", || healthy() == 3);
+}
+
+#[test]
 fn a_replica_that_was_down_during_a_revocation_lets_no_thief_in_before_it_has_a_leader() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
