@@ -41,7 +41,7 @@ pub enum NetError {
         cause: io::Error,
     },
     /// A file that is to list addresses cannot be read, or lists none. It may be written later.
-    #[error("cannot read any address from the file {0:?}")]
+    #[error("cannot read any address from the file {0:?}, or it is too long for a list")]
     NoList(String),
     /// The peer is down or cut off.
     #[error("cannot reach {address}: {cause}")]

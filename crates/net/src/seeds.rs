@@ -16,8 +16,10 @@ use crate::Security;
 use crate::security::LIST;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// Every address gets a connection, so the wrong file must not be read to its end.
-const MAX_LIST_BYTES: u64 = 64 << 10;
+/// Every address gets a connection, so a file whose words take more than this is the wrong one.
+const MAX_LIST_BYTES: usize = 64 << 10;
+/// So is one that takes this much with its comments.
+const MAX_FILE_BYTES: usize = 16 << 20;
 
 /// Looks seeds up again and again, but only for as long as a node is lost.
 pub struct Seeds {
@@ -71,10 +73,12 @@ pub async fn look_up(seeds: &[Address], security: &Security) -> Vec<Address> {
 pub fn read_lists(seeds: &[Address]) -> Vec<Address> {
     let read = |seed: &Address| {
         let file = File::open(seed.strip_prefix(LIST)?).ok()?;
-        let text = io::read_to_string(file.take(MAX_LIST_BYTES)).ok()?;
+        let text = io::read_to_string(file.take(MAX_FILE_BYTES as u64)).ok()?;
         let lines = text.lines().filter_map(|line| line.split('#').next());
         let words = lines.flat_map(|line| line.split(',')).flat_map(str::split_whitespace);
-        Some(Vec::from_iter(words.map(Address::from))).filter(|it| !it.is_empty())
+        let bytes = words.clone().map(str::len).sum();
+        let is_list = text.len() < MAX_FILE_BYTES && (1..=MAX_LIST_BYTES).contains(&bytes);
+        is_list.then(|| Vec::from_iter(words.map(Address::from)))
     };
     seeds.iter().flat_map(|seed| read(seed).unwrap_or_else(|| vec![seed.clone()])).collect()
 }
@@ -93,6 +97,19 @@ fn apart(found: &[SocketAddr]) -> Option<Vec<Address>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_is_read_whole_or_not_at_all() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let seeds = [format!("{LIST}{}", file.path().display())];
+        let read = |text: String| {
+            std::fs::write(&file, text + "127.0.0.1:7400").unwrap();
+            read_lists(&seeds)
+        };
+        assert_eq!(read("#\n".repeat(32766)), ["127.0.0.1:7400"]);
+        assert_eq!(read(" ".repeat(MAX_FILE_BYTES - 4)), seeds);
+        assert_eq!(read("a:1 ".repeat(MAX_LIST_BYTES)), seeds);
+    }
 
     #[test]
     fn a_name_is_taken_apart_only_if_it_stands_for_several_machines() {
