@@ -2,6 +2,7 @@
 
 mod copies;
 mod folder;
+mod group;
 mod layout;
 mod logs;
 mod machines;

@@ -1,8 +1,6 @@
 //! Keeps processes running, and leaves none behind.
 //!
-//! They all live in one process group with a **guard**: a shell that waits on a pipe from this
-//! process, and kills the group when the pipe closes. That happens even after a SIGKILL, and it
-//! reaches whatever a user's worker program started too.
+//! Replicas live in one [`Group`] and all others in another, since a task may kill the group that it is in.
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -11,7 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -19,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
+use super::group::Group;
 use super::os::{self, Pid};
 use super::shield::Shield;
 use crate::exit::Exit;
@@ -51,8 +50,7 @@ pub struct Program {
 
 impl Supervisor {
     pub fn new() -> Result<Supervisor> {
-        let mut state = State::default();
-        state.start_guard().context("cannot start sh")?;
+        let state = State { groups: vec![Group::new()?], ..State::default() };
         let processes = Processes(Arc::new(Mutex::new(state)));
         let watched = processes.clone();
         let thread = thread::spawn(move || {
@@ -72,8 +70,7 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         self.processes.0.lock().restarting = Restarting::Stopped;
         self.thread.take().map(JoinHandle::join);
-        let group = self.processes.0.lock().group;
-        os::kill_group(group);
+        self.processes.0.lock().groups.iter().for_each(|group| os::kill_group(group.id));
     }
 }
 
@@ -83,6 +80,9 @@ impl Processes {
         let mut state = self.0.lock();
         if state.restarting != Restarting::Always {
             bail!("the processes are being stopped");
+        }
+        if program.replica.is_some() && state.groups.len() == 1 {
+            state.groups.push(Group::new()?);
         }
         let (cpu, started) = (Duration::ZERO, Instant::now());
         state.all.push(Process {
@@ -115,7 +115,7 @@ impl Processes {
 
     /// Whether `pid` is one of them, or was started by one.
     pub fn includes(&self, pid: Pid) -> bool {
-        os::group_of(pid) == Some(self.0.lock().group)
+        self.0.lock().groups.iter().any(|group| os::group_of(pid) == Some(group.id))
     }
 
     /// The CPU time that each has used, over all of its restarts.
@@ -180,8 +180,8 @@ const HOPELESS: usize = 5;
 
 #[derive(Default)]
 struct State {
-    group: Pid,
-    guard: Option<Child>,
+    /// The second is the replicas', if there are any.
+    groups: Vec<Group>,
     all: Vec<Process>,
     running: HashMap<Pid, usize>,
     due: Vec<(Instant, usize)>,
@@ -216,20 +216,19 @@ struct Process {
 impl State {
     /// Reaps and restarts. Returns whether to carry on.
     fn tend(&mut self) -> bool {
-        while let Some((pid, status, cpu)) = os::reap(self.group) {
-            self.guard.take_if(|guard| guard.id() == pid);
+        while let Some((pid, status, cpu)) = self.groups.iter_mut().find_map(Group::reap) {
             if let Some(number) = self.running.remove(&pid) {
                 self.all[number].cpu += cpu;
                 self.ended(number, status);
             }
         }
-        // A task that kills its own process group kills the guard too, which may be the last to end.
-        let now = Instant::now();
-        let is_due = |at: &Instant| *at <= now;
-        let is_guarded = self.guard.is_some() && !self.due.iter().any(|(at, _)| is_due(at));
-        if self.restarting == Restarting::Always && !is_guarded && self.start_guard().is_ok() {
-            for (_, number) in self.due.extract_if(.., |(at, _)| is_due(at)).collect::<Vec<_>>() {
-                if let Err(error) = self.start(number) {
+        if self.restarting == Restarting::Always {
+            self.groups.iter_mut().for_each(Group::keep_guarded);
+            let now = Instant::now();
+            for (_, number) in self.due.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
+                // A task that kills its own process group kills the guard too, which may be the last to end.
+                let guarded = self.group_of(number).replace_guard();
+                if let Err(error) = guarded.and_then(|()| self.start(number)) {
                     tracing::warn!("{error:#}");
                     self.due.push((now + Duration::from_secs(1), number));
                 }
@@ -238,22 +237,8 @@ impl State {
         self.restarting != Restarting::Stopped
     }
 
-    /// Replaces the guard. A group that has no member left cannot be joined, so then it founds another.
-    fn start_guard(&mut self) -> std::io::Result<()> {
-        let start_in = |group: Pid| {
-            let mut guard = Command::new("sh");
-            guard.args(["-c", "trap '' TERM INT HUP; read -r _; kill -s KILL 0", "allback-guard"]);
-            guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-            guard.process_group(group as i32).spawn()
-        };
-        let guard = start_in(self.group)
-            .or_else(|error| if self.running.is_empty() { start_in(0) } else { Err(error) })?;
-        self.group = os::group_of(guard.id()).unwrap_or(guard.id());
-        if let Some(old) = self.guard.replace(guard) {
-            // Before its pipe closes, which would have it kill the group.
-            os::signal(old.id(), libc::SIGKILL);
-        }
-        Ok(())
+    fn group_of(&mut self, number: usize) -> &mut Group {
+        &mut self.groups[usize::from(self.all[number].program.replica.is_some())]
     }
 
     fn ended(&mut self, number: usize, status: ExitStatus) {
@@ -307,10 +292,11 @@ impl State {
 
     fn start(&mut self, number: usize) -> Result<()> {
         self.hide_folder(number)?;
+        let group = self.group_of(number).id;
         let process = &mut self.all[number];
         let program = &process.program;
         let pid = program
-            .spawn(self.group)
+            .spawn(group)
             .with_context(|| format!("cannot start {}", program.command[0].display()))?;
         (process.pid, process.started) = (Some(pid), Instant::now());
         self.running.insert(pid, number);

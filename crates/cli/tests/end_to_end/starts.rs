@@ -133,8 +133,13 @@ fn up_restarts_and_guards_its_processes_after_their_group_is_killed_and_their_lo
     fs::remove_dir_all(up.dir.join("logs")).unwrap();
     for _ in 0..3 {
         let before = pids();
-        // SAFETY: these calls touch no memory.
-        assert_eq!(unsafe { libc::killpg(libc::getpgid(before[0] as i32), libc::SIGKILL) }, 0);
+        // SAFETY: getpgid touches no memory.
+        let groups = [0, 1].map(|n| unsafe { libc::getpgid(before[n] as i32) });
+        assert_ne!(groups[0], groups[1], "a task that kills its group would kill the bank");
+        for group in groups {
+            // SAFETY: nor does killpg.
+            assert_eq!(unsafe { libc::killpg(group, libc::SIGKILL) }, 0);
+        }
         eventually("both are back", || {
             pids().iter().filter(|it| !before.contains(it)).count() == 2
         });
