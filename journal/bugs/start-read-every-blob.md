@@ -9,7 +9,7 @@ No damaged byte can be used meanwhile, since [every read is checked](damaged-blo
 
 **Test.** `a_start_does_not_wait_for_many_blobs_and_their_damage_is_found_all_the_same` in `crates/replica/tests/folder.rs`.
 
-**Cost.** A snapshot's file has another encoding. Damage in a large folder takes a second start to mend, and until it is found that replica counts as sound.
+**Cost.** A snapshot's file has another encoding. Damage in a large folder takes a second start to mend. Until all is checked, that replica [is not called healthy](unchecked-replica-was-called-healthy.md).
 
 **What is left.** The snapshot and the log are [still read whole](../../known/banks/start_reads_the_whole_folder.sh), since they *are* the state that is kept in memory.
 Results and waiting tasks have [since left them](../results-in-files.md). Open scopes and the graphs of goals have not.

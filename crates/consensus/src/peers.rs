@@ -446,6 +446,7 @@ mod tests {
             gone: BTreeSet::new(),
             is_short_of_room: false,
             is_out_of_room: false,
+            is_checking: false,
             spare_disk_bytes: None,
             is_swamped: false,
             is_writing: false,

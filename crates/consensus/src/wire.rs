@@ -113,6 +113,8 @@ pub struct Presence {
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,
     pub is_out_of_room: bool,
+    /// Whether some of its files have not been checked since its start.
+    pub is_checking: bool,
     pub spare_disk_bytes: Option<u64>,
     /// Whether a snapshot arrives faster than its disk takes it, so that the sender is to pause.
     pub is_swamped: bool,

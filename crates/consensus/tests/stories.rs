@@ -678,6 +678,21 @@ fn a_replica_that_is_always_seconds_behind_gets_its_vote_and_the_bank_outlives_a
 }
 
 #[test]
+fn a_replica_that_still_checks_its_files_votes_but_is_not_called_healthy() {
+    let mut cluster = healthy(1, 3, 0);
+    let leader = cluster.leader().unwrap();
+    let (checker, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.consensus(checker).set_checking(true);
+    cluster.kill(other);
+    cluster.run(ms(2000));
+    cluster.expect_progress(ms(500));
+    assert_eq!(cluster.process(leader).healthy_voters.len(), 1);
+    cluster.consensus(checker).set_checking(false);
+    cluster.run(ms(1000));
+    assert_eq!(cluster.process(leader).healthy_voters.len(), 2);
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     let mut cluster = healthy(1, 3, 0);
     let leader = cluster.leader().unwrap();

@@ -244,8 +244,10 @@ pub struct ReplicaStatus {
     pub voter: bool,
     /// Whether it is the leader.
     pub leads: bool,
-    /// Whether the leader hears from it.
+    /// Whether the leader hears from it, it keeps up, and it has found its files sound.
     pub healthy: bool,
+    /// Whether it is not healthy only because it still checks its files, as it does after each start.
+    pub is_checking: bool,
     /// Whether its disk has little more room than its log and snapshots need.
     pub is_short_of_room: bool,
     /// Whether so little is left that the state must not grow any more.
@@ -254,6 +256,13 @@ pub struct ReplicaStatus {
     pub spare_disk_bytes: Option<u64>,
     /// How far it has come with leaving, if it has been given notice.
     pub leaving: Option<Leaving>,
+}
+
+impl ReplicaStatus {
+    /// Whether it does its part, though it may yet find a file damaged.
+    pub fn keeps_up(&self) -> bool {
+        self.healthy || self.is_checking
+    }
 }
 
 /// How far a replica that has been given notice has come with handing over.

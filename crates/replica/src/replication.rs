@@ -80,6 +80,8 @@ struct Driver {
     /// For the disk thread.
     has_other_seats: Arc<AtomicBool>,
     has_heard_a_leader: Arc<AtomicBool>,
+    /// From the disk thread.
+    is_checking: Arc<AtomicBool>,
     /// As a leader has last given them.
     seats: watch::Sender<Vec<Address>>,
     bank: BankId,
@@ -157,6 +159,8 @@ impl Replication {
         let other_seats = has_other_seats.clone();
         let has_heard_a_leader = Arc::new(AtomicBool::new(false));
         let heard_a_leader = has_heard_a_leader.clone();
+        let is_checking = Arc::new(AtomicBool::new(folder.as_ref().is_ok_and(Folder::is_checking)));
+        let checking = is_checking.clone();
         let drive = async move {
             let porter = match Porter::start(listen, security.clone(), door).await {
                 Ok(porter) => porter,
@@ -185,6 +189,7 @@ impl Replication {
                 written,
                 has_other_seats,
                 has_heard_a_leader,
+                is_checking,
                 seats,
                 bank,
                 wait: None,
@@ -208,7 +213,7 @@ impl Replication {
             };
             match opened {
                 Ok((folder, first)) => {
-                    write_all(folder, first, &writes_in, &written_out, &other_seats)
+                    write_all(folder, first, &writes_in, &written_out, &other_seats, &checking)
                 }
                 Err(error) => _ = written_out.send(Err(error)),
             }
@@ -324,6 +329,7 @@ impl Driver {
 
     fn carry_out(&mut self) -> Result<(), Error> {
         self.consensus.set_behind(self.pace.is_behind());
+        self.consensus.set_checking(self.is_checking.load(Relaxed));
         let writes: Vec<_> = std::iter::from_fn(|| self.consensus.poll_write()).collect();
         let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
         let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
@@ -404,6 +410,7 @@ fn write_all(
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
     has_other_seats: &AtomicBool,
+    is_checking: &AtomicBool,
 ) {
     let dir = folder.dir().to_owned();
     loop {
@@ -416,6 +423,7 @@ fn write_all(
         if is_news && written.send(outcome).is_err() || failed {
             return;
         }
+        is_checking.store(folder.is_checking(), Relaxed);
         writes = match queue.recv_timeout(TIDY_EVERY) {
             Err(RecvTimeoutError::Disconnected) => return,
             writes => writes.unwrap_or_default(),

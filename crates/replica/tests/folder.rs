@@ -106,6 +106,7 @@ fn a_start_does_not_wait_for_many_blobs_and_their_damage_is_found_all_the_same()
     assert!(!saved.is_blank(), "it has read every blob");
     let found = (0..6000).find_map(|_| {
         std::thread::sleep(std::time::Duration::from_millis(10));
+        assert!(folder.is_checking());
         folder.write([]).err()
     });
     assert!(matches!(found, Some(allback_replica::Error::DamagedBlob(file)) if file == last));
@@ -114,7 +115,13 @@ fn a_start_does_not_wait_for_many_blobs_and_their_damage_is_found_all_the_same()
 
     // A file that ends after a whole block has no checksum that fails.
     open().0.write([Write::Install(large())]).unwrap();
-    assert!(!open().1.is_blank());
+    let (mut folder, saved) = open();
+    assert!(!saved.is_blank());
+    while folder.is_checking() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        folder.write([]).unwrap();
+    }
+    drop((folder, saved));
     open_file(&last).set_len(1 << 20).unwrap();
     assert!(open().1.is_blank());
 }

@@ -95,7 +95,7 @@ fn ensure_unused(
                     "the replica at {address} runs with {}: stop it, or restart it with another, first",
                     folder.display(),
                 ),
-                Err(_) if heard().any(|it| it.address == address && it.healthy) => {
+                Err(_) if heard().any(|it| it.address == address && it.keeps_up()) => {
                     unasked = Some(format!("the replica at {address}"))
                 }
                 Err(_) => {}

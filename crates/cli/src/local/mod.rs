@@ -230,7 +230,9 @@ impl Cluster {
             &client,
             "replicas vote",
             || Ok(staying()? * self.join.len()),
-            |bank| bank.replicas.iter().filter(|replica| replica.voter && replica.healthy).count(),
+            |bank| {
+                bank.replicas.iter().filter(|replica| replica.voter && replica.keeps_up()).count()
+            },
         )?;
         self.launch(Role::Worker)?;
         self.wait_until(

@@ -77,6 +77,7 @@ pub struct Consensus {
     is_behind: bool,
     is_short_of_room: bool,
     is_out_of_room: bool,
+    is_checking: bool,
     spare_disk_bytes: Option<u64>,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
@@ -157,6 +158,7 @@ impl Consensus {
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
                 is_out_of_room: false,
+                is_checking: false,
                 spare_disk_bytes: None,
                 is_swamped: false,
                 is_writing: false,
@@ -192,6 +194,7 @@ impl Consensus {
             is_behind: false,
             is_short_of_room: false,
             is_out_of_room: false,
+            is_checking: false,
             spare_disk_bytes: None,
             is_dirty: true,
             is_stirred: true,
@@ -263,6 +266,12 @@ impl Consensus {
     /// sees both in [`Output::Replicas`]. While it is short, snapshots come sooner.
     pub fn set_room(&mut self, is_short: bool, is_out: bool) {
         (self.is_short_of_room, self.is_out_of_room, self.is_dirty) = (is_short, is_out, true);
+    }
+
+    /// Says whether files of this replica have yet to be checked. Until they are, it is not reported as healthy,
+    /// or an operator might wipe another replica's sound ones. It votes and leads all the same.
+    pub fn set_checking(&mut self, is_checking: bool) {
+        self.is_dirty |= std::mem::replace(&mut self.is_checking, is_checking) != is_checking;
     }
 
     /// Says how much more this replica's disk can take before it is short of room.
@@ -433,6 +442,7 @@ impl Consensus {
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_out_of_room: self.is_out_of_room,
+            is_checking: self.is_checking,
             spare_disk_bytes: self.spare_disk_bytes,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),

@@ -317,8 +317,8 @@ impl Consensus {
         let spares = self.spares().filter(|spare| {
             voters.iter().all(|voter| voter.address != spare.name.address)
                 && is_as_safe(DOMAIN, &Replica::from(*spare))
-// Earlier releases did not note the host.
-&& (holder.host.is_empty() || is_as_safe(HOST, &Replica::from(*spare)))
+                // Earlier releases did not note the host.
+                && (holder.host.is_empty() || is_as_safe(HOST, &Replica::from(*spare)))
                 && !spare.has_notice
         });
         let mut ranked = Vec::from_iter(spares.chain(restarted));
@@ -355,6 +355,7 @@ impl Consensus {
             voter: false,
             leads: false,
             healthy: self.is_healthy(there),
+            is_checking: there.is_checking,
             is_short_of_room: there.is_short_of_room,
             is_out_of_room: there.is_out_of_room,
             spare_disk_bytes: there.spare_disk_bytes,
@@ -381,6 +382,10 @@ impl Consensus {
         });
         let spares = self.spares().map(of);
         let mut replicas: Vec<_> = voters.chain(spares).collect();
+        for it in &mut replicas {
+            (it.healthy, it.is_checking) =
+                (it.healthy && !it.is_checking, it.healthy && it.is_checking);
+        }
         // A seat's last holder counts until the change is over, whether it answers or not.
         for former in &self.configuration.outgoing {
             if replicas.iter().all(|it| it.address != former.address) {

@@ -204,6 +204,11 @@ impl Folder {
         set_aside(dir).map(drop)
     }
 
+    /// Whether some blobs are not yet known to be sound. Each [`write`](Self::write) looks again.
+    pub fn is_checking(&self) -> bool {
+        self.scrub.is_some()
+    }
+
     /// Makes writes durable, as one record if they are small. After an error, drop the folder: a
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
