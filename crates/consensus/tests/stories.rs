@@ -647,6 +647,28 @@ fn a_bank_elects_its_leaders_however_long_all_its_writes_take() {
 }
 
 #[test]
+fn a_majority_that_finds_its_disks_recovered_does_not_wait_for_one_that_stays_slow() {
+    for seed in 0..150 {
+        let mut cluster = healthy(seed, 3, 0);
+        cluster.keeps_tokens = true;
+        for machine in &mut cluster.machines {
+            (machine.sync_time, machine.defers_writes) = (ms(4000), true);
+        }
+        (0..2).for_each(|_| _ = cluster.expect_progress(ms(48_000)));
+        let leader = cluster.leader().unwrap();
+        cluster.kill(leader);
+        cluster.start(leader);
+        let spell = ms(cluster.rng.u64(..15_000));
+        cluster.run_until(spell, |_| false);
+        for n in (0..3).filter(|&n| n != seed as usize % 3) {
+            cluster.machines[n].sync_time = ms(1);
+        }
+        // They find that out by their next write, which may have to wait for one of the slow disk's.
+        cluster.expect_progress(ms(8000));
+    }
+}
+
+#[test]
 fn a_slow_leader_gives_way_soon_after_followers_that_were_as_slow_have_recovered() {
     for seed in 0..4 {
         let mut cluster = healthy(seed, 3 + 2 * (seed as usize % 2), 0);

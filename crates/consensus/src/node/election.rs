@@ -11,7 +11,7 @@ use raft::INVALID_ID;
 use super::Consensus;
 use super::fitness::DISK_PATIENCE;
 use crate::configuration::{Id, Replica};
-use crate::wire::{Fitness, Name};
+use crate::wire::{Fitness, Name, Presence};
 use crate::{Entry, Output, Term};
 
 /// How long a follower stands by a silent leader, and refuses to vote for another.
@@ -141,7 +141,7 @@ impl Consensus {
             self.wait_for_election();
         }
         // A vote is sent only once it is on disk, so one may still be coming.
-        if !self.disk.is_idle() || self.peers.present().any(|peer| peer.is_writing) {
+        if !self.disk.is_idle() || self.awaits_a_writer() {
             let Election { retry_at, idle_wait, latest_retry_at, .. } = &mut self.election;
             *retry_at = (now + *idle_wait).min(*latest_retry_at).max(*retry_at);
         }
@@ -210,10 +210,24 @@ impl Consensus {
 
     /// Whether enough of those who answer would vote for this replica in an ordinary election.
     pub(super) fn is_electable(&self) -> bool {
+        self.is_electable_by(|_| true)
+    }
+
+    /// Whether another replica writes, and this one could not be elected at once without it.
+    fn awaits_a_writer(&self) -> bool {
+        let is_quick = self.disk.took[1] < self.election.idle_wait;
+        self.peers.present().any(|it| it.is_writing)
+            && !(is_quick && self.is_electable_by(|it| !it.is_writing))
+    }
+
+    fn is_electable_by(&self, counts: fn(&Presence) -> bool) -> bool {
         let would_vote = |seat: &Replica| {
             seat.id == self.id()
                 || self.peers.at(&seat.address).is_some_and(|there| {
-                    there.name.id == seat.id && there.last <= self.last() && !there.awaits_roll_call
+                    there.name.id == seat.id
+                        && there.last <= self.last()
+                        && !there.awaits_roll_call
+                        && counts(there)
                 })
         };
         self.leader_address().is_none()

@@ -1,0 +1,19 @@
+# A majority whose disks had recovered waited for one that stayed slow
+
+**Found by** a tester of [the fix that caused it](no-leader-on-slow-disks.md).
+
+**How it showed.** All syncs took 4 s, and two of three disks recovered during an election. The bank had no leader for another 12 s.
+
+**Cause.** An election was not tried again while any replica was writing, even one whose vote was not needed.
+
+**Fix.** A replica whose last write was quick does not wait for a writer if those that are idle would elect it. In the crate's simulation:
+
+| who waits for a writer that is not needed | worst of 150 recoveries | over 5 s | worst of 144 elections where all stay slow |
+|---|---|---|---|
+| every replica, as before | 11.0 s | 7 | 36 s |
+| **one whose last write was slow** | 5.7 s | 2 | 36 s |
+| none | 4.0 s | 0 | 191 s |
+
+**Cost.** None. What is left is that a replica learns of its disk's recovery only by writing, so it may still wait for one write of the slow one.
+
+**Test.** `a_majority_that_finds_its_disks_recovered_does_not_wait_for_one_that_stays_slow`.
