@@ -1,5 +1,7 @@
 # One sync for a write
 
+This now holds [only for writes of over 125 ms](bugs/damaged-ends-rolled-a-bank-back.md).
+
 ## The problem
 
 Each write to a log waited for two syncs in a row: the record's, and that of a note of where the log ends. The note tells [a damaged last record from a torn one](bugs/damage-before-a-power-loss.md).

@@ -19,4 +19,4 @@ On a fast virtual disk, on 4 cores of a busy machine, with one or two runs each:
 | `replicate`: entries of 64 KiB; 1 MiB | 285; 363 MB/s | 212; 322 MB/s |
 | `allback bench chain`, whose hops are loans | 0.09 to 0.12 ms a hop | 0.11 to 0.13 |
 
-Only a bank of one seat [still pays this](../one-sync.md).
+A slow disk [does not pay this](../one-sync.md), unless it has the bank's only seat.

@@ -9,16 +9,22 @@ use allback::Client;
 use crate::harness::*;
 
 /// While the file `$SLOW` exists, a sync takes as many milliseconds as that says.
+/// If it goes on with a size, that holds only for files of that size.
 const SLOW_SYNC: &str = r#"
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int fd) {
     FILE *file;
+    struct stat about;
+    long size;
     for (int waited = 0, ms = 1; waited < ms && (file = fopen(getenv("SLOW"), "re")); waited += 40) {
         if (fscanf(file, "%d", &ms) != 1) ms = 0;
+        int is_other = fscanf(file, "%ld", &size) == 1 && !fstat(fd, &about) && about.st_size != size;
         fclose(file);
+        if (is_other) return 0;
         usleep(40000);
     }
     return syscall(SYS_fdatasync, fd);
@@ -47,6 +53,22 @@ fn with_syncs_just_under_250_ms_a_verdict_is_in_time() {
 #[test]
 fn with_syncs_of_three_seconds_a_job_goes_on_and_is_right() {
     time_to_end_with_syncs_of(3000);
+}
+
+#[test]
+fn quick_disks_confirm_nothing_before_the_end_of_the_log_is_noted() {
+    let rig = Rig::new(&[3]);
+    let switches = [0, 1, 2].map(|n| rig.turn.path(&format!("slow-0-{n}")));
+    let note = fs::metadata(rig.turn.path("bank-0-0/end-of-log")).unwrap();
+    switches.iter().for_each(|it| fs::write(it, format!("600000 {}", note.len())).unwrap());
+    let client = rig.client.clone();
+    let submitting = std::thread::spawn(move || {
+        ["a", "b", "c"].map(|name| client.submit_json(name, "unknown", "0").unwrap().id())
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!submitting.is_finished(), "damage to those records would pass for a tear");
+    switches.iter().for_each(|it| fs::remove_file(it).unwrap());
+    submitting.join().unwrap();
 }
 
 fn time_to_end_with_syncs_of(ms: u32) -> Duration {

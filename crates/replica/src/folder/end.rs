@@ -4,8 +4,8 @@
 //! that was damaged looks torn. The note is written after each record is durable, and before anyone is told so.
 //! It cannot share the record's sync: a note that got ahead of its record would make a tear look like damage.
 //!
-//! A bank's only replica waits for a second sync. Any other leaves that to a thread. If the power fails first,
-//! and those very records are damaged too, its disk is merely old, which the other seats make up for.
+//! So a write takes a second sync. On a slow disk that is left to a thread, if the bank has other seats. If the power
+//! fails first, and those very records are damaged too, the disk is merely old, which the other seats make up for.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,6 +21,8 @@ use crate::error::{At, Error};
 
 /// It fits in a sector, so no power loss leaves half of it.
 const BYTES: usize = 20;
+/// Two syncs that are slower than this would take over the 250 ms with which a verdict is still in time.
+pub const SLOW_SYNC: Duration = Duration::from_millis(125);
 /// The thread rests for this long after each sync, so that it takes little of the disk from the log.
 const REST: Duration = Duration::from_millis(100);
 

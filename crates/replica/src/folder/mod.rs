@@ -22,6 +22,7 @@ use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use allback_consensus::{Append, Entry, Past, Saved, Snapshot, Write};
 use allback_protocol::BankId;
@@ -29,7 +30,7 @@ use allback_protocol::blob::DamagedBlob;
 
 pub(crate) use self::blobs::files_bytes as blob_files_bytes;
 pub use self::blobs::free_memory;
-use self::end::{End, EndFile};
+use self::end::{End, EndFile, SLOW_SYNC};
 pub(crate) use self::files::log_files_bytes;
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 pub(crate) use self::past::is_copy;
@@ -256,7 +257,7 @@ impl Folder {
         self.start_chore()
     }
 
-    /// Says whether the bank has other seats, and so bears an old disk. A write then takes one sync and not two.
+    /// Says whether the bank has other seats, and so bears an old disk. A slow write then takes one sync and not two.
     pub fn set_other_seats(&mut self, has_other_seats: bool) {
         self.has_other_seats = has_other_seats;
     }
@@ -324,9 +325,11 @@ impl Folder {
         if self.segment.bytes() >= SEGMENT_BYTES {
             return self.start_segment();
         }
+        let began = Instant::now();
         self.segment.append(&self.record)?;
         let end = End { segment: self.segment.number(), bytes: self.segment.bytes() };
-        if self.has_other_seats { self.end.note_lazily(end) } else { self.end.note(end) }?;
+        let is_lazy = self.has_other_seats && began.elapsed() > SLOW_SYNC;
+        if is_lazy { self.end.note_lazily(end) } else { self.end.note(end) }?;
         note_last_index(&mut self.segments, &self.record.append);
         self.record.append.entries.clear();
         self.record.starts_afresh = false;
