@@ -17,6 +17,6 @@ could open only one bank. `restore` accepted such a backup, and refused a sound 
 | Ask a bank's state | Taken. It is read only if some bank lacks a majority. |
 
 **Cost.** One flag. A folder of `up` with a bank that an earlier release retired has its first bank read twice at each start.
-Earlier releases have no `--bank`, so a fleet that one of them half stopped still needs its backup once a bank has run under this one.
+Earlier releases have no `--bank`, so [this one's stops the banks of 6b514bc1 too](half-upgraded-fleet-needed-its-backup.md).
 
 **Tests.** `end_to_end/upgrades.rs`, and `banks_can_be_stopped_one_by_one`.

@@ -143,7 +143,8 @@ async fn greet(
     security: &Security,
     on_answer: impl Fn(),
 ) -> Result<Connection, NetError> {
-    let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
+    let version = security.earlier_version.unwrap_or(VERSION);
+    let ours = Hello { version, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
     on_answer();

@@ -101,7 +101,7 @@ mod tests {
     const LONG: Duration = Duration::from_secs(60);
 
     fn with(resolver: Resolver) -> Security {
-        Security { tls: None, names: Arc::new(Names::new(resolver)) }
+        Security { names: Arc::new(Names::new(resolver)), ..Security::default() }
     }
 
     async fn listen() -> Listener {

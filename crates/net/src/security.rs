@@ -32,6 +32,7 @@ pub(crate) const LIST: char = '@';
 pub struct Security {
     pub(crate) tls: Option<Tls>,
     pub(crate) names: Arc<Names>,
+    pub(crate) earlier_version: Option<u32>,
 }
 
 impl Security {
@@ -52,6 +53,11 @@ impl Security {
         let tls = Tls::new(own, authority, certificate, read_pem(&dir.join(KEY_FILE))?);
         let tls = tls.map_err(|error| unusable(dir, error))?;
         Ok(Security { tls: Some(tls), ..Security::default() })
+    }
+
+    /// The same credential, for dials by a caller that speaks an earlier `version` of the protocol.
+    pub fn speaking(&self, version: u32) -> Security {
+        Security { earlier_version: Some(version), ..self.clone() }
     }
 
     /// What this node shows its peers.

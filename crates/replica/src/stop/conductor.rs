@@ -10,7 +10,7 @@ use allback_protocol::{BankId, ClusterId};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::{Order, PATIENCE, Report, Space, Stage};
+use super::{Order, PATIENCE, Report, Space, Stage, earlier};
 use crate::{Error, turns};
 
 const ASK_EVERY: Duration = Duration::from_millis(40);
@@ -117,10 +117,15 @@ impl Conductor {
 
     fn call(&mut self, address: Address, delay: Duration) {
         let order = if self.replicas[&address].is_ours { self.order } else { Order::Report };
-        let security = self.security.clone();
+        let (security, is_of_one_bank) = (self.security.clone(), self.only.is_some());
         self.calls.spawn(async move {
             tokio::time::sleep(delay).await;
-            let answer = order.give(&address, &security).await;
+            let answer = match order.give(&address, &security).await {
+                Err(NetError::OtherVersion { version: earlier::VERSION, .. }) if is_of_one_bank => {
+                    earlier::give(order, &address, &security).await
+                }
+                answer => answer,
+            };
             (address, order, answer)
         });
     }

@@ -7,6 +7,7 @@
 
 pub(crate) mod at_barrier;
 pub(crate) mod conductor;
+mod earlier;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use allback_net::{Connection, NetError, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::BankInfo;
 use allback_protocol::{BankId, ClusterId, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -40,6 +42,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Order {
     pub async fn give(self, address: &str, security: &Security) -> Result<Report, NetError> {
+        self.exchange(address, security).await
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        self,
+        address: &str,
+        security: &Security,
+    ) -> Result<T, NetError> {
         let exchange = async {
             let mut replica = allback_net::connect(address, Service::Stop, security).await?;
             replica.send(&codec::encode(&self)).await?;
