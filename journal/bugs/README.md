@@ -464,3 +464,4 @@ Each says what happened, what found it, and what fixed it.
 - [A shipped prover's pickle was damaged](provers-pickle-was-damaged.md).
 - [Paths in a set stopped matching the folder in the arguments](keys-were-respelt.md).
 - [A worker that was full of one job got no other](full-worker-starved-other-jobs.md).
+- [A client that read results as they came learnt of the verdict 5 s late](a-commit-for-each-result.md).

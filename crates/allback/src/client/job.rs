@@ -18,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::homes::until_at_home;
+use super::result_tables::ResultTables;
 use super::{Client, forward, one_job};
 use crate::node::Identity;
 use crate::{Error, TableRef, payload};
@@ -66,17 +67,31 @@ impl<T> Lemma<T> {
 /// A result whose tables the client does not hold yet, so that a fence voids nothing of it.
 #[doc(hidden)]
 #[derive(Clone)]
-pub struct Unread(Job, Output);
+pub struct Unread {
+ job: Job,
+ output: Output,
+ tables: Arc<ResultTables>,
+}
 
 impl Unread {
     /// Whether reading it waits for the cluster.
     pub fn has_tables(&self) -> bool {
-        !self.1.tables.is_empty()
+        !self.output.tables.is_empty()
     }
 
     /// The result.
     pub fn read<T: Serialize + DeserializeOwned>(&self) -> Result<T, Error> {
-        self.0.decode(&self.1)
+        let Unread { job, output, tables } = self;
+        let together = |identity: &Arc<Identity>| {
+            let runtime = &job.client.0.background.runtime;
+            tables.get(&output.tables, identity, runtime, |all| job.keep_all(identity, all))
+        };
+        match self.has_tables().then(|| job.client.through_fences(together)) {
+            Some(Ok(handles)) => payload::decode_result(&output.payload, handles),
+            // A refusal may be that of another result's table.
+            None | Some(Err(Error::Refused(_))) => job.decode(output),
+            Some(Err(error)) => Err(error),
+        }
     }
 }
 
@@ -191,8 +206,7 @@ impl Job {
     pub fn results<T: Serialize + DeserializeOwned>(
         &self,
     ) -> impl Iterator<Item = Result<T, Error>> + use<T> {
-        let job = self.clone();
-        self.whole_outputs().map(move |output| job.decode(&output?))
+self.whole_outputs().map(|result| result?.read())
     }
 
     /// Like [`Job::results`], for a caller that fetches them ahead of their use. They end once no longer wanted.
@@ -201,15 +215,21 @@ impl Job {
         &self,
         is_wanted: F,
     ) -> impl Iterator<Item = Result<Unread, Error>> + use<F> {
-        let job = self.clone();
-        self.outputs(is_wanted).map(move |output| Ok(Unread(job.clone(), output?)))
+        let (job, id) = (self.clone(), self.id);
+        let open = |answer| match answer {
+            Answer::Outputs(page) => Some(ResultTables::share_out(page)),
+            _ => None,
+        };
+        let query = move |from| Query::Outputs { job: id, from };
+        read_pages(self.client.clone(), query, open, is_wanted)
+            .map(move |it| it.map(|(output, tables)| Unread { job: job.clone(), output, tables }))
     }
 
     /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot
     /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
     /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.whole_outputs().map(|output| to_json(&output?))
+        self.whole_outputs().map(|result| to_json(&result?.output))
     }
 
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
@@ -285,14 +305,16 @@ impl Job {
         if tables.is_empty() {
             return payload::decode_result(payload, Handles::new());
         }
-        let handles = self.client.through_fences(|identity| {
-            let mut handles = Handles::new();
-            for some in tables.chunks(MAX_REQUESTS) {
-                handles.extend(until_at_home(|| self.keep(identity, some))?);
-            }
-            Ok(handles)
-        })?;
+        let handles = self.client.through_fences(|identity| self.keep_all(identity, tables))?;
         payload::decode_result(payload, handles)
+    }
+
+    fn keep_all(&self, identity: &Arc<Identity>, tables: &[TableId]) -> Result<Handles, Error> {
+        let mut handles = Handles::new();
+        for some in tables.chunks(MAX_REQUESTS) {
+            handles.extend(until_at_home(|| self.keep(identity, some))?);
+        }
+        Ok(handles)
     }
 
     /// Asks for all at once, since each may have to come from another bank.
@@ -321,8 +343,8 @@ impl Job {
     }
 
     /// An operator may suspend any job, and its reader would else take the results so far for all.
-    fn whole_outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
-        let (mut outputs, mut job) = (self.outputs(|| true), Some(self.clone()));
+    fn whole_outputs(&self) -> impl Iterator<Item = Result<Unread, Error>> + use<> {
+        let (mut outputs, mut job) = (self.unread_results(|| true), Some(self.clone()));
         std::iter::from_fn(move || match outputs.next() {
             Some(output) => Some(output.inspect_err(|_| job = None)),
             None => match job.take()?.verdict() {
@@ -336,15 +358,6 @@ impl Job {
     fn verdict(&self) -> Result<Option<Verdict>, Error> {
         let known = self.latest.lock().verdict.clone();
         if known.is_some() { Ok(known) } else { Ok(self.wait()?.verdict) }
-    }
-
-    fn outputs<F: Fn() -> bool>(
-        &self,
-        is_wanted: F,
-    ) -> impl Iterator<Item = Result<Output, Error>> + use<F> {
-        let job = self.id;
-        let open = |answer| if let Answer::Outputs(page) = answer { Some(page) } else { None };
-        read_pages(self.client.clone(), move |from| Query::Outputs { job, from }, open, is_wanted)
     }
 }
 

@@ -8,6 +8,7 @@ mod lists;
 mod loading;
 mod logs;
 mod removal;
+mod result_tables;
 mod resume;
 mod succession;
 mod suspend;

@@ -5,12 +5,13 @@
 use std::fs;
 use std::time::Instant;
 
-use allback::{Context, Task, TaskError};
+use allback::{Context, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
 use crate::spill::mount_small_disk;
 use crate::stalls::scaled;
+use crate::tasks::Do;
 
 /// Emits a result of a megabyte for each of these numbers, each in a task of its own.
 #[derive(Serialize, Deserialize)]
@@ -141,4 +142,27 @@ fn a_replicas_memory_does_not_grow_with_the_jobs_that_it_has_deleted() {
     }
     // Their entries come to 35 MB. The events that are remembered take 3 MB, and are not all there at first.
     assert!(sizes[sizes.len() - 1] < sizes[0] + (12 << 10), "{sizes:?}");
+}
+
+#[test]
+fn results_with_tables_are_read_in_few_commits_and_a_stream_left_lying_keeps_none() {
+    const RESULTS: usize = 300;
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let client = up.client();
+    let puts = Do::All((1..=RESULTS).map(|len| Do::Put { len }).collect());
+    let job = client.submit("job", &puts).unwrap();
+    done(&job);
+
+    let commits = || total(&client, |bank| bank.totals.commits) as usize;
+    let before = commits();
+    let lengths = job.results::<TableRef>().map(|table| table.unwrap().len() as usize);
+    assert!(lengths.eq(1..=RESULTS));
+    assert!(commits() - before < RESULTS / 2, "{} commits", commits() - before);
+
+    let mut stream = job.results::<TableRef>();
+    assert_eq!(client.map(&stream.nth(6).unwrap().unwrap()).unwrap().len(), 7);
+    job.delete().unwrap();
+    up.expect_no_tables(&client);
+    assert!(stream.next().unwrap().is_err());
 }
