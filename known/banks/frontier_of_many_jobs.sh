@@ -1,7 +1,7 @@
-# Hundreds of jobs each have a few tasks that wait. None has enough of them to go to disk, so jobs fail for lack of memory.
+# Many jobs each have under 8 KiB of tasks that wait. None has enough of them to go to disk, so jobs fail for lack of memory.
 # With CONTROL=1 ten jobs have the same tasks.
 . "$(dirname "$0")/../rig.sh"
-jobs=400
+jobs=1200
 [ "${CONTROL:-}" != 1 ] || jobs=10
 cat >"$top/prover" <<END
 echo allback 2 root
