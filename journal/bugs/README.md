@@ -465,3 +465,6 @@ Each says what happened, what found it, and what fixed it.
 - [Paths in a set stopped matching the folder in the arguments](keys-were-respelt.md).
 - [A worker that was full of one job got no other](full-worker-starved-other-jobs.md).
 - [A client that read results as they came learnt of the verdict 5 s late](a-commit-for-each-result.md).
+- [A bank without workers was given keys for 3 s after it had failed](keys-for-a-bank-that-had-just-failed.md).
+- [While a bank retired, a slow third bank held up jobs that had nothing there](slow-third-bank-held-up-jobs.md).
+- [The suspension of one job put small jobs behind the backlog of all others](markers-sealed-every-backlog.md).

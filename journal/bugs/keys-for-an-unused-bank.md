@@ -10,4 +10,4 @@
 
 **Test.** `a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worker`, in `two_bank_stories.rs`.
 
-**Cost.** None. A job that begins within 3 s of the failure still gets that owner.
+**Cost.** None. A job that begins within 3 s of the failure [still got that owner](keys-for-a-bank-that-had-just-failed.md).

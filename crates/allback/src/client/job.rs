@@ -68,9 +68,9 @@ impl<T> Lemma<T> {
 #[doc(hidden)]
 #[derive(Clone)]
 pub struct Unread {
- job: Job,
- output: Output,
- tables: Arc<ResultTables>,
+    job: Job,
+    output: Output,
+    tables: Arc<ResultTables>,
 }
 
 impl Unread {
@@ -206,7 +206,7 @@ impl Job {
     pub fn results<T: Serialize + DeserializeOwned>(
         &self,
     ) -> impl Iterator<Item = Result<T, Error>> + use<T> {
-self.whole_outputs().map(|result| result?.read())
+        self.whole_outputs().map(|result| result?.read())
     }
 
     /// Like [`Job::results`], for a caller that fetches them ahead of their use. They end once no longer wanted.

@@ -354,6 +354,16 @@ impl Channels {
         }
     }
 
+    /// Lets the work for `bank` that names no job into the window, so that nothing sent afterwards overtakes it.
+    pub(super) fn hurry_unnamed(&mut self, bank: BankId) {
+        let Some(channel) = self.by_bank.get_mut(&bank) else { return };
+        let outbox = &mut channel.outboxes[Lane::Work as usize];
+        while let Some(turn) = outbox.queued.pop_of(None) {
+            outbox.unsealed.extend_from_slice(&turn.items);
+            outbox.seal_if_full(usize::MAX);
+        }
+    }
+
     /// From now on, keeps what is addressed to `bank` for its successor.
     pub(super) fn park(&mut self, bank: BankId) {
         self.parked.entry(bank).or_default();

@@ -38,6 +38,9 @@ pub(crate) struct Route {
     pub seats: BTreeSet<Address>,
     /// Whether it is heard from, and tasks may be exchanged with it. Never so for this bank.
     pub reachable: bool,
+    /// Whether it ever was.
+    #[serde(default)]
+    pub was_reachable: bool,
     /// Whether keyed tasks are sent there. Never so for this bank.
     pub open: bool,
     /// Whether they ever were.
@@ -86,8 +89,9 @@ impl Directory {
     /// The banks among which the keys of a job's goals are to be divided.
     pub(super) fn choose_owners(&self) -> Vec<BankId> {
         // In a cluster's first moments no route is open yet, and this bank would get every key.
-        let routes = self.routes.iter().filter(|it| it.open || !it.has_opened);
-        // One that has never opened may also be down, or in doubt.
+        let is_new = |it: &Route| !it.has_opened && (it.reachable || !it.was_reachable);
+        let routes = self.routes.iter().filter(|it| it.open || is_new(it));
+        // One that has never answered may also be down, or in doubt.
         let others = routes.map(|it| it.info.id).filter(|&it| it != self.own && !self.is_away(it));
         let all = [self.own].into_iter().chain(others);
         let mut owners = Vec::from_iter(all.filter(|&bank| self.removal(bank).is_none()));
@@ -191,6 +195,7 @@ impl Directory {
                     info,
                     lags: false,
                     reachable: false,
+                    was_reachable: false,
                     open: false,
                     has_opened: false,
                     types: TaskTypes::default(),
@@ -204,6 +209,7 @@ impl Directory {
     pub(super) fn route(&mut self, bank: BankId, reachable: bool, open: bool) {
         if let Ok(index) = self.find(bank) {
             self.routes[index].reachable = reachable;
+            self.routes[index].was_reachable |= reachable;
             self.routes[index].open = open;
             self.routes[index].has_opened |= open;
         }

@@ -90,15 +90,20 @@ impl<T: Serialize> JobQueues<T> {
     pub fn pop(&mut self) -> Option<(Option<JobId>, Turn<T>)> {
         let later = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *later.chain(&self.queues).next()?.0;
-        let queue = self.queues.get_mut(&self.served).expect("it was just found");
+        Some((self.served, self.pop_of(self.served)?))
+    }
+
+    /// Takes the oldest items of `job`, out of its turn.
+    pub fn pop_of(&mut self, job: Option<JobId>) -> Option<Turn<T>> {
+        let queue = self.queues.get_mut(&job)?;
         let turn = queue.turns.pop_front().expect("no queue is empty");
         self.bytes -= turn.items.len();
         queue.bytes -= turn.items.len();
         queue.backlog_bytes -= turn.backlog_bytes;
         if queue.turns.is_empty() {
-            self.queues.remove(&self.served);
+            self.queues.remove(&job);
         }
-        Some((self.served, turn))
+        Some(turn)
     }
 
     /// Has `sift` say what is left of each turn that names a cancelled job or scope, while `budget` lasts.

@@ -480,6 +480,19 @@ fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worke
 }
 
 #[test]
+fn nor_does_one_that_has_only_just_stopped_answering() {
+    let [mut first, second] = two_banks();
+    for (n, (reachable, owners)) in
+        [(false, 2), (true, 2), (false, 1), (true, 2)].iter().enumerate()
+    {
+        apply(&mut first, Command::Route { bank: second.id, reachable: *reachable, open: false });
+        let job = submit(&mut first, &n.to_string());
+        first.goal_owner(job, GoalKey::of(b"goal"));
+        assert_eq!(first.parts.get(job).unwrap().goals.owners.len(), *owners);
+    }
+}
+
+#[test]
 fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     const STOCK: u32 = 50_000;
     let [mut first, mut second] = two_banks();

@@ -16,7 +16,6 @@ use super::credit::Witness;
 use super::reading::{self, Cursor};
 use super::{Message, Spoiled, Terms, send};
 use crate::Bank;
-use crate::bank::channel::Item;
 use crate::bank::deferred::Budget;
 use crate::bank::parts::PartId;
 
@@ -192,7 +191,9 @@ impl Part {
         let awaits_runs = self.pause(bank.clock.now_ms()) == Some(Pause::Draining)
             && reading::workers_of(bank, job, None).next().is_some();
         let agrees = Terms::now(self.terms.mode, &bank.directory).as_ref() == Some(&self.terms);
-        if awaits_runs || !agrees || !reading::is_readable(bank, job) {
+        // A cancellation could still take that back, and no marker would be behind its credit.
+        let has_queued = bank.channels.queued().any(|(_, work)| work.jobs().any(|it| it == job));
+        if awaits_runs || has_queued || !agrees || !reading::is_readable(bank, job) {
             return false;
         }
         // Counts that still added up here would be overtaken by the markers.
@@ -214,12 +215,12 @@ impl Part {
 
     fn send_markers(&mut self, bank: &mut Bank) {
         self.stage = Stage::Marked;
-        let marker = Item::Suspension(self.cut, Message::Marker.into());
-        for &to in self.terms.banks.iter().filter(|&&to| to != bank.id) {
-            bank.channels.push_in_both_lanes(to, &marker);
+        // To itself too, since it has yet to read what it has named to itself.
+        for &to in &self.terms.banks {
+            // A marker travels in its job's turn, but a scope's report may not know its job.
+            bank.channels.hurry_unnamed(to);
+            Lane::ALL.into_iter().for_each(|lane| send(bank, to, lane, self.cut, Message::Marker));
         }
-        // It has yet to read what it has named to itself.
-        Lane::ALL.into_iter().for_each(|lane| send(bank, bank.id, lane, self.cut, Message::Marker));
     }
 
     fn vouch_for(&mut self, bank: &mut Bank, tables: Vec<TableId>, scopes: &[ScopeId]) {

@@ -283,3 +283,60 @@ fn no_job_stands_for_a_cut_between_two_other_banks() {
     });
     assert_eq!(goes_on, [true, true, false, false], "it tries again after 3 s");
 }
+
+#[test]
+fn a_marker_follows_all_that_may_be_of_its_job_and_leaves_the_backlog_of_others_queued() {
+    use allback_protocol::message::Lane;
+    use allback_protocol::task::Place;
+
+    use crate::bank::channel::Item;
+    use crate::bank::task_report::TaskReport;
+
+    const EACH: usize = 40;
+    for (own, nameless) in [(5, 0), (0, 100_000)] {
+        let (mut other, home) = (Home::new(), BankId(1));
+        other.learn(home);
+        let (bank, born) = (&mut other.0, WorkerId::reader(BankId::FIRST));
+        let [busy, job] = [EACH, own].map(|tasks| {
+            let mut share = bank.ledger.open();
+            for _ in 0..tasks {
+                let share = bank.ledger.split(&mut share);
+                let task = Task::first(share, Kind(8), Vec::new(), &[0; 500_000], born);
+                bank.channels.with(home).push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            }
+            share.account()
+        });
+        let report = Item::TaskReport(TaskReport::abandoning(bank.ledger.open()).into());
+        assert_eq!(report.job(), None);
+        (0..nameless).for_each(|_| bank.channels.with(home).push(Lane::Work, &report));
+
+        let cut = CutId { job, home, serial: 0 };
+        let terms = Terms::now(STOP, &bank.directory).unwrap();
+        super::handle(bank, home, cut, Message::Begin(terms));
+        let (mut before, mut is_marked) = (Vec::new(), false);
+        while !is_marked {
+            other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
+            let mut batches = other.0.channels.trimmed(home);
+            for (lane, taken) in Lane::ALL.into_iter().zip(&mut batches) {
+                other.apply(Command::Seal(lane));
+                let outbox = &other.0.channels.get(home).unwrap().outboxes()[lane as usize];
+                let Some((_, items)) = outbox.batch(*taken + 1) else { continue };
+                *taken += 1;
+                for item in Vec::<Item>::from_iter(codec::decode_each(items).flatten()) {
+                    match item {
+                        Item::Suspension(_, it) if matches!(*it, Message::AtRest) => {
+                            super::handle(&mut other.0, home, cut, Message::Copy)
+                        }
+                        Item::Suspension(..) => is_marked |= lane == Lane::Work,
+                        item if lane == Lane::Work && !is_marked => before.push(item.job()),
+                        _ => {}
+                    }
+                }
+            }
+            other.apply(Command::Trim { to: home, batches });
+        }
+        let count = |job| before.iter().filter(|&&it| it == job).count();
+        assert_eq!((count(Some(job)), count(None)), (own, nameless));
+        assert!(count(Some(busy)) < EACH);
+    }
+}
