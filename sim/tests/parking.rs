@@ -38,7 +38,11 @@ fn many_parked_tasks_go_to_disk_and_can_be_retried_or_cancelled_there() {
         let bad = (0..1500).map(|_| Step::spawn(world.task([Step::ErrUntil(ms(40_000))])));
         let steps = Vec::from_iter(bad);
         let root = submit(&mut world, steps, cancels_after);
-        world.run(ms(34_000));
+        for _ in 0..17 {
+            let runs = world.report().runs;
+            world.run(ms(2000));
+            assert!(world.report().runs > runs || world.parked(root) == 1500, "nothing has run");
+        }
         assert_eq!(world.parked(root), 1500);
         assert!(world.bank_bytes(0) < 100_000, "{} bytes", world.bank_bytes(0));
         assert!(world.spilled() > 1450, "{} are on disk", world.spilled());
