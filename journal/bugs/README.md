@@ -468,3 +468,4 @@ Each says what happened, what found it, and what fixed it.
 - [A bank without workers was given keys for 3 s after it had failed](keys-for-a-bank-that-had-just-failed.md).
 - [While a bank retired, a slow third bank held up jobs that had nothing there](slow-third-bank-held-up-jobs.md).
 - [The suspension of one job put small jobs behind the backlog of all others](markers-sealed-every-backlog.md).
+- [The lemmas of a suspended job looked whole](lemmas-of-a-suspended-job-looked-whole.md).

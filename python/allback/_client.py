@@ -394,8 +394,17 @@ class Job:
         return Lemma(*found[0]) if found else None
 
     def lemmas(self) -> list[Lemma]:
-        """All of those, in the order in which they finished. It waits until the job has ended."""
-        return [Lemma(*lemma) for lemma in self._client.lemmas(self._job, None)]
+        """All of those, in the order in which they finished. It waits until the job has ended.
+
+        A job that was suspended may get more elsewhere, so that raises `JobSuspended`.
+        """
+        try:
+            found = self._client.lemmas(self._job, None)
+        except AllbackError:
+            if self.status().verdict == "suspended":
+                self.wait()
+            raise
+        return [Lemma(*lemma) for lemma in found]
 
     def logs(self) -> list[str]:
         """What its tasks have printed lately, and their errors, each with its type and worker."""

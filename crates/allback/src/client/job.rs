@@ -206,7 +206,7 @@ impl Job {
     pub fn results<T: Serialize + DeserializeOwned>(
         &self,
     ) -> impl Iterator<Item = Result<T, Error>> + use<T> {
-        self.whole_outputs().map(|result| result?.read())
+        self.whole(self.unread_results(|| true)).map(|result| result?.read())
     }
 
     /// Like [`Job::results`], for a caller that fetches them ahead of their use. They end once no longer wanted.
@@ -229,10 +229,10 @@ impl Job {
     /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits. A key that is no
     /// string is written as its JSON.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.whole_outputs().map(|result| to_json(&result?.output))
+        self.whole(self.unread_results(|| true)).map(|result| to_json(&result?.output))
     }
 
-    /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
+    /// Its lemmas in the order in which they finished, as they do. The stream ends like that of [`Job::results`].
     ///
     /// There are none unless it was [submitted to keep them](Client::submit_keeping_lemmas).
     pub fn lemmas<T: Serialize + DeserializeOwned>(
@@ -246,7 +246,7 @@ impl Job {
             open,
             || true,
         );
-        lemmas.map(move |lemma| job.decode_lemma(lemma?))
+        self.whole(lemmas).map(move |lemma| job.decode_lemma(lemma?))
     }
 
     /// The one of [those](Job::lemmas) that has this statement, if its goal has finished by now.
@@ -343,10 +343,13 @@ impl Job {
     }
 
     /// An operator may suspend any job, and its reader would else take the results so far for all.
-    fn whole_outputs(&self) -> impl Iterator<Item = Result<Unread, Error>> + use<> {
-        let (mut outputs, mut job) = (self.unread_results(|| true), Some(self.clone()));
-        std::iter::from_fn(move || match outputs.next() {
-            Some(output) => Some(output.inspect_err(|_| job = None)),
+    fn whole<T, I: Iterator<Item = Result<T, Error>>>(
+        &self,
+        mut items: I,
+    ) -> impl Iterator<Item = Result<T, Error>> + use<T, I> {
+        let mut job = Some(self.clone());
+        std::iter::from_fn(move || match items.next() {
+            Some(item) => Some(item.inspect_err(|_| job = None)),
             None => match job.take()?.verdict() {
                 Ok(Some(Verdict::Suspended { place })) => Some(Err(Error::Suspended(place))),
                 other => other.err().map(Err),

@@ -170,6 +170,8 @@ fn a_job_moves_through_clusters_of_other_sizes_and_every_repeat_is_harmless() {
         assert_eq!((&status["verdict"], &status["place"]), (&"suspended".into(), &first["place"]));
         let results = Vec::from_iter(up.client().job("quest").unwrap().results::<u64>());
         assert!(matches!(results[..], [Err(allback::Error::Suspended(_))]), "{results:?}");
+        let lemmas = Vec::from_iter(up.client().job("quest").unwrap().lemmas::<u64>());
+        assert!(matches!(lemmas.last(), Some(Err(allback::Error::Suspended(_)))), "{lemmas:?}");
         up.expect_no_tables(&up.client());
 
         up = replace(up, &turn, flags);
