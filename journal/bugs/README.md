@@ -469,3 +469,4 @@ Each says what happened, what found it, and what fixed it.
 - [While a bank retired, a slow third bank held up jobs that had nothing there](slow-third-bank-held-up-jobs.md).
 - [The suspension of one job put small jobs behind the backlog of all others](markers-sealed-every-backlog.md).
 - [The lemmas of a suspended job looked whole](lemmas-of-a-suspended-job-looked-whole.md).
+- [Healthy clients seemed to be fenced when the first bank came back](fence-of-an-abandoned-identity.md).
