@@ -1,6 +1,6 @@
 # Past runs of the black-box check
 
-Each whole run up to 216a911a, with what failed in it. [Faults](../docs/faults.md) has the current one.
+Each whole run up to d4ae7c2f, with what failed in it. [Faults](../docs/faults.md) has the current one.
 
 Commit **a184a50** was checked once on one machine, and **no promise was broken**. The run on 20 machines is of the older d3f06fb, which had no
 [loans](../docs/loans.md) and no shared cache, and was not repeated. Three fixes came later. After the last of them, at c3844ad, all 83 scenarios were run again with seed 6201.
@@ -32,6 +32,33 @@ A silent machine that the cluster can do without counts as healed from the start
 The 3.45 s comes from the scenario in which Python tasks hog the interpreter's lock, the 11.04 s from one that writes a bank off, and the 13.34 s is a file on a machine that was itself cut off for 12 s.
 Runs per task leave out the errors that the load makes on purpose, and tasks in cancelled scopes. A node counts as healthy unless a
 fault hit it, or cut it off from its bank, in the 8 s before.
+
+## At d4ae7c2f
+
+The run had seed 228339038, in the dev profile, which is optimised and has assertions on. 113 scenarios ran on commit d4ae7c2f, and 27 on 76fa3763, four fixes later. Five ran on both.
+Up to fourteen ran at a time, on 16 cores of a machine at load averages of 43 to 235.
+
+    cargo build && python/test.sh && sudo target/debug/allback-check run --seed 228339038 --jobs 9
+
+**Of 164 scenarios, 125 passed, 10 failed, and 29 have no result.** Those that were judged had 1,695 faults.
+No `done` was wrong, no table was freed early, and within the failure model no checkpoint and nothing else that was confirmed was lost.
+
+| failed | why |
+|---|---|
+| `search-ring` | **The job was failed for lack of disk, with 3.8 of 4 GiB free.** A replica [reserved too much](bugs/jobs-failed-for-room-that-was-there.md) then. Another job's verdict took 6.6 s. |
+| `unwell-loans` | **A worker that had recovered was still kept out,** on 76fa3763. It passed on d4ae7c2f. |
+| `nomads-faults` | A client that followed a job's results had the verdict 5.3 s after the bank announced it. The job's home had replaced all its replicas 10 s before. The cause is not known. The stray signal below hit this run too. It passed on 76fa3763. |
+| `search-marks`, `search-goals-processes` | A verdict took 7.2 s after a cut between banks, and a job ran nothing for 6.5 s after a power loss. The machine's load may explain both, but that is not shown. |
+| `links-between-banks` | Two verdicts took over 6 s, and a stall 5.7 s. Its links of 0.5 MB/s are below [P5's floor](../docs/promises.md), but it once passed. |
+| `hostile-faults` | A client had not finished 30 s after the load's end. It had been at a job with results of 1 MiB each for 50 s. The cause is not known. |
+| `full-disks` | A replica's exit for a full disk was seen 0.35 s after room was made, and the check allows 0.25 s. |
+| `journeys-processes`, `journeys-banks` | Processes that the check had paused died of a SIGHUP, as the shell that started the run ended. Both passed on 76fa3763. |
+
+Where P5 held, the slowest verdict took 3.7 s, the longest stall 4.1 s and the slowest free 20 s. In all, 12 fences hit nodes that counted as healthy.
+
+There is no result for `power-loss`, `pauses`, `cuts`, `one-way-cuts`, `flapping`, `replica-disks`, `hung-disks`, `repair`, `floods-outage`, `floods-outage-late`, `tail-results`, `tail-put`, `puts-at-once`, `puts-small-disks`, `puts-small-disks-faults`, `links-results`, `links-one-slow`, `links-shared`, `links-shared-faults`, `pace-nameless`, `python-hogs`, `loans-calm`, `beyond-all-old`, `beyond-all-empty`, `beyond-second-bank`, `beyond-three-banks`, `beyond-two-empty`, `beyond-two-old` and `beyond-every-copy`.
+
+Nine of these ten, and `links-between-banks` with 0.1 s to spare, passed at 304a1137 on a machine of their own. We cannot tell which of them load had caused, and which a fix has mended.
 
 ## At 216a911a
 

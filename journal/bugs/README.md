@@ -470,3 +470,11 @@ Each says what happened, what found it, and what fixed it.
 - [The suspension of one job put small jobs behind the backlog of all others](markers-sealed-every-backlog.md).
 - [The lemmas of a suspended job looked whole](lemmas-of-a-suspended-job-looked-whole.md).
 - [Healthy clients seemed to be fenced when the first bank came back](fence-of-an-abandoned-identity.md).
+- [Origins kept a suspended job from resuming](origins-kept-a-job-from-resuming.md).
+- [Runs waited for a dead home in their slots](runs-waited-for-a-dead-home-in-their-slots.md).
+- [Under Slurm, a job stayed on its one sick node](slurm-kept-its-one-sick-node.md).
+- [A prover's `put file` read the worker's own descriptor](put-file-read-the-workers-descriptor.md).
+- [An escaped character in an object's location was changed](escaped-location-was-changed.md).
+- [A `submit` with other slots got the old job](submit-with-other-slots.md).
+- [Jobs stall while sixteen workers fill one link](stalls-on-a-shared-link.md).
+- [A pin that was never confirmed was called lost](unconfirmed-pin-was-called-lost.md).

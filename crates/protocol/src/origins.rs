@@ -37,6 +37,11 @@ pub fn split(
     (value, origins.iter().map(|&word| table(u64::from_le_bytes(word))))
 }
 
+/// Only this counts toward a limit. Otherwise results that have fitted could be too many after a resume.
+pub fn value(payload: &[u8], accounts: impl ExactSizeIterator<Item = TableId>) -> &[u8] {
+    split(payload, accounts).0
+}
+
 /// Gives a payload's `tables` their `new` names.
 pub fn renumber(payload: &mut Vec<u8>, tables: &mut [TableId], new: impl FnMut(Names) -> Names) {
     let (value, origins) = split(payload, tables.iter().copied());

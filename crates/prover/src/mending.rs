@@ -40,7 +40,7 @@ impl Mended {
         cx: &mut Context,
         run: impl Fn(DynamicTask, Option<&TableRef>, &mut Context) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Some(number) = NewProgram(cx).number() else { return run(task, None, cx) };
+        let Some(number) = NewProgram(cx).number()? else { return run(task, None, cx) };
         let (key, own) =
             ((cx.worker(), cx.job(), number), task.tables.last().ok_or(Error::NoProgram)?);
         let Some(new) = self.table(key, cx)?.filter(|new| new.account() != own.account()) else {

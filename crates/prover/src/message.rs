@@ -163,10 +163,10 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["read", table, offset, len] => {
             Message::Read { table: number(table)?, offset: number(offset)?, len: number(len)? }
         }
-        ["put", "file", ref options @ ..] => Message::PutFile(text, tables(options)?),
+        ["put", "file", ref options @ ..] => Message::PutFile(path(text)?, tables(options)?),
         ["put", len, ref options @ ..] => Message::Put(number(len)?, tables(options)?),
         ["object", location, name, ref options @ ..] => {
-            let location = String::from_utf8_lossy(&bytes_of(location)).into();
+            let location = unescape(unless_empty(location)).into();
             Message::Object(location, child(name, options, text)?)
         }
         ["references", table] => Message::References(number(table)?),
@@ -254,9 +254,23 @@ fn unescape(text: &str) -> Cow<'_, str> {
     (start.to_owned() + &pieces.collect::<String>()).into()
 }
 
-/// What a tag, a statement or a location stands for. The escape character alone is the empty one.
+/// What a tag or a statement stands for.
 fn bytes_of(word: &str) -> Vec<u8> {
-    if word.as_bytes() == [ESCAPE as u8] { Vec::new() } else { unescape_bytes(word.as_bytes()) }
+    unescape_bytes(unless_empty(word).as_bytes())
+}
+
+/// The escape character alone is the empty word.
+fn unless_empty(word: &str) -> &str {
+    if word.as_bytes() == [ESCAPE as u8] { "" } else { word }
+}
+
+/// A path that the worker is to open.
+fn path(text: &[u8]) -> Result<&[u8], Problem> {
+    let own = ["/dev/fd/", "/dev/std", "/proc/self/", "/proc/thread-self/"];
+    match own.iter().any(|it| text.starts_with(it.as_bytes())) {
+        true => Err("to the worker that path means a file of its own: use /proc/PID/fd/N".into()),
+        false => Ok(text),
+    }
 }
 
 /// Like [`unescape`], but the digits stand for any byte.
@@ -386,6 +400,27 @@ mod tests {
             assert!(json(nested(levels).as_bytes()).unwrap_err().contains("over the limit"));
         }
         assert!(json(b"[] 1").is_err());
+    }
+
+    #[test]
+    fn a_path_that_would_be_the_workers_own_descriptor_is_refused() {
+        for line in
+            ["put file : /dev/fd/10", "put file : /proc/self/fd/3", "put file : /dev/stderr"]
+        {
+            assert!(
+                parse(line.as_bytes()).is_err_and(|it| it.contains("/proc/PID/fd/N")),
+                "{line}"
+            );
+        }
+        assert!(parse(b"put file : /proc/77/fd/10").is_ok());
+    }
+
+    #[test]
+    fn an_escape_in_a_location_stands_for_a_character() {
+        let Ok(Message::Object(location, _)) = parse(b"object caf\x1be9\x1b20a sweep") else {
+            panic!("that is an object")
+        };
+        assert_eq!(location, "café a");
     }
 
     #[test]

@@ -28,12 +28,16 @@ fn job() -> JobId {
 
 impl Story {
     fn new() -> Story {
+        Story::with_slots(1)
+    }
+
+    fn with_slots(slots: u32) -> Story {
         let (bank, (host, disk, inbox, types)) = (BankId::FIRST, Default::default());
         let profile = Profile {
             nonce: 1,
             host,
             pid: 1,
-            slots: 1,
+            slots,
             disk,
             inbox,
             types,
@@ -57,9 +61,14 @@ impl Story {
     }
 
     fn deliver(&mut self, is_suspect: bool, hindered: u8) {
+        self.deliver_with(is_suspect.then(|| Needs { is_suspect, ..Needs::default() }), hindered);
+    }
+
+    fn deliver_with(&mut self, needs: Option<Needs>, hindered: u8) {
+        let extra_slots = needs.unwrap_or_default().least.extra_slots;
         let (scope, depth, priority, family) = Default::default();
         let label =
-            Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots: 0 };
+            Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots };
         let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
@@ -69,7 +78,7 @@ impl Story {
             keyed,
             is_reader,
             moved,
-            needs: is_suspect.then(|| Needs { is_suspect, ..Needs::default() }),
+            needs,
             hindered,
             claim,
             tables,
@@ -163,6 +172,21 @@ fn a_suspect_that_waits_is_unseated_but_later_each_time() {
     for (hindered, seconds) in [(0, 3), (2, 9)] {
         let mut story = Story::new();
         let run = story.start(true, hindered);
+        let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+        assert!(!story.is_unseated_within(seconds - 1, &run));
+        assert!(story.is_unseated_within(2, &run));
+    }
+}
+
+#[test]
+fn a_wide_run_that_gets_nowhere_frees_its_other_slots_unless_it_has_much_to_lose() {
+    for (worked, hindered, seconds) in [(0, 0, 10), (0, 2, 30), (100, 0, 50)] {
+        let mut story = Story::with_slots(4);
+        let mut needs = Needs::default();
+        needs.least.extra_slots = 1;
+        story.deliver_with(Some(needs), hindered);
+        let run = story.worker.start(story.now).expect("the slots are free");
+        assert!(!story.is_unseated_within(worked, &run));
         let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
         assert!(!story.is_unseated_within(seconds - 1, &run));
         assert!(story.is_unseated_within(2, &run));

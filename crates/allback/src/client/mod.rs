@@ -409,10 +409,10 @@ impl Client {
             return Ok(());
         }
         match self.0.background.wait(self.0.homes.ask_at(home, Query::Witnessed(matter.clone()))) {
-            // The request has been served, and must not be made again at the next home.
-            Err(Error::Refused(Refusal::Elsewhere(_))) => {
+            // The request has been served. It is made again at the next home only if that was lost.
+            Err(elsewhere @ Error::Refused(Refusal::Elsewhere(_))) => {
                 match self.membership()?.removals.get(&home) {
-                    Some(removal) if removal.is_loss() => Err(Refusal::Lost(home).into()),
+                    Some(removal) if removal.is_loss() => Err(elsewhere),
                     _ => Ok(()),
                 }
             }

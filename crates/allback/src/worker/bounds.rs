@@ -1,7 +1,5 @@
 //! What a task can do with its job's bounds.
 
-use std::time::Duration;
-
 use allback_protocol::bound::{Bound, Score, Sense};
 use allback_worker::Emitted;
 use serde::Serialize;
@@ -9,9 +7,6 @@ use serde::Serialize;
 use super::context::Context;
 use crate::error::check_name;
 use crate::{Error, payload};
-
-/// How often an offer is tried again while its worker's next commit is full.
-const RETRY: Duration = Duration::from_millis(5);
 
 impl Context {
     /// Offers `value` to the job's minimum of this name, with the `result` that justifies it.
@@ -80,18 +75,20 @@ impl Context {
         // What was worked out from damaged bytes must not outlast its run.
         self.check_sound()?;
         let bound = Some(Box::new(Bound { name: name.into(), sense, score }));
-        let mut offer = Emitted { bound, ..payload::encode_result(result)? };
+        let offer = Emitted { bound, ..payload::encode_result(result)? };
         self.watch(self.identity.check(&offer.tables))?;
         let may_have_to_wait = self.spending.offer(&offer);
-        while let Err(refused) =
-            self.with_own_run(|worker, run, now| worker.sending().offer(run, offer, now))
-        {
-            offer = refused;
-            if self.identity.has_ended() {
-                return self.watch(Err(Error::Fenced));
-            }
-            self.off_the_clock(|_| std::thread::sleep(RETRY));
-        }
+        // It is given back while the worker's next commit is full, or the job is frozen.
+        let (identity, burst, mut offer) = (self.identity.clone(), self.burst.clone(), Some(offer));
+        self.poll_until(|| {
+            identity.with(|state, now| {
+                let mut burst = burst.lock();
+                let run = burst.single_out(&mut state.worker, now);
+                offer =
+                    offer.take().and_then(|it| state.worker.sending().offer(run, it, now).err());
+            });
+            offer.is_none()
+        })?;
         if may_have_to_wait { super::window::wait_after_offers(self) } else { Ok(()) }
     }
 }

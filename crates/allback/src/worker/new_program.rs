@@ -19,17 +19,15 @@ pub struct NewProgram<'a>(pub &'a mut Context);
 
 impl NewProgram<'_> {
     /// How often the job's program has been replaced, if this worker has heard that it was.
-    pub fn number(&mut self) -> Option<i64> {
+    pub fn number(&mut self) -> Result<Option<i64>, Error> {
         let (job, cx) = (self.0.job(), &mut *self.0);
-        loop {
-            let view = || cx.identity.with(|state, _| state.worker.bounds());
-            // All the first runs of a new worker would take the old program otherwise. One without a mailbox gets no news.
-            let has_heard = cx.bounds.get_or_insert_with(view).has_heard(job);
-            if has_heard || cx.identity.mailbox().is_none() || cx.is_cancelled() {
-                return cx.best(PROGRAM)?.as_i64();
-            }
-            sleep(LOOK_INTERVAL);
+        let view = || cx.identity.with(|state, _| state.worker.bounds());
+        // All the first runs of a new worker would take the old program otherwise. One without a mailbox gets no news.
+        if !cx.bounds.get_or_insert_with(view).has_heard(job) && cx.identity.mailbox().is_some() {
+            let bounds = view();
+            cx.poll_until(|| bounds.has_heard(job))?;
         }
+        Ok(cx.best(PROGRAM).and_then(|it| it.as_i64()))
     }
 
     /// The number for a type's `shape`, which is never zero. Banks store it, so it must not change.

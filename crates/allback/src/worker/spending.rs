@@ -1,7 +1,8 @@
 //! How much of its [limits](crate::limits) a run has used up.
 
 use allback_protocol::limits::{Limit, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes};
-use allback_worker::{Emitted, Made, WINDOW_STEP_BYTES};
+use allback_protocol::origins;
+use allback_worker::{Emitted, Handle, Made, WINDOW_STEP_BYTES};
 
 use crate::Error;
 
@@ -120,7 +121,8 @@ impl Spending {
 }
 
 fn size(result: &Emitted) -> usize {
-    result_bytes(&result.payload, result.tables.len())
+    let accounts = result.tables.iter().map(Handle::table);
+    result_bytes(origins::value(&result.payload, accounts), result.tables.len())
 }
 
 /// Adds `more` to `bytes`, and says whether that has taken it over a step.

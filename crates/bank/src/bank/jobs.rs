@@ -107,6 +107,9 @@ pub(super) struct FirstTask {
     #[serde(default)]
     pub parks: bool,
     pub call: Option<u64>,
+    /// It is not known of a job that was resumed, or that an earlier release has stored.
+    #[serde(default)]
+    pub extra_slots: Option<u16>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,14 +127,24 @@ impl FirstTask {
     }
 
     fn is_repeated_by(&self, other: &FirstTask) -> bool {
-        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call: _ } =
-            other;
+        let FirstTask {
+            type_name,
+            kind,
+            payload,
+            tables,
+            likeness,
+            keeps_lemmas,
+            parks,
+            call: _,
+            extra_slots,
+        } = other;
         let is_alike = likeness.is_some() && self.likeness == *likeness;
         // A shipped task's likeness is that of the whole task. Its payload has the size of its program,
         // which may differ in a repeat.
         let is_shipped_again = is_alike && *kind == Kind::of(allback_protocol::kind::SHIPPED);
         (&self.type_name, self.kind) == (type_name, *kind)
             && (self.keeps_lemmas, self.parks) == (*keeps_lemmas, *parks)
+            && self.extra_slots.is_none_or(|it| Some(it) == *extra_slots)
             && (is_shipped_again
                 || self.payload == *payload && (is_alike || self.tables == *tables))
     }
@@ -187,6 +200,7 @@ impl Job {
             keeps_lemmas,
             parks,
             call,
+            extra_slots: _,
         } = first_task;
         let (type_name, payload) = (type_name.clone(), payload.clone());
         records::Job {
@@ -660,6 +674,7 @@ mod tests {
             keeps_lemmas: false,
             parks: false,
             call: None,
+            extra_slots: Some(0),
         }
     }
 
@@ -676,6 +691,13 @@ mod tests {
         assert_eq!(admit("job", 1), Ok(Some(id)));
         assert_eq!(admit("job", 2), Err(Refusal::NameTaken));
         assert_eq!(admit("other", 1), Ok(None));
+    }
+
+    #[test]
+    fn a_submission_with_other_slots_is_a_different_one() {
+        let with = |extra_slots| FirstTask { extra_slots, ..first_task(1) };
+        assert!(!with(Some(7)).is_repeated_by(&with(Some(0))));
+        assert!(with(None).is_repeated_by(&with(Some(7))));
     }
 
     #[test]

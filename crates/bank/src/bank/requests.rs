@@ -133,8 +133,9 @@ impl Bank {
                     keeps_lemmas,
                     parks,
                     call,
+                    extra_slots: Some(extra_slots),
                 };
-                self.submit(client, name, task, extra_slots, shares)?
+                self.submit(client, name, task, shares)?
             }
             Request::Cancel(job)
             | Request::Retry(job)
@@ -232,7 +233,6 @@ impl Bank {
         client: WorkerId,
         name: String,
         first_task: FirstTask,
-        extra_slots: u16,
         shares: &mut Vec<Share>,
     ) -> Result<Reply, Refusal> {
         if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
@@ -245,7 +245,7 @@ impl Bank {
         let tables = std::mem::take(shares);
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
-                .with_extra_slots(extra_slots);
+                .with_extra_slots(first_task.extra_slots.unwrap_or(0));
         let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
         self.names.add(self.id, Name::Job(name.clone()));

@@ -1,12 +1,12 @@
 //! Results, counters and failures on their way to the home of a job or scope.
 
 use allback_credit::{Ledger, Pool, Share};
-use allback_protocol::JobId;
 use allback_protocol::bound::Bound;
 use allback_protocol::commit::Report;
 use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES, result_bytes};
 use allback_protocol::mark::Mark;
 use allback_protocol::task::{Counters, Output, Tally};
+use allback_protocol::{JobId, origins};
 use serde::{Deserialize, Serialize};
 
 use super::early_results::Early;
@@ -222,5 +222,21 @@ impl TaskReport {
 }
 
 fn output_bytes(output: &Output) -> usize {
-    result_bytes(&output.payload, output.tables.len())
+    result_bytes(
+        origins::value(&output.payload, output.tables.iter().copied()),
+        output.tables.len(),
+    )
+}
+
+#[test]
+fn a_result_counts_for_no_more_after_a_resume() {
+    use allback_protocol::{BankId, TableId};
+    let tables = (0..500).map(|serial| TableId::new(BankId::FIRST, serial)).collect();
+    let mut output = Output { tables, payload: vec![1; 500], bound: None };
+    let before = output_bytes(&output);
+    origins::renumber(&mut output.payload, &mut output.tables, |(account, origin)| {
+        (TableId::new(BankId(1), account.serial()), origin)
+    });
+    assert!(output.payload.len() > 4000);
+    assert_eq!(output_bytes(&output), before);
 }

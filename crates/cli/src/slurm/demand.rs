@@ -4,6 +4,10 @@ use std::time::{Duration, Instant};
 
 /// A burst that is over sooner than this would be over before any allocation had started.
 const BURST: Duration = Duration::from_secs(2);
+/// A task that is hindered on so many machines is not hindered by its machine.
+const MOST_TRIED: usize = 3;
+/// A task that was not hindered for so long has found a sound machine.
+const HINDRANCE_LASTS: Duration = Duration::from_secs(60);
 
 /// One look at the cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +20,10 @@ pub struct Load {
     pub held: u64,
     /// The tasks that wait anywhere else.
     pub waiting: u64,
+    /// How many of those allocations there are.
+    pub joined: usize,
+    /// How many runs have come to nothing, of the tasks that `status` names for that.
+    pub vain_runs: u64,
 }
 
 /// Follows the load, and smooths out what does not last.
@@ -28,16 +36,20 @@ pub struct Demand {
     shortage: Option<(Instant, usize)>,
     /// While there are too many: since when, and the most that was wanted.
     excess: Option<(Instant, usize)>,
+    vain_runs: u64,
+    /// When those last grew, and how many allocations had joined by then. All of them may be sick.
+    hindrance: Option<(Instant, usize)>,
 }
 
 impl Demand {
     pub fn new(most: usize, idle_timeout: Duration) -> Demand {
-        Demand { most, idle_timeout, slots_each: 0, shortage: None, excess: None }
+        let (slots_each, shortage, excess, vain_runs, hindrance) = Default::default();
+        Demand { most, idle_timeout, slots_each, shortage, excess, vain_runs, hindrance }
     }
 
     /// How many allocations there should be, now that `have` are running or queued.
     pub fn target(&mut self, load: Load, have: usize, now: Instant) -> usize {
-        let wanted = self.wanted(load);
+        let wanted = self.most.min(self.for_slots(load).max(self.for_hindered(load, now)));
         let (since, least) = self.shortage.filter(|&(_, it)| it > have).unwrap_or((now, wanted));
         self.shortage = (least.min(wanted) > have).then_some((since, least.min(wanted)));
         let (since, most) = self.excess.filter(|&(_, it)| it < have).unwrap_or((now, wanted));
@@ -50,7 +62,7 @@ impl Demand {
     }
 
     /// A slot for each task.
-    fn wanted(&mut self, Load { slots, largest, held, waiting }: Load) -> usize {
+    fn for_slots(&mut self, Load { slots, largest, held, waiting, .. }: Load) -> usize {
         self.slots_each = self.slots_each.max(largest);
         // Tasks that wait beside a free slot wait for something else, such as a worker that knows their
         // type. More allocations would not help. One stays, or it would be requested again at once.
@@ -59,7 +71,17 @@ impl Demand {
             0 => (held + usable).min(1),
             each => (held + usable).div_ceil(each),
         };
-        self.most.min(allocations as usize)
+        allocations as usize
+    }
+
+    /// Another machine for a task that gets nowhere on those that it has.
+    fn for_hindered(&mut self, Load { joined, vain_runs, .. }: Load, now: Instant) -> usize {
+        if vain_runs > std::mem::replace(&mut self.vain_runs, vain_runs) {
+            self.hindrance = Some((now, joined));
+        }
+        let hindrance =
+            self.hindrance.filter(|&(at, _)| vain_runs > 0 && now < at + HINDRANCE_LASTS);
+        hindrance.map_or(0, |(_, tried)| MOST_TRIED.min(tried + 1))
     }
 }
 
@@ -72,7 +94,7 @@ mod tests {
         let (mut demand, start) = (Demand::new(5, Duration::from_secs(3)), Instant::now());
         let look = |(&(held, waiting), second)| {
             let slots = 4 * have as u64;
-            let load = Load { slots, largest: slots.min(4), held, waiting };
+            let load = Load { slots, largest: slots.min(4), held, waiting, ..Load::default() };
             have = demand.target(load, have, start + Duration::from_secs(second));
             have
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use allback::status::ClusterStatus;
+use allback::status::{ClusterStatus, Need};
 use anyhow::{Context, Result};
 
 use super::demand::{Demand, Load};
@@ -46,6 +46,8 @@ struct Look<'a> {
     workers: Vec<(&'a str, u64, u64)>,
     /// The tasks that wait at the banks.
     surplus: u64,
+    /// See [`Load::vain_runs`].
+    vain_runs: u64,
     /// Whether every bank has answered.
     is_whole: bool,
 }
@@ -96,7 +98,12 @@ impl<Q: Slurm> Scaler<Q> {
         let workers = status.banks.iter().flat_map(|bank| &bank.workers);
         let workers = workers.map(|it| (it.host.as_str(), it.slots.into(), it.tasks)).collect();
         let surplus = status.banks.iter().map(|bank| bank.tasks_surplus).sum();
-        self.handle_look(Look { workers, surplus, is_whole: status.unreachable.is_empty() }, now)
+        let vain_runs = status.waits.iter().map(|wait| match wait.need {
+            Need::Unhindered { runs, .. } | Need::Success { errors: runs, .. } => u64::from(runs),
+            _ => 0,
+        });
+        let (vain_runs, is_whole) = (vain_runs.sum(), status.unreachable.is_empty());
+        self.handle_look(Look { workers, surplus, vain_runs, is_whole }, now)
     }
 
     fn handle_look(&mut self, look: Look, now: Instant) -> Result<()> {
@@ -203,11 +210,13 @@ impl<Q: Slurm> Scaler<Q> {
             let is_empty = it.slots == 0 && (it.has_joined || it.is_running || it.is_suspended);
             it.empty_since = is_empty.then(|| it.empty_since.unwrap_or(now));
         }
-        self.staying().fold(Load { waiting, ..Load::default() }, |load, (_, it)| Load {
+        let elsewhere = Load { waiting, vain_runs: look.vain_runs, ..Load::default() };
+        self.staying().fold(elsewhere, |load, (_, it)| Load {
             slots: load.slots + it.slots,
             largest: load.largest.max(it.slots),
             held: load.held + it.held,
-            waiting,
+            joined: load.joined + usize::from(it.slots > 0),
+            ..load
         })
     }
 
@@ -282,6 +291,9 @@ mod tests {
         fails_once: Cell<bool>,
         /// It then takes jobs, but its answers to `sbatch` and `squeue` are lost.
         is_swamped: Cell<bool>,
+        /// The first so many allocations hinder every run.
+        sick: Cell<Id>,
+        vain_runs: Cell<u64>,
     }
 
     impl Slurm for &Model {
@@ -347,11 +359,23 @@ mod tests {
                 let hosts: Vec<_> = seen.iter().map(|id| format!("node#{id}")).collect();
                 let held = |n| if n == 0 { tasks } else { 0 };
                 let workers = hosts.iter().zip(0..).map(|(it, n)| (&**it, 1, held(n))).collect();
-                let look =
-                    Look { workers, surplus: if seen.is_empty() { tasks } else { 0 }, is_whole };
+                if !seen.is_empty() && seen.iter().all(|&id| id <= slurm.sick.get()) {
+                    slurm.vain_runs.update(|it| it + 1);
+                }
+                let surplus = if seen.is_empty() { tasks } else { 0 };
+                let look = Look { workers, surplus, vain_runs: slurm.vain_runs.get(), is_whole };
                 _ = self.0.handle_look(look, self.1 + Duration::from_secs(second));
             }
             seen
+        }
+    }
+
+    #[test]
+    fn a_task_that_its_machine_hinders_gets_another_but_not_without_end() {
+        for (sick, asked) in [(0, 1), (1, 2), (2, 3), (100, 3)] {
+            let slurm = Model { sick: sick.into(), ..Model::default() };
+            Story::new(&slurm, 10).run(40, 1, true, |_, age| age > 3);
+            assert_eq!(slurm.submitted.get(), asked);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The whole system on real processes, driven as a user would drive it.
 
+mod absent_homes;
 mod annex;
 mod api;
 mod bad_input;

@@ -38,6 +38,7 @@ fn worker_program() {
             .task::<crate::annex::Annex>()
             .task::<crate::wing::Wing>()
             .task::<crate::table_ids::Census>()
+            .task::<crate::absent_homes::Bidder>()
             .task::<crate::hard_suspends::Hoard>()
             .task::<crate::containers::Litter>()
             .task::<crate::containers::Runt>()

@@ -2,7 +2,7 @@
 //!
 //! Each keeps a thread, so only so many can. The others are **seated**: they wait in their slots. What they wait for
 //! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back. While a
-//! task needs the worker to itself, every run that waits counts as seated.
+//! task needs the worker to itself, every run that waits counts as seated. A wide run always does, since it leaves only one of its slots.
 //!
 //! What seems to be down may only be very slow. So in each job, one run at a time whose task was handed back before is **favoured**: it
 //! leaves its slot in all its waits, however many are out. That way some task of a job gets to its end, whatever other jobs wait for.
@@ -22,6 +22,8 @@ use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
 /// For how long a seated run may get nowhere, unless others of its job rest already. An election takes less.
 const SEATED_PATIENCE: Duration = Duration::from_secs(3);
+/// The same for a wide run that has left its first slot, unless it has worked for over twice as long.
+const WIDE_PATIENCE: Duration = Duration::from_secs(10);
 /// A run that may not go on without a slot is handed back after this long, unless it has worked for longer.
 const SLOT_PATIENCE: Duration = Duration::from_secs(30);
 /// Each favoured run keeps a thread or a prover, so only so many jobs have one.
@@ -225,7 +227,8 @@ impl WaitingRuns<'_> {
                         || self.worker.waits.senders.iter().any(|it| it.at == at && it.is_taken)
                 }
             };
-            let counts_as_seated = *is_seated || room.is_wanted_whole();
+            let is_in_the_way = *is_seated || room.is_wanted_whole();
+            let counts_as_seated = is_in_the_way || room.needs(at).least.extra_slots > 0;
             let is_favoured = self.worker.waits.favoured.iter().any(|(it, _)| *it == at);
             if !(has_lease && (counts_as_seated || is_favoured) && is_stuck()) {
                 (*since, *stuck_since) = (now, now);
@@ -237,13 +240,16 @@ impl WaitingRuns<'_> {
             let (job, waited) = (self.worker.tasks[at].call.label.job, now.saturating_sub(*since));
             let is_jammed =
                 waited >= IN_SLOT_PATIENCE && self.worker.backoff.prolong_rest(job, now);
-            // Thousands of the job's tasks may be next. A home's answer may only be slow, though.
-            let is_overdue = match room.alone() == Some(at) {
-                // No favour can help one that runs alone, so it is given longer each time.
-                true => waited >= SEATED_PATIENCE * (1 + u32::from(self.worker.tasks[at].hindered)),
-                false => {
-                    waited >= SEATED_PATIENCE || is_jammed && matches!(what, WaitsFor::Table(_))
+            // No favour can help one that is wide or runs alone, so it is given longer each time.
+            let (task, is_alone) = (&self.worker.tasks[at], room.alone() == Some(at));
+            let times = 1 + u32::from(task.hindered);
+            let is_overdue = match task.state {
+                _ if is_alone => waited >= SEATED_PATIENCE * times,
+                State::Running { since: began } if !is_in_the_way => {
+                    waited >= (WIDE_PATIENCE * times).max(since.saturating_sub(began) / 2)
                 }
+                // Thousands of the job's tasks may be next. A home's answer may only be slow, though.
+                _ => waited >= SEATED_PATIENCE || is_jammed && matches!(what, WaitsFor::Table(_)),
             };
             if is_overdue {
                 overdue.push((Run(at), *what));

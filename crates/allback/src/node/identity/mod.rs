@@ -460,6 +460,25 @@ impl Identity {
         })
     }
 
+    /// Waits for something that sends no word, and gives up with [`Error::Cancelled`].
+    pub fn poll(
+        self: &Arc<Self>,
+        is_ready: &mut dyn FnMut() -> bool,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
+        self.wait_for(async {
+            loop {
+                let is_last = !is_wanted();
+                self.store.sleep(Duration::from_millis(5)).await;
+                if is_ready() {
+                    return Ok(());
+                } else if is_last {
+                    return Err(Error::Cancelled);
+                }
+            }
+        })?
+    }
+
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
     fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut ended, is_task) = (self.ended.subscribe(), self.pool.is_some());

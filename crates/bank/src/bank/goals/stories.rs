@@ -32,10 +32,11 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         tables: Vec::new(),
         likeness: None,
         keeps_lemmas: false,
+        extra_slots: None,
         parks: false,
         call: None,
     };
-    bank.submit(CLIENT, name.into(), first, 0, &mut Vec::new()).unwrap();
+    bank.submit(CLIENT, name.into(), first, &mut Vec::new()).unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.pop_next_of(&mut bank.parts, job).unwrap()
 }

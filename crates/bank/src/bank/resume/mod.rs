@@ -237,8 +237,11 @@ fn begin(
     if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
         return Err(Refusal::Oversized);
     }
-    let tables = Vec::new();
-    let first = FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call };
+    let (tables, extra_slots) = Default::default();
+    #[rustfmt::skip]
+    let first = FirstTask {
+        type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call, extra_slots,
+    };
     bank.jobs.check_room(&first, &bank.rules)?;
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
         return Err(Refusal::OverLimit(Limit::Lemmas));
