@@ -319,7 +319,10 @@ def _put(holder: Any, step: Step, value: Any) -> None:
         case "z3", name:
             holder.set_param(name, value)
         case "effect", _:
-            raise AllbackError("make that call at the top of a module, or in the task")
+            raise AllbackError(
+                "make that call at the top of a module, or in the task. If no task needs it, "
+                "name it in `__stays_behind__`"
+            )
         case "seed", module:
             _effects.forbid_draws(module)
         case _, key:

@@ -108,3 +108,21 @@ def test_the_log_tells_of_a_task_that_has_counted_in_its_old_program(tmp_path):
         within(
             30, lambda: any(it.count("\n") == 0 and "its old program" in it for it in job.logs())
         )
+
+
+def test_a_clients_task_does_not_move_to_a_program_without_its_variables(tmp_path):
+    Path("job.py").write_text(f"""
+import allback
+AXIOMS = []
+@allback.task
+def count(cx): return open("{tmp_path}/go").close() or len(AXIOMS)
+if __name__ == "__main__":
+    AXIOMS.append("goal")
+    allback.Client().submit("job", count, on_failure="park").wait(check=False)
+""")
+    with allback.LocalCluster(1) as cluster:
+        for words in ["job.py"], ["-m", "allback", "retry", "job", "--program=job.py"]:
+            subprocess.run([sys.executable, *words], env=join_env(cluster), check=True)
+            Path("go").touch()
+        (job := cluster.job("job")).wait()
+        assert [*job.results()] == [1]

@@ -115,7 +115,7 @@ impl Host {
         programs.retain(|_| common.python.is_some());
         let copies: Vec<_> =
             programs.iter().map(|it| self.unpacked(it, cx)).collect::<Result<_, _>>()?;
-        earlier.and(copies.last()).iter().for_each(|it| common.take_over(&mut task, it));
+        earlier.and(copies.last()).map_or(Ok(()), |it| common.take_over(&mut task, it))?;
         let witnesses =
             Vec::from_iter(copies.iter().map(|it| Witness::from_now_on(&it.copy.placeholders)));
         programs.push(table.clone());
@@ -344,7 +344,14 @@ impl Unpacked {
     }
 
     /// Fits a task to this program that the job's `earlier` one has spawned.
-    fn take_over(&self, task: &mut DynamicTask, earlier: &Unpacked) {
+    fn take_over(&self, task: &mut DynamicTask, earlier: &Unpacked) -> Result<(), Error> {
+        // Only a client's program has a launch, and the client's variables.
+        if self.python.as_deref() == Some("")
+            && earlier.python.as_ref().is_some_and(|it| !it.is_empty())
+        {
+            let name = task.name.rsplit_once('@').map_or(&*task.name, |it| it.0);
+            return Err(Error::Misfit(name.into()));
+        }
         // It is to find the mended files. But a project that was moved has other paths in this one.
         let is_outermost =
             |it: &&PathBuf| !it.parent().is_some_and(|it| earlier.folders.contains(it));
@@ -356,6 +363,7 @@ impl Unpacked {
         if self.python != earlier.python {
             mending::note_other_hashes(task);
         }
+        Ok(())
     }
 
     /// A run that has used a placeholder may fail in any way, and only the worker knows the cause.

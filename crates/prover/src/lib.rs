@@ -275,7 +275,8 @@ pub enum Error {
     UnknownType(Vec<String>),
     /// A job's new program cannot read a task of this type, which runs in its old one instead.
     #[error(
-        "`{0}` runs in its old program, since the new one lacks it or has it in another shape or version"
+        "`{0}` runs in its old program, since the new one lacks it, has it in another shape or version, \
+         or lacks the variables that only a Python client ships"
     )]
     Misfit(String),
     /// It ended its task with `error`.
