@@ -433,6 +433,7 @@ Each says what happened, what found it, and what fixed it.
 - [A pool's `callback` spawned outside its scope](pools-callback-left-its-scope.md).
 - [After a new program, paths and terms in a job's tables were useless](new-program-spoilt-tables.md).
 - [`resume --program` dropped a client's variables](command-dropped-a-clients-variables.md).
+- [`TablesFull` in a task's thread left its work undone](thread-lost-its-work-at-a-full-cache.md).
 - [The store's tests failed on a busy disk](tests-waited-for-a-busy-disk.md).
 - [A serde alias hid a changed enum](alias-kept-the-shape.md).
 - [A task that could not be read was accepted](missing-variant-was-accepted.md).

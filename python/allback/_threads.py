@@ -11,11 +11,12 @@ import inspect
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
-from . import _modules
-from .errors import AllbackError
+from . import _modules, _poison
+from .errors import AllbackError, TablesFull, Unreachable
 
 if TYPE_CHECKING:
     from ._context import _Scope
@@ -54,14 +55,19 @@ def is_foreign() -> bool:
 
 def follow_starts() -> None:
     """In a process that runs tasks, before those are imported."""
-    start = threading.Thread.start
+    start, usual_report = threading.Thread.start, threading.excepthook
 
     @functools.wraps(start)
     def start_in_block(self: threading.Thread) -> None:
         setattr(self, GIVEN_IN, block())
         start(self)
 
+    def report(failure: threading.ExceptHookArgs) -> None:
+        _note_hindrance(failure.exc_value)
+        usual_report(failure)
+
     threading.Thread.start = start_in_block  # type: ignore[method-assign]
+    threading.excepthook = report
     # It imports none, since the user's own modules may have their names.
     _modules.after_import(POOLS.__contains__, _follow_pools)
 
@@ -89,6 +95,13 @@ def _hand_over(owner: type, name: str, parameters: list[str]) -> None:
     setattr(owner, name, hand_over)
 
 
+def _note_hindrance(error: BaseException | None) -> None:
+    """A task need not catch these, and so must run again even if one has ended only a thread's work."""
+    if isinstance(error, TablesFull | Unreachable):
+        with suppress(AllbackError):
+            _poison.fail(f"one of the task's threads was stopped: {error}")
+
+
 def _in_block(function: Callable[..., Any] | None, is_callback: bool) -> Callable[..., Any] | None:
     if function is None:
         return None
@@ -104,6 +117,9 @@ def _in_block(function: Callable[..., Any] | None, is_callback: bool) -> Callabl
             # A pool waits for ever once an error has ended its thread for callbacks.
             if not is_callback:
                 raise
+        except AllbackError as error:
+            _note_hindrance(error)
+            raise
         finally:
             setattr(thread, GIVEN_IN, before)
 

@@ -96,18 +96,20 @@ def test_paths_and_tags_outlast_the_program_that_has_made_them(tmp_path_factory)
         assert [*job.results()] == [True]
 
 
-def test_the_log_tells_of_a_task_that_has_counted_in_its_old_program(tmp_path):
+def test_the_log_tells_of_a_task_that_runs_in_its_old_program():
+    def is_told():
+        job.retry()
+        job.wait(check=False)
+        return any("Traceback" not in it and "its old program" in it for it in job.logs())
+
     with allback.LocalCluster(1) as cluster:
         for verb, parameters in ("submit", "n, factor"), ("retry", "factor, n"):
-            sum = f"len(open('{tmp_path}/retry').read())"
-            Path(verb).write_text("1")
-            Path("job.py").write_text(SCRIPT.format(has_root=True, parameters=parameters, sum=sum))
+            Path("job.py").write_text(
+                SCRIPT.format(has_root=1, parameters=parameters, sum="1 // 0")
+            )
             subprocess.run([sys.executable, "job.py", verb], env=join_env(cluster), check=True)
-            status = (job := cluster.job("job")).wait(check=False)
-        assert status.verdict == "done"
-        within(
-            30, lambda: any(it.count("\n") == 0 and "its old program" in it for it in job.logs())
-        )
+            (job := cluster.job("job")).wait(check=False)
+        within(120, is_told)
 
 
 def test_a_clients_task_does_not_move_to_a_program_without_its_variables(tmp_path):

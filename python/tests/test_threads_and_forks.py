@@ -71,3 +71,27 @@ def test_a_pools_callback_belongs_to_the_block_that_gave_it(bare, kind, is_insid
     """
     put({"main.py": main})
     assert wanted in output("main.py", env=join_env(bare))
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "(thread := threading.Thread(target=work)).start(), thread.join()",
+        "concurrent.futures.ThreadPoolExecutor().submit(work).exception()",
+    ],
+)
+def test_a_run_does_not_count_if_a_full_cache_has_stopped_its_thread(bare, start, tmp_path):
+    main = f"""
+        import allback, concurrent.futures, os, threading
+        @allback.task
+        def first(cx):
+            def work():
+                if not os.path.exists("{tmp_path}/tried"):
+                    os.mkdir("{tmp_path}/tried")
+                    raise allback.TablesFull
+                cx.add("compared")
+            {start}
+        if __name__ == "__main__": print(allback.Client().run(first).counters["compared"])
+    """
+    put({"main.py": main})
+    assert output("main.py", env=join_env(bare)) == "1"
