@@ -22,6 +22,10 @@ Of the six puts, two had ended after 220 s. Now all take 164 s.
 
 We had blamed the number of streams. Fewer would slow down every hand-over to disks whose syncs are slow, and proved needless.
 
+**Starved machines.** Four runs at once of `bench weather --kinds churn --seed 9403 --banks 4` on two cores still lose tables. In 170 s, the logs that they printed named 13 without a live copy before these fixes, and 3 after.
+In a further four, 898 repairs failed for silence, and each failure has home shun its target. So a repair now waits for its handshake as long as the other side does, and not 1.5 s.
+Orders also went on for 8 s to a worker that was gone, while a starved bank was out of reach. Nobody has shown that the bytes could not have moved in time.
+
 **Cost.** A routine repair to a worker that stops answering, but keeps its lease, fails after 10 s and not 1.5 s.
 
 **Tests.** `first_copies_that_lag_get_no_spares…`, `a_copy_outlasts_some_seconds_in_which_its_link_carries_nothing` and `a_disk_takes_copies_for_as_long_as_its_leaving_worker_waits_for_others`.

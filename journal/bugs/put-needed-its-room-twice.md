@@ -9,6 +9,8 @@
 **Fix.** If that disk lacks room for the copy, the writer's file gets a name and becomes the copy. The bytes are written over themselves, so that they are checked and synced in parts like any others.
 A writer may now take four fifths of its disk, where it was half.
 
+At first the file could become a copy only once. But a put that is refused begins anew under another id, and then waited for ever beside its own file. So that now keeps a name of its own, and can be lent again.
+
 **What is left.** A file system without `O_TMPFILE`, such as NFS, still needs the room twice.
 
 **Test.** `a_written_table_needs_its_room_only_once`.

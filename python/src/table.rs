@@ -38,6 +38,12 @@ impl TableRef {
         self.id.to_string()
     }
 
+    /// The account that keeps the table in this cluster, which `explain` and `write-off` take. It is the id, unless the table was resumed.
+    #[getter]
+    fn account(&self) -> String {
+        self.account.to_string()
+    }
+
     /// The table's size.
     #[getter]
     fn nbytes(&self) -> u64 {

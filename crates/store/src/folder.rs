@@ -233,7 +233,7 @@ impl Folder {
     pub fn partial_in(self: Arc<Self>, table: TableId, spool: &Spool) -> io::Result<PartialCopy> {
         let path = self.draft_path(table);
         let room = self.reserve(table, spool.manifest.len())?;
-        let file = spool.name(&path)?;
+        let file = spool.lend(&path)?;
         let direct = Direct::open(&file, true);
         Ok(PartialCopy { room, table, path, file, direct, is_named: false.into() })
     }

@@ -4,15 +4,16 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use allback_protocol::limits::MAX_TABLE_BYTES;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, linkat};
+use tokio::runtime::Handle;
 
 use crate::StoreError;
 use crate::blocking::{blocking, joined, start_blocking};
@@ -41,7 +42,8 @@ pub(crate) struct Spool {
     pub file: File,
     pub drive: Drive,
     pub manifest: Arc<Manifest>,
-    is_named: AtomicBool,
+    /// A file that has lost its last name can get no other. So once it is lent, it keeps one, which that runtime deletes.
+    name: Mutex<Option<(PathBuf, Handle)>>,
 }
 
 /// All that was written is lost when a spool's disk is given up, so this is longer than others wait.
@@ -190,18 +192,35 @@ impl TableBytes {
 
 impl Spool {
     pub fn new(file: File, drive: Drive, manifest: Manifest) -> Spool {
-        Spool { file, drive, manifest: Arc::new(manifest), is_named: false.into() }
+        Spool { file, drive, manifest: Arc::new(manifest), name: Mutex::default() }
     }
 
-    /// Gives the file a name on its own disk. That works only once, since a copy ends with its own table's checksum.
-    pub fn name(&self, path: &Path) -> io::Result<File> {
-        if self.is_named.swap(true, Relaxed) {
+    /// Lends the file to the draft of a copy at `path`, on its own disk. Each copy ends with its own table's checksum,
+    /// so this fails until the last borrower is deleted.
+    pub fn lend(&self, path: &Path) -> io::Result<File> {
+        let (mut name, file) = (self.name.lock(), self.file.try_clone()?);
+        let link = |path: &Path| {
+            let own = format!("/proc/self/fd/{}", file.as_raw_fd());
+            linkat(CWD, own, CWD, path, AtFlags::SYMLINK_FOLLOW)
+        };
+        if name.is_none() {
+            let own = path.with_file_name(format!("spool.draft-{:x}", fastrand::u64(..)));
+            link(&own)?;
+            *name = Some((own, Handle::current()));
+        } else if file.metadata()?.nlink() > 1 {
             return Err(ErrorKind::AlreadyExists.into());
         }
-        let file = self.file.try_clone()?;
-        let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
-        linkat(CWD, nameless, CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+        link(path)?;
         Ok(file)
+    }
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        if let Some((path, runtime)) = self.name.get_mut().take() {
+            let _within = runtime.enter();
+            self.drive.detach(|| drop(std::fs::remove_file(path)));
+        }
     }
 }
 

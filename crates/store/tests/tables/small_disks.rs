@@ -8,7 +8,7 @@ use std::path::Path;
 use allback_store::{Options, StoreError, TableBytes};
 
 use crate::MB;
-use crate::cluster::{Cluster, Table};
+use crate::cluster::{Cluster, Table, within};
 
 /// Gives this thread, and those that it starts, a disk of so many megabytes at `dir`. That takes root.
 fn mount(dir: &Path, megabytes: usize) -> bool {
@@ -87,7 +87,16 @@ fn a_written_table_needs_its_room_only_once() {
         let bytes = TableBytes::from(writer);
         small.store.save(table.id, bytes.clone()).await.unwrap();
         assert_eq!(cluster.sound_copies(&table), 3);
-        let again = small.store.save(cluster.open(), bytes).await;
+        let again = small.store.save(cluster.open(), bytes.clone()).await;
         assert!(matches!(again, Err(StoreError::TablesFull { .. })), "two tables share a file");
+
+        // A put that was refused begins anew under another id.
+        cluster.close(table.id);
+        within(30, "the free", || cluster.files(table.id).is_empty()).await;
+        let table = Table { id: cluster.open(), ..table };
+        small.store.save(table.id, bytes).await.unwrap();
+        assert_eq!(cluster.sound_copies(&table), 3);
+        let files = || fs::read_dir(small.options.dir.as_ref().unwrap().join("tables")).unwrap();
+        within(30, "only the copy is left", || files().count() == 1).await;
     });
 }
