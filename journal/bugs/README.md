@@ -480,3 +480,5 @@ Each says what happened, what found it, and what fixed it.
 - [A `submit` with other slots got the old job](submit-with-other-slots.md).
 - [Jobs stall while sixteen workers fill one link](stalls-on-a-shared-link.md).
 - [A pin that was never confirmed was called lost](unconfirmed-pin-was-called-lost.md).
+- [Four small bugs of the clients](four-small-ones-of-the-clients.md).
+- [`put_object` is fenced by its client's move](put-object-is-fenced-by-a-move.md).
