@@ -153,6 +153,7 @@ All the decisions follow by subject.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [Past runs of that check](past-checks.md), with every failure.
+- [Tests that were made less strict](weakened-tests.md): which are restored, and why the others are not.
 - [Past runs of the simulator](past-simulations.md), and the planted bugs that only stories catch.
 - [Documents that disagreed](documents-that-disagreed.md): which side was right, and the promises that had gone unsaid.
 - [Suspected bugs, tried](suspected-bugs.md): which showed on real programs, which are stated limits, and which are untried.

@@ -2,6 +2,8 @@
 //!
 //! The counter `before` has the last moment at which a task ran before the stretch in question.
 
+mod unwritten;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{ErrorKind, Read};
 use std::os::unix::net::UnixStream;
@@ -97,5 +99,5 @@ impl Task for Odd {
 }
 
 fn main() -> ExitCode {
-    Worker::new().task::<Late>().task::<Odd>().main()
+    Worker::new().task::<Late>().task::<unwritten::Unwritten>().task::<Odd>().main()
 }

@@ -37,6 +37,31 @@ fn a_draining_worker_hands_its_task_on_at_the_next_checkpoint() {
 }
 
 #[test]
+fn another_worker_goes_on_from_that_checkpoint_while_the_drained_one_stays_away() {
+    for seed in 0..10 {
+        let drain = |n| {
+            let shape = Shape { workers: vec![Some(0); 4], keepers: 4, ..Shape::default() };
+            let mut world = World::new(Shape { seed, copies: 3, ..shape });
+            let root = long_task(&mut world);
+            world.submit(Mission::new(root));
+            world.run_until(|world| world.report().checkpoints == 3);
+            world.run(ms(100));
+            world.inject(Fault::Drain(world.worker(n)));
+            world.run_until(|world| world.report().resumed_runs + world.report().done > 0);
+            let moved_at = world.report().checkpoints;
+            world.run_until(|world| world.report().done > 0);
+            let report = world.settle();
+            assert_eq!((report.done, report.checkpoints), (1, 10));
+            (moved_at, report.resumed_runs)
+        };
+        // One of the four has the task.
+        let mut ends = [0, 1, 2, 3].map(drain);
+        ends.sort_unstable();
+        assert_eq!(ends, [(4, 1), (10, 0), (10, 0), (10, 0)], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_flush_counts_once_though_only_the_rerun_took_a_checkpoint_before_it() {
     for seed in 0..30 {
         let mut world = World::new(Shape { seed, forces_checkpoints: true, ..Shape::default() });

@@ -219,8 +219,9 @@ fn long_tasks_among_slow_workers_are_moved_early_and_then_left_to_finish() {
     };
     // Whether a slow worker is given a long task at all is a matter of chance.
     for (banks, slow) in [(1, 1), (1, 3), (2, 2)] {
-        let most = (0..8).map(|seed| moves(banks, slow, seed)).max().unwrap();
-        assert!((1..=34).contains(&most), "{most}");
+        let moved = Vec::from_iter((0..8).map(|seed| moves(banks, slow, seed)));
+        assert!(moved.iter().filter(|&&runs| runs > 0).count() >= 3, "{moved:?}");
+        assert!(moved.iter().all(|&runs| runs <= 34), "{moved:?}");
     }
 }
 

@@ -53,9 +53,9 @@ fn unique(child: TaskNo, padding: usize) -> Step {
 
 #[test]
 fn runs_that_end_together_leave_little_to_replicate() {
-    for is_unique in [true, false] {
+    for (is_unique, rate) in [(true, FLOOR), (false, FLOOR), (true, 1_500_000)] {
         let shape = Shape { banks: vec![3], workers: vec![Some(0)], ..shape(64) };
-        let mut world = World::new(Shape { bandwidth: Some(FLOOR), ..shape });
+        let mut world = World::new(Shape { bandwidth: Some(rate), ..shape });
         let parent = |_| {
             let (child, place, padding) = (world.task([]), Place::Anywhere, 400_000);
             let plain = Step::Spawn { child, place, priority: 0, tables: 0, padding };
@@ -83,7 +83,7 @@ fn unique_tasks_that_others_have_made_travel_while_their_run_goes_on() {
 }
 
 #[test]
-fn results_that_were_made_in_an_outage_all_arrive_and_above_the_floor_in_time() {
+fn results_that_were_made_in_an_outage_all_arrive_in_time() {
     for rate in [FLOOR / 4, FLOOR] {
         let mut world = World::new(Shape { bank_bandwidth: Some(rate), ..shape(4) });
         let leaves = Vec::from_iter((0..8).map(|_| Step::spawn(world.task([LARGE_RESULT]))));
@@ -96,6 +96,8 @@ fn results_that_were_made_in_an_outage_all_arrive_and_above_the_floor_in_time() 
         world.inject(Fault::Reconnect);
         if rate == FLOOR {
             expect_prompt_verdict(&mut world);
+        } else {
+            assert!(longest_gap(&mut world) < ms(5000));
         }
         world.run(ms(30_000));
         assert_eq!(world.settle().done, 1);

@@ -2,21 +2,38 @@
 
 use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::Entry;
+use crate::record::{Entry, SECOND, Time};
 
 pub fn judge(history: &History, report: &mut Report) {
     for line in history.lines.iter().filter(|line| history.must_remember(line.at)) {
-        let (what, lost) = match &line.entry {
+        let (what, lost, confirmed) = match &line.entry {
             Entry::JobGone { job, why } => {
-                (format!("job {job} ({why})"), history.loss_of_job(&history.jobs[job]))
+                let it = &history.jobs[job];
+                (format!("job {job} ({why})"), history.loss_of_job(it), it.confirmed)
             }
-            Entry::PinGone { table, why } => {
-                (format!("pin {table} ({why})"), history.loss_of_pin(table))
-            }
+            Entry::PinGone { table, why } => (
+                format!("pin {table} ({why})"),
+                history.loss_of_pin(table),
+                pinned_at(history, table),
+            ),
             _ => continue,
         };
         if lost.is_none_or(|lost| history.surely_before(line.at, lost.from)) {
             report.broken(Promise::P7, line.at, format!("{what} was confirmed, and is gone"));
+        } else if what.contains("may have been lost")
+            && confirmed.is_some_and(|at| must_be_listed(history, at))
+        {
+            report.broken(Promise::P7, line.at, format!("{what} is lost, and was not listed"));
         }
     }
+}
+
+fn pinned_at(history: &History, name: &str) -> Option<Time> {
+    let is_it = |entry: &Entry| matches!(entry, Entry::Pinned { table } if table == name);
+    history.lines.iter().find(|line| is_it(&line.entry)).map(|line| line.at)
+}
+
+/// Only a name that its bank took in its last moments may be unknown to the first.
+fn must_be_listed(history: &History, confirmed: Time) -> bool {
+    history.timeline.faults.iter().any(|it| it.kind == "WriteOff" && confirmed + SECOND < it.from)
 }

@@ -337,6 +337,23 @@ fn only_the_home_of_a_job_confirms_it() {
 }
 
 #[test]
+fn only_a_name_of_its_homes_last_moments_is_lost_without_being_listed() {
+    let job = Entry::JobGone { job: 1, why: "it may have been lost with bank 2".into() };
+    let lost = |died_at| {
+        let (kind, nodes) = ("WriteOff".into(), vec![]);
+        let fault = Fault { kind, nodes, from: died_at, to: 2_950_000, beyond: false };
+        Record::sound()
+            .and(800, Entry::Named { job: 1, id: "2.5".into() })
+            .and(2900, job.clone())
+            .and(2950, Entry::WrittenOff { bank: 2, from: 2_850_000 })
+            .and(2950, Entry::Fault(fault))
+            .broken()
+    };
+    assert_eq!(lost(810_000), []);
+    assert_eq!(lost(2_810_000), [P7]);
+}
+
+#[test]
 fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
     let job = Entry::JobGone { job: 1, why: String::new() };
     let pin = Entry::PinGone { table: "0.77".into(), why: String::new() };

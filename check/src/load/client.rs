@@ -39,6 +39,9 @@ pub struct Options {
     /// Finish once this file exists
     #[arg(long)]
     pub until: PathBuf,
+    /// A bank that will be stopped. Lanes that are mostly at rest take no name of its own, and so go on
+    #[arg(long)]
+    pub shun: Option<u16>,
 }
 
 /// A client's choice of jobs. Only `Crowded` fills the workers' slots, and its tasks are short.
@@ -156,6 +159,7 @@ pub fn run(options: Options, record: &record::Options) -> Result<()> {
         next_attack: AtomicU64::new(first),
         until: options.until,
         mix: options.mix,
+        shun: options.shun,
     };
     let mut lanes: Vec<Lane> = options.mix.lanes().into_iter().map(Lane::new).collect();
     let count = lanes.len();
@@ -185,6 +189,7 @@ struct Load {
     next_attack: AtomicU64,
     until: PathBuf,
     mix: Mix,
+    shun: Option<u16>,
 }
 
 /// A thread that does one kind of work, one piece at a time.
@@ -232,6 +237,8 @@ const READ_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 /// Long enough for a table to be freed, if a reference to it was wrongly left uncounted.
 const TIME_TO_FREE: Duration = Duration::from_millis(300);
+/// Long enough for a bank that is up to say that it keeps a name.
+const TIME_TO_LOCATE: Duration = Duration::from_millis(300);
 /// On both sides of the size from which a copy has a file of its own.
 const ARCHIVE: &[usize] = &[10_000, 300_000, 2_000_000, 5_000_000];
 /// What `docs/tables.md` allows in one table.
@@ -392,7 +399,9 @@ impl Lane {
                 Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
                 Work::Jobs(shape) if shape.is_fickle() => (load.submit(shape, false), 60),
                 Work::Jobs(shape) => (load.submit(shape, false), 600),
-                Work::RareJobs(shape) => (load.submit(shape, false), 2_000),
+                Work::RareJobs(shape) => {
+                    (load.submit_as(load.job_with_a_lasting_home(), shape, false), 2_000)
+                }
                 Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
                 Work::Pins => (load.put(&mut Rng::new()).map(|held| load.pin(&held)), 400),
                 Work::Bundles => (load.bundle(), 200),
@@ -453,7 +462,23 @@ impl Lane {
 
 impl Load {
     fn submit(&self, shape: Shape, cancel: bool) -> Option<Chore> {
-        let job = self.next_job.fetch_add(1, Ordering::Relaxed);
+        self.submit_as(self.next_job.fetch_add(1, Ordering::Relaxed), shape, cancel)
+    }
+
+    /// The next number whose name the shunned bank does not keep. To ask for one that it does keep may wait.
+    fn job_with_a_lasting_home(&self) -> JobNumber {
+        loop {
+            let job = self.next_job.fetch_add(1, Ordering::Relaxed);
+            let Some(shunned) = self.shun else { return job };
+            let (client, (tell, home)) = (self.client.clone(), std::sync::mpsc::channel());
+            thread::spawn(move || _ = tell.send(client.home_of(&job_name(job))));
+            if matches!(home.recv_timeout(TIME_TO_LOCATE), Ok(Ok(home)) if home.0 != shunned) {
+                return job;
+            }
+        }
+    }
+
+    fn submit_as(&self, job: JobNumber, shape: Shape, cancel: bool) -> Option<Chore> {
         let mut rng = Rng::with_seed(job);
         let size = match shape {
             Shape::Short | Shape::Slow | Shape::Large => rng.u32(1..=8),

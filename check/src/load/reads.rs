@@ -55,9 +55,7 @@ fn ask(client: &Client, writer: &str, n: u64, latest: u64) {
     let is_fresh = match &answer {
         Ok(verdict) => n == latest && *verdict == Some(Verdict::Done),
         // The writer may have begun to delete it by now.
-        Err(Error::Refused(Refusal::NoSuchJob | Refusal::PerhapsLost(_))) => {
-            told(writer) >= Some(n + KEPT - 1)
-        }
+        Err(Error::Refused(Refusal::NoSuchJob)) => told(writer) >= Some(n + KEPT - 1),
         Err(_) => false,
     };
     if !is_fresh {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use allback::{Client, Context, Error, Place, TableRef, Task, TaskError, Verdict};
 use serde::{Deserialize, Serialize};
 
+use super::homes;
 use crate::record::{self, Entry};
 
 /// The bank that the scenario stops.
@@ -19,7 +20,8 @@ const NOTICED_WITHIN: Duration = Duration::from_secs(10);
 pub enum Stranded {
     PutInner(u64),
     PutOuter(u64, TableRef),
-    Open(TableRef),
+    /// Passes on what the table contains, so long into the outage.
+    Open(u64, TableRef, Duration),
     Hold(Vec<TableRef>),
     Bystanders,
     Bystander,
@@ -41,7 +43,12 @@ impl Task for Stranded {
                 cx.emit(&outer)?
             }
             (PutOuter(key, inner), _) => cx.spawn_at(Place::Key(key), &PutOuter(key + 1, inner))?,
-            (Open(outer), _) => {
+            (Open(key, outer, after), STOPPED) => {
+                cx.spawn_at(Place::Key(key), &Open(key + 1, outer, after))?
+            }
+            (Open(_, outer, after), _) => {
+                record::await_strike();
+                sleep(after);
                 let inner = cx.references(&outer)?;
                 cx.spawn_at(Place::Key(0), &Hold(inner))?
             }
@@ -59,7 +66,19 @@ impl Task for Stranded {
 pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
     let nesting = client.submit(&format!("{name}-nest"), &Stranded::PutInner(0))?;
     nesting.wait()?;
-    let outer = nesting.results().next().expect("it has a result")?;
+    let outer: TableRef = nesting.results().next().expect("it has a result")?;
+    let tables = [&outer, &client.references(&outer)?[0]].map(|it| it.id().to_string());
+    tables.iter().for_each(|it| record::write(Entry::Holds { run: None, table: it.clone() }));
+    // These begin now, since `submit` asks the home of every table that its task contains.
+    let open = |what, after| {
+        let name = homes::at_first_bank(client, &format!("{name}-{what}"))?;
+        client.submit(&name, &Stranded::Open(0, outer.clone(), after))
+    };
+    // A task that is stranded before the outage is noticed must hold up no other.
+    let (early, opener) = (
+        open("early", Duration::from_secs(4))?,
+        open("late", NOTICED_WITHIN + Duration::from_secs(1))?,
+    );
     // The rig waits for this before it stops the bank.
     record::write(Entry::Tried { what: format!("{name}-nest"), wrong: None });
     record::await_strike();
@@ -68,18 +87,20 @@ pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Erro
     if client.status()?.unreachable.is_empty() {
         return Ok(Some("no bank was stopped".into()));
     }
-    sleep(Duration::from_secs(4).saturating_sub(struck.elapsed()));
-    // A task that is stranded before the outage is noticed must hold up no other.
-    let early =
-        client.submit(&format!("{name}-early"), &Stranded::Open(TableRef::clone(&outer)))?;
     sleep(NOTICED_WITHIN.saturating_sub(struck.elapsed()));
 
-    let bystanders = client.submit(&format!("{name}-beside"), &Stranded::Bystanders)?;
-    let opener = client.submit(name, &Stranded::Open(outer))?;
+    let bystanders =
+        client.submit(&client.fresh_name(&format!("{name}-beside"))?, &Stranded::Bystanders)?;
     let status = bystanders.wait_timeout(LONG + Duration::from_secs(5))?;
+    let was_stopped = !client.status()?.unreachable.is_empty();
     for job in [nesting, early, bystanders, opener] {
         job.wait()?;
         job.delete()?;
+    }
+    drop(outer);
+    tables.into_iter().for_each(|table| record::write(Entry::Released { table }));
+    if !was_stopped {
+        return Ok(Some("the bystanders did not end during the outage".into()));
     }
     let is_unharmed = status.verdict == Some(Verdict::Done) && status.tally.requeued == 0;
     Ok((!is_unharmed).then(|| format!("bystanders were {:?}, {:?}", status.verdict, status.tally)))

@@ -363,6 +363,10 @@ impl Run {
         let place = |i| match rng.u8(..4) {
             // A leaf beside the line stays where it is.
             _ if is_line => lines::place(step.branch.job, depth + u64::from(i == last), rng),
+            // A deep line that only keeps away stays in its bank.
+            _ if matches!(step.branch.shape, Chain | Tower) && step.branch.job % 2 == 1 => {
+                Place::Key(rng.u64(..))
+            }
             _ if matches!(
                 step.branch.shape,
                 Chain | Tower | Hops | Relay | Lingering | Freight

@@ -44,6 +44,8 @@ pub struct Layout {
     pub zoned: bool,
     /// Whether the first bank keeps every job and pin, as with `--one-home`.
     pub one_home: bool,
+    /// A bank at which some of the clients' lanes have no job.
+    pub shunned: Option<u16>,
     /// Whether spares start only when a replica gets notice, and all find the cluster by [`BANKS`].
     pub moving: bool,
 }
@@ -514,7 +516,8 @@ impl Cluster {
         }
         let first_seed = self.rng.u16(1..60_000);
         for (i, seed) in (first_seed..).take(CLIENTS).enumerate() {
-            let flags = format!("--seed {seed} --until finish");
+            let shun = self.layout.shunned.map(|bank| format!("--shun {bank}")).unwrap_or_default();
+            let flags = format!("--seed {seed} --until finish {shun}");
             let line = match load {
                 Load::Rust(mix) => {
                     let mix = mix.to_possible_value().context("an unnamed mix")?;

@@ -92,6 +92,13 @@ pub const FULL: &[Scenario] = &[
         Calm(3_000), Retire(&Crash(Leader)), Retire(&At(0, &Crash(Leader))), Retire(&Split(Bank, OtherBanks, 2_000)),
         PowerLoss(AllBanks),
     ]),
+    scenario("homes-write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
+    scenario("homes-lines-outage", Layout { load: Load::Rust(Mix::Lines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("homes-kept-outage", Layout { load: Load::Rust(Mix::KeptLines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("homes-loans-outage", HOMES_OUTAGE, 1, &[
+        Outage(40_000), Calm(3_000), Datagrams(LOSSY, &Split(BankNumber(2), OtherBanks, 15_000)),
+    ]),
+    scenario("homes-stranded", Layout { load: Load::Rust(Mix::Stranded), ..HOMES_OUTAGE }, 1, &[CalmUntilTried, Calm(5_000), Outage(40_000)]),
     scenario("homes-results", HOMES, 1, &[
         Calm(3_000), Disk(Leader, Empty), PowerLoss(AllBanks), Disk(Leader, Damaged), Stop, RollingEmpty,
     ]),
@@ -442,6 +449,7 @@ const USUAL: Layout = Layout {
     false_clocks: false,
     zoned: false,
     one_home: false,
+    shunned: None,
     moving: false,
 };
 const SHORT: Layout = Layout { load: Load::Rust(Mix::Short), ..USUAL };
@@ -457,6 +465,8 @@ const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS }
 const HOMES: Layout = Layout { load: Load::Rust(Mix::Homes), ..THREE_BANKS };
 /// With jobs at home at the stopped bank, every lane would soon wait, and no table would come and go.
 const OUTAGE: Layout = Layout { one_home: true, load: Load::Rust(Mix::Outage), ..THREE_BANKS };
+/// The same with the default homes. The lanes that do not shun the stopped bank wait for it.
+const HOMES_OUTAGE: Layout = Layout { one_home: false, shunned: Some(2), ..OUTAGE };
 const LOANS: Layout = mix(Mix::Loans);
 const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
 const GOALS: Layout = mix(Mix::Goals);

@@ -8,13 +8,25 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 use serde::{Serialize, ser};
 
+/// Each is the name of a struct, and of a field of that.
+pub(super) type Fields = &'static [(Name, Name)];
+
 pub(super) fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
-    let mut print = Print(FxHasher::with_seed(1));
+    fingerprint_without(&[], value)
+}
+
+pub(super) fn fingerprint_without<T: Serialize + ?Sized>(left_out: Fields, value: &T) -> u64 {
+    let mut print = Print(FxHasher::with_seed(1), left_out);
     value.serialize(&mut print).expect("hashing cannot fail");
     print.0.finish()
 }
 
-struct Print(FxHasher);
+struct Print(FxHasher, Fields);
+
+struct Struct<'a> {
+    print: &'a mut Print,
+    name: Name,
+}
 
 struct Map<'a> {
     print: &'a mut Print,
@@ -53,7 +65,6 @@ compounds! {
     SerializeTuple: serialize_element()
     SerializeTupleStruct: serialize_field()
     SerializeTupleVariant: serialize_field()
-    SerializeStruct: serialize_field(&'static str)
     SerializeStructVariant: serialize_field(&'static str)
 }
 
@@ -66,7 +77,7 @@ impl<'a> ser::Serializer for &'a mut Print {
     type SerializeTuple = Self;
     type SerializeTupleStruct = Self;
     type SerializeTupleVariant = Self;
-    type SerializeStruct = Self;
+    type SerializeStruct = Struct<'a>;
     type SerializeStructVariant = Self;
     type SerializeMap = Map<'a>;
 
@@ -134,8 +145,8 @@ impl<'a> ser::Serializer for &'a mut Print {
         Ok(self)
     }
 
-    fn serialize_struct(self, _: Name, _: usize) -> Result<Self, Error> {
-        Ok(self)
+    fn serialize_struct(self, name: Name, _: usize) -> Result<Struct<'a>, Error> {
+        Ok(Struct { print: self, name })
     }
 
     fn serialize_tuple_variant(
@@ -163,18 +174,38 @@ impl<'a> ser::Serializer for &'a mut Print {
     }
 }
 
+impl ser::SerializeStruct for Struct<'_> {
+    type Ok = ();
+    type Error = Error;
+
+    fn serialize_field<T: Serialize + ?Sized>(
+        &mut self,
+        field: Name,
+        value: &T,
+    ) -> Result<(), Error> {
+        if self.print.1.contains(&(self.name, field)) {
+            return Ok(());
+        }
+        value.serialize(&mut *self.print)
+    }
+
+    fn end(self) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
 impl ser::SerializeMap for Map<'_> {
     type Ok = ();
     type Error = Error;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
-        self.key = fingerprint(key);
+        self.key = fingerprint_without(self.print.1, key);
         Ok(())
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
         // Squared, or else values could trade keys and leave the sum as it was.
-        let entry = fingerprint(&(self.key, value));
+        let entry = fingerprint_without(self.print.1, &(self.key, value));
         self.sum = self.sum.wrapping_add(entry.wrapping_mul(entry | 1));
         Ok(())
     }

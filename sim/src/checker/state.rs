@@ -17,12 +17,24 @@ use allback_protocol::status::Event;
 use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::fingerprint::fingerprint;
+use super::fingerprint::{Fields, fingerprint, fingerprint_without};
 use crate::Report;
 
 /// Neither a difference between replicas nor lost credit goes away, so it is enough to look often.
 const COMPARE_EVERY: u64 = 32;
 const COUNT_EVERY: u64 = 8;
+
+/// All else must be the same after a stop.
+const CHANGED_BY_A_STOP: Fields = &[
+    // Tasks on disk get new blobs, without those that have been read.
+    ("Spill", "blobs"),
+    ("TaskRun", "blob"),
+    ("TaskRun", "offset"),
+    // A cut loses its pages, and is spoiled.
+    ("Suspensions", "files"),
+    ("Part", "pages"),
+    ("Part", "stage"),
+];
 
 pub(crate) struct Books(Vec<Copy>);
 
@@ -90,14 +102,15 @@ impl Books {
     pub(super) fn pass_barrier(&mut self, id: BankId, position: u64) {
         let server = &mut self.0[usize::from(id.0)].server;
         if server.bank().position() == position {
-            let before = fingerprint(server.bank());
+            let kept =
+                |bank: &Bank| fingerprint_without(CHANGED_BY_A_STOP, &(bank, bank.spilled_runs()));
+            let before = kept(server.bank());
             let (snapshot, blobs) = through_portable_form(server.bank());
             server.restore(&snapshot, blobs).expect("it was just made");
-            // Tasks on disk get new blobs, without those that have been read.
-            let is_same = before == fingerprint(server.bank()) || server.bank().spilled_tasks() > 0;
-            // A cut is dropped on purpose. Its job's exact counts show that nothing else is.
-            let had_cut = !server.bank().remembered().contains(&("suspensions", 0));
-            assert!(is_same || had_cut, "P7: the portable form changes the state of bank {id}");
+            assert!(
+                before == kept(server.bank()),
+                "P7: the portable form changes the state of bank {id}"
+            );
             self.count_credit();
         }
     }

@@ -136,6 +136,11 @@ impl Bank {
         self.parts.spills().map(|(_, spill)| spill.len()).sum()
     }
 
+    /// Reads all of those, for a checker.
+    pub fn spilled_runs(&self) -> Vec<Vec<u8>> {
+        self.parts.spills().flat_map(|(_, spill)| spill.unread()).collect()
+    }
+
     pub(crate) fn frontier(&self) -> Frontier<'_> {
         let Bank { identities, parts, cancelled, .. } = self;
         Frontier { identities, parts, cancelled }

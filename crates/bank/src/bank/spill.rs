@@ -188,6 +188,14 @@ impl Spill {
         &self.holdings
     }
 
+    /// The tasks that are left of each run, as they are on disk.
+    pub fn unread(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.runs.values().map(|run| {
+            let place = run.offset..run.offset + run.unread_bytes as usize;
+            self.blobs.consult(run.blob).read(place).to_vec()
+        })
+    }
+
     /// What `look` sees in each task after so many bytes of some run, unless it is dead. Each comes with its run, and
     /// with how much of that has then been read.
     pub fn read_from<R>(

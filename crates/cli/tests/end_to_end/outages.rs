@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::harness::*;
+use crate::homes::name_at;
 use crate::tasks::{Do, Gate, pattern};
 
 const CHAINS: u64 = 20;
@@ -61,18 +62,48 @@ impl Sample {
     }
 }
 
+/// Where a test's job is at home.
+#[derive(Clone, Copy)]
+enum Home {
+    /// At the first bank, with `--one-home`.
+    Only,
+    /// At this bank, while all keep names.
+    At(u16),
+}
+
+impl Home {
+    fn flags(self) -> &'static str {
+        if let Home::Only = self { ONE_HOME } else { "" }
+    }
+
+    fn name(self, client: &Client) -> String {
+        if let Home::At(bank) = self { name_at(client, bank, "chains") } else { "chains".into() }
+    }
+}
+
 #[test]
 fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopped() {
+    begin_without_the_last_bank(Home::At(1));
+}
+
+#[test]
+fn so_do_they_with_one_home() {
+    begin_without_the_last_bank(Home::Only);
+}
+
+fn begin_without_the_last_bank(home: Home) {
     // A longer run is in `journal/circles.md`.
     let seconds = std::env::var("OUTAGE_SECONDS").map_or(10, |it| it.parse().unwrap());
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 8 {ONE_HOME}"));
+    let up =
+        Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 8 {}", home.flags()));
     let client = up.client();
     // A bank that has just started trades with none until it has heard from all.
     eventually("the banks have all met", || {
         let status = client.status().unwrap();
         status.banks.len() == 3 && status.waits.is_empty()
     });
+    let name = home.name(&client);
     let is_stopped = |it: &serde_json::Value| it["role"] == "bank" && it["bank"] == 2;
     let stopped = up.processes().into_iter().filter(is_stopped);
     let stopped: Vec<_> = stopped.map(|it| it["pid"].as_u64().unwrap() as u32).collect();
@@ -81,7 +112,7 @@ fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopp
     eventually("the bank is missed", || client.status().unwrap().unreachable.len() == 1);
     std::thread::sleep(Duration::from_secs(1));
 
-    let job = client.submit("chains", &Chains::Begin).unwrap();
+    let job = client.submit(&name, &Chains::Begin).unwrap();
     let mut paces = Vec::new();
     let mut sample = |last: &Sample, seconds| {
         let (finished, since) = (job.status().unwrap().tally.finished, Instant::now());
@@ -154,20 +185,32 @@ impl Task for Unattended {
 
 #[test]
 fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_the_first_bank() {
-    carry_on_without(0);
+    carry_on_without(0, Home::At(1));
 }
 
 #[test]
 fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_another_bank() {
-    carry_on_without(1);
+    carry_on_without(1, Home::Only);
 }
 
-fn carry_on_without(bank: u16) {
+#[test]
+fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_its_home() {
+    carry_on_without(1, Home::At(1));
+}
+
+#[test]
+fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_the_only_home() {
+    carry_on_without(0, Home::Only);
+}
+
+fn carry_on_without(bank: u16, home: Home) {
     let periods = std::env::var("OUTAGE_SECONDS").map_or(20, |it| it.parse().unwrap()) / 10;
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 20 {ONE_HOME}"));
+    let up =
+        Up::with_test_tasks(&turn, &format!("--banks 3 --workers 6 --slots 20 {}", home.flags()));
     let client = up.client();
-    client.submit("chains", &Unattended::Spread(turn.path(""))).unwrap();
+    let name = home.name(&client);
+    client.submit(&name, &Unattended::Spread(turn.path(""))).unwrap();
     // A task that has only been lent is still in the first bank's state, and so needs that bank.
     eventually("each is in the state of its worker's bank", || {
         let banks = client.status().unwrap().banks;
@@ -212,7 +255,7 @@ fn carry_on_without(bank: u16) {
 
     stopped.iter().for_each(|replica| signal(pid(replica), libc::SIGCONT));
     let client = up.client();
-    let job = client.job("chains").unwrap();
+    let job = client.job(&name).unwrap();
     job.cancel().unwrap();
     job.wait_timeout(Duration::from_secs(120)).unwrap().verdict.unwrap();
     up.expect_no_tables(&client);
@@ -303,9 +346,10 @@ fn replicas_of_second_bank(up: &Up) -> Vec<u32> {
 #[test]
 fn small_puts_whose_home_stops_while_their_copies_are_made_keep_no_slot() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 4 --slots 1 {ONE_HOME}"));
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
-    client.submit("tower", &Tower::ForRoofers(0, gate.clone())).unwrap();
+    let [tower, other] = ["tower", "other"].map(|it| name_at(&client, 0, it));
+    client.submit(&tower, &Tower::ForRoofers(0, gate.clone())).unwrap();
     eventually("every slot is taken", || gate.arrived().len() == 4);
     let keepers = Vec::from_iter(client.status().unwrap().banks[1].workers.iter().map(|it| it.pid));
     let replicas = replicas_of_second_bank(&up);
@@ -319,7 +363,7 @@ fn small_puts_whose_home_stops_while_their_copies_are_made_keep_no_slot() {
 
     eventually("the bank is missed", || client.status().unwrap().unreachable.len() == 1);
     std::thread::sleep(Duration::from_secs(1));
-    done(&client.submit("other", &Do::Count).unwrap());
+    done(&client.submit(&other, &Do::Count).unwrap());
     replicas.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }
 
@@ -340,11 +384,12 @@ fn more_puts_that_wait_for_a_stopped_bank_than_may_leave_their_slots_stop_no_oth
 
 fn wait_for_a_stopped_home(users: u32, opens: bool) {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 4 --slots 1 {ONE_HOME}"));
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
     let (client, before, cancelled) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     cancelled.open();
     let gates = [before.clone(), cancelled.clone()];
-    let job = client.submit("tower", &Tower::Build { key: 0, users, opens, gates }).unwrap();
+    let [tower, other] = ["tower", "other"].map(|it| name_at(&client, 0, it));
+    let job = client.submit(&tower, &Tower::Build { key: 0, users, opens, gates }).unwrap();
     eventually("every slot is taken", || before.arrived().len() == 4);
 
     let stopped = replicas_of_second_bank(&up);
@@ -353,7 +398,7 @@ fn wait_for_a_stopped_home(users: u32, opens: bool) {
     // A task that went to that bank would wait for it, so let the other notice first.
     eventually("the bank is missed", || client.status().unwrap().unreachable.len() == 1);
     std::thread::sleep(Duration::from_secs(1));
-    done(&client.submit("other", &Do::Count).unwrap());
+    done(&client.submit(&other, &Do::Count).unwrap());
 
     job.cancel().unwrap();
     eventually("both calls at the first bank's workers end", || cancelled.arrived().len() >= 2);
@@ -386,7 +431,7 @@ fn more_readers_of_a_table_that_is_away_than_may_leave_their_slots_stop_no_other
 #[test]
 fn events_says_which_bank_it_has_left_out() {
     let turn = Turn::take();
-    let up = Up::new(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
+    let up = Up::new(&turn, "--banks 2 --replicas 1 --workers 2");
     let last = up.processes().into_iter().find(|it| it["role"] == "bank" && it["bank"] == 1);
     signal(last.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGSTOP);
     let ran = up.run("events --json");
@@ -397,7 +442,7 @@ fn events_says_which_bank_it_has_left_out() {
 #[test]
 fn a_bank_that_is_stopped_does_not_delay_the_word_that_another_can_run_a_task() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --replicas 1 --workers 2 {ONE_HOME}"));
+    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 2");
     let client = up.client();
     signal(up.pids("bank")[1], libc::SIGSTOP);
     // A silent bank is waited for for 2 s, so the best of several shows whether it was.

@@ -18,8 +18,8 @@ pub enum Putter {
     Wrapped(u64, Option<TableRef>),
     /// Puts 1.1 MB inside a table of this size, for another worker to emit.
     Wrap(usize),
-    /// Puts 1.1 MB inside 3 MB, and flushes a child and returns if it is told to stop.
-    Obeys,
+    /// Puts 1.1 MB inside 3 MB, and returns if it is told to stop. It may flush a child first.
+    Obeys { flushes: bool },
     /// Emits a table of this size.
     Emit(usize),
     /// Spawns so many tasks that each save a table of 900 KB and drop it.
@@ -61,10 +61,11 @@ impl Task for Putter {
                 let table = cx.put_with(vec![1; len], &[inner])?;
                 cx.spawn_at(Place::Away(0), &Putter::Wrapped(0, Some(table)))?;
             }
-            Putter::Obeys => {
+            Putter::Obeys { flushes } => {
                 thread::sleep(Duration::from_secs(1));
                 let inner = cx.put(vec![1; 1_100_000])?;
                 match cx.put_with(vec![1; 3_000_000], &[inner]) {
+                    Err(allback::Error::Cancelled) if !flushes => {}
                     Err(allback::Error::Cancelled) => _ = cx.spawn(&Do::Count).and(cx.flush(0)),
                     table => cx.emit(&table?)?,
                 }
@@ -182,10 +183,19 @@ fn a_cancel_frees_a_table_that_waits_for_room_while_a_larger_put_waits_for_it() 
 
 #[test]
 fn a_run_that_stops_because_its_put_said_so_does_not_count() {
+    expect_no_run_to_count(&Putter::Obeys { flushes: false });
+}
+
+#[test]
+fn nor_does_a_child_that_it_flushes_then() {
+    expect_no_run_to_count(&Putter::Obeys { flushes: true });
+}
+
+fn expect_no_run_to_count(task: &Putter) {
     let turn = Turn::take();
     let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=1000000";
     let up = Up::with_test_tasks(&turn, flags);
-    let job = up.client().submit("job", &Putter::Obeys).unwrap();
+    let job = up.client().submit("job", task).unwrap();
     // The put gives up after 5 s without room.
     let status = job.wait_timeout(Duration::from_secs(15)).unwrap();
     assert_eq!((status.verdict, status.tally.finished), (None, 0));

@@ -60,7 +60,9 @@ fn on_links_of_just_over_2_mb_a_second_a_large_task_has_its_verdict_in_time() {
 
 #[test]
 fn on_links_of_250_kb_a_second_a_large_task_runs_once() {
-    time_of_a_large_task_at(250_000);
+    let took = time_of_a_large_task_at(250_000);
+    // Its bytes take 4 s each to the leader, to a follower and to the worker. Each task has P5's time too.
+    assert!(took < Duration::from_secs(3 * 4 + 2 * 5), "{took:?}");
 }
 
 /// Every link to each of three replicas is so slow, those between them too.

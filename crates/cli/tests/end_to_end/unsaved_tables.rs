@@ -216,4 +216,6 @@ fn a_small_table_travels_with_its_task() {
     // A table counts as created only once it is saved, which any that stays behind must be.
     let saved = total(&client, |bank| bank.totals.tables_created);
     assert!(saved < 250, "{saved} of 500 were saved");
+    let fetched = total(&client, |bank| bank.workers.iter().map(|it| it.usage.fetched_bytes).sum());
+    assert!(fetched < 100 * 4000, "{fetched} bytes were fetched");
 }

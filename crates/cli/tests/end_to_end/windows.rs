@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use allback::{Context, Place, Task, TaskError};
 use serde::{Deserialize, Serialize};
@@ -110,25 +111,38 @@ while read -r _ id _; do
     printf "$id put 2000000\n%02000000d" 0
     read -r _ table
     echo "$id emit tables=$table : 1"
+    touch "$SLOW-ended"
     echo $id done
 done
 "#;
 
-/// While the file `$SLOW` exists, writes go at 0.25 MB/s.
+/// While the file `$SLOW` exists, writes go at `MB_A_SECOND`.
 const SLOW_WRITES: &str = r#"#include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 ssize_t pwrite64(int fd, const void *from, size_t len, off_t at) {
-    if (access(getenv("SLOW"), F_OK) == 0) usleep(4 * len);
+    if (access(getenv("SLOW"), F_OK) == 0) usleep(len / MB_A_SECOND);
     return syscall(SYS_pwrite64, fd, from, len, at);
 }
 "#;
 
 #[test]
 fn a_job_is_done_and_keeps_its_table_though_the_disk_turns_slow() {
+    // The table's bytes alone take eight of these seconds.
+    let late = wait_for_a_verdict_at(0.25);
+    assert!(late < Duration::from_secs(8 + 5), "{late:?}");
+}
+
+#[test]
+fn its_verdict_is_in_time_if_the_disk_still_takes_2_mb_a_second() {
+    let late = wait_for_a_verdict_at(2.0);
+    assert!(late < Duration::from_secs(5), "{late:?}");
+}
+
+fn wait_for_a_verdict_at(mb_a_second: f64) -> Duration {
     let turn = Turn::take();
     let (source, library) = (turn.path("slow.c"), turn.path("slow.so"));
-    fs::write(&source, SLOW_WRITES).unwrap();
+    fs::write(&source, format!("#define MB_A_SECOND {mb_a_second}\n{SLOW_WRITES}")).unwrap();
     let mut compile = Command::new("cc");
     assert_eq!(
         run(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).code,
@@ -150,7 +164,9 @@ fn a_job_is_done_and_keeps_its_table_though_the_disk_turns_slow() {
     let up = Up::with_program(&turn, "--banks 1 --replicas 1 --workers 1 --slots 1", &worker);
     let client = up.client();
     assert_eq!(done(&client.submit_json("job", "root", "0").unwrap()).results, 1);
+    let late = fs::metadata(turn.path("slow-ended")).unwrap().modified().unwrap().elapsed();
     eventually("only the table of the result is left", || {
         total(&client, |bank| bank.totals.tables_created - bank.totals.tables_freed) == 1
     });
+    late.unwrap()
 }

@@ -125,7 +125,7 @@ fn a_chain_crosses_nodes_and_banks() {
     assert!(number(&report, "tasks_logged") < depth as f64, "most hops are never logged: {report}");
 
     // A chain keeps crossing between banks only if neither has a second worker.
-    let report = bench_on(2, "chain --depth 2500");
+    let report = bench_on(2, "chain --depth 5000");
     let logged = number(&report, "tasks_logged");
     for bank in report["banks"].as_array().unwrap() {
         assert!(number(bank, "tasks_logged") > logged / 10.0, "{report}");

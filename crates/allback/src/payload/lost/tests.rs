@@ -316,6 +316,16 @@ fn a_field_that_is_read_and_not_written_is_not_lacked() {
     }
     let item = |n| json!({"kind": "A", "proof": {"proof": n}, "steps": [], "cost": 0.1});
     reads::<Vec<Tagged<Quiet>>>((0..100).map(item).collect());
+    #[derive(Serialize, Deserialize)]
+    struct Terse {
+        #[serde(alias = "proof")]
+        witness: Old,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        steps: Option<u8>,
+        cost: f32,
+    }
+    let item = |n| json!({"kind": "A", "proof": {"proof": n}, "steps": null, "cost": 0.1});
+    reads::<Vec<Tagged<Terse>>>((0..10_000).map(item).collect());
     // There are too many to try each.
     lacks_proof::<Vec<Tagged<Flat<Unwritten>>>>(json!(vec![
         json!({"kind": "A", "proof": 1});
