@@ -28,6 +28,7 @@ Any may answer if it is a learner in the caller's committed log, since a leader 
 We could have let no outdated log answer, but each seat that misses a stop would then need `disk-gone`. And a barrier cannot name those that miss it, since it is written first. So the layout of a log's records, which no release has changed, now has to stay readable.
 
 **The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk. And [a folder from before the first election](bugs/early-copy-founded-a-bank-again.md) founds the bank again if it comes back as an image of the whole disk, every other founding address has been wiped and has heard no leader since, and no present seat answers. Nothing tells that from its creation. The same holds for two folders that have not run since a restore, beside such a wiped one.
+[A test](../known/operator/early_image_founds_the_bank_again.py) shows it with a loop device. We weighed letting the offer end at a reboot, or after an hour. Either would stop a bank that is created one day and started the next, and neither would catch that test's image.
 
 `models/src/moved_seats.rs` has five addresses and up to six entries. It is a model of its own, since `restart.rs` takes half an hour with one more entry or restart.
 
