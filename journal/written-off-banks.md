@@ -32,4 +32,4 @@ In the second they must answer, since only one bank is down. So they do in the f
 - A write-off within 12 s of a failure, or of an election at the first bank, waits for the rest of them.
 - While the first bank and another are both down, calls about all jobs and pins wait. The jobs run on.
 - Banks that were all down or paused for 10 s wait for the first.
-- One message on each link between banks. No stored format changes.
+- One message on each link between banks, and an entry every 2 s at each while the first is down. No stored format changes.

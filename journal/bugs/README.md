@@ -402,6 +402,8 @@ Each says what happened, what found it, and what fixed it.
 - [A written-off bank came back, and confirmed jobs](written-off-bank-confirms.md).
 - [Two written-off banks let each other in](written-off-banks-vouched-for-each-other.md).
 - [A bank that was paused or cut off missed its write-off](paused-bank-missed-its-write-off.md).
+- [Two idle banks that restarted for a second waited for the first](short-restart-waited-for-the-first-bank.md).
+- [A bank was written off at the moment that it came back](returning-bank-was-written-off.md).
 - [A fleet that 6b514bc1 had stopped in part needed its backup](half-upgraded-fleet-needed-its-backup.md).
 - [Damage to the ends of most logs could roll a bank back unnoticed](damaged-ends-rolled-a-bank-back.md).
 - [A majority whose disks had recovered waited for one that stayed slow](recovered-majority-waited-for-a-slow-disk.md).

@@ -101,6 +101,9 @@ pub enum Error {
          while the first bank is down might accept that credential. Repeat this once another bank is up"
     )]
     RevokedAtOneBank,
+    /// A bank has come back while its write-off waited. Nothing was written off.
+    #[error("bank {0} answers again, so it is not lost")]
+    BankIsBack(allback_protocol::BankId),
     /// No leader of any bank answered in time.
     #[error(
         "no allback cluster answered at {} within {timeout:.0?}{}{}",

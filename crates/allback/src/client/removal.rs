@@ -19,6 +19,8 @@ use crate::Error;
 const POLL: Duration = Duration::from_millis(100);
 /// How long a revocation may take to reach a second bank, which may have to elect a leader first.
 const SPREADING: Duration = Duration::from_secs(10);
+/// The first bank takes less than this to miss another.
+const MISSED_WITHIN: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Starts to take a live bank out of the cluster, while jobs run. Nothing is lost: its workers
@@ -42,16 +44,32 @@ impl Client {
         }
     }
 
-    /// Waits until the first bank has missed `bank` for 12 s, or hears from it. A bank that returns after so long
-    /// asks whether it was written off, before it answers for any job.
+    /// Waits until the first bank has missed `bank` for 12 s, unless that trades all along. A bank that returns after
+    /// so long asks whether it was written off, before it answers for any job. One that returns sooner
+    /// gives [`Error::BankIsBack`].
     pub fn wait_until_missed(&self, bank: BankId) -> Result<(), Error> {
         // Each new leader of the first bank counts from nothing.
+        let mut missed_at = None;
         let began = Instant::now();
         loop {
             let Answer::Silence(silence) = self.ask(Query::Silence(bank))? else {
                 return Err(Error::Protocol);
             };
-            if silence.is_none_or(|it| it.max(began.elapsed()) >= SILENCE_OF_THE_LOST) {
+            let is_over = match silence {
+                Some(it) => {
+                    it.max(missed_at.get_or_insert_with(Instant::now).elapsed())
+                        >= SILENCE_OF_THE_LOST
+                }
+                None if missed_at.is_some() => {
+                    let removal = self.membership()?.removals.get(&bank).copied();
+                    return removal
+                        .filter(|it| it.is_out())
+                        .map(drop)
+                        .ok_or(Error::BankIsBack(bank));
+                }
+                None => began.elapsed() >= MISSED_WITHIN,
+            };
+            if is_over {
                 return Ok(());
             }
             std::thread::sleep(POLL);

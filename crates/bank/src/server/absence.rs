@@ -17,7 +17,7 @@ use super::proposals::Proposals;
 use crate::Bank;
 use crate::command::Command;
 
-/// How often a bank that reaches no other notes in its log that it serves.
+/// How often a bank that misses the first notes in its log that it serves.
 const NOTE_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Absence {
@@ -44,9 +44,9 @@ impl Absence {
     /// Call it once a tick, unless the bank is in [doubt](super::doubt), which ends only with the first bank's word.
     pub fn tend(&mut self, bank: &Bank, proposals: &mut Proposals, now: Time) {
         let directory = &bank.directory;
-        let is_alone =
-            bank.id != BankId::FIRST && directory.others().all(|it| directory.is_away(it));
-        if self.was_down != directory.may_be_written_off || is_alone && now >= self.note_at {
+        if self.was_down != directory.may_be_written_off
+            || directory.is_away(BankId::FIRST) && now >= self.note_at
+        {
             self.note_at = now + NOTE_EVERY;
             proposals.push(&Command::MayBeWrittenOff(self.was_down));
         }

@@ -56,12 +56,16 @@ impl Story {
         self.server.handle_role(Role::Leader { roll_call: 0, lineage: 0 }, self.now);
     }
 
+    fn tick(&mut self) {
+        self.now += TICK;
+        self.server.handle_timeout(self.now);
+        self.server.poll_proposal(self.now).inspect(|entry| self.server.apply(entry, self.now));
+    }
+
     fn is_home_after(&mut self, seconds: u64) -> bool {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end {
-            self.now += TICK;
-            self.server.handle_timeout(self.now);
-            self.server.poll_proposal(self.now).inspect(|entry| self.server.apply(entry, self.now));
+            self.tick();
         }
         let answer = self.server.answer_at_once(&Query::Home(Matter::Jobs(OWN)), self.now);
         matches!(answer, Some(Answer::Position(_)))
@@ -108,6 +112,18 @@ fn a_bank_that_was_down_is_no_home_until_another_has_assured_it() {
     assert!(story.is_home_after(20), "an election is no outage");
     assert!(story.restarted_after(2).is_home_after(20), "nor is a quick restart");
     assert!(!story.restarted_after(19).is_home_after(20));
+}
+
+#[test]
+fn idle_time_beside_another_bank_does_not_count_as_an_outage_at_a_restart() {
+    let mut story = Story::among(3);
+    story.is_assured_by(2);
+    let link = story.link_to(2);
+    while story.now < Duration::from_secs(20) {
+        story.hear(link, &FromBank::Trading);
+        story.tick();
+    }
+    assert!(story.restarted_after(1).is_home_after(1));
 }
 
 #[test]

@@ -262,6 +262,23 @@ fn a_bank_that_was_written_off_during_a_pause_answers_for_no_job() {
     assert!(answer.code != Some(0) && answer.stdout.is_empty(), "{}", answer.stdout);
 }
 
+#[test]
+fn a_bank_that_returns_while_its_write_off_waits_is_kept() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 2);
+    let client = connect(&site.join());
+    name_at(&client, 1, "job");
+    let began = std::time::Instant::now();
+    site.signal(1, libc::SIGSTOP);
+    let order = std::thread::spawn(move || client.write_off_bank(BankId(1)));
+    std::thread::sleep(Duration::from_secs(6));
+    site.signal(1, libc::SIGCONT);
+    let outcome = order.join().unwrap();
+    // On a starved machine the bank may be back too late.
+    let is_late = began.elapsed() >= allback::membership::SILENCE_OF_THE_LOST;
+    assert!(matches!(outcome, Err(Error::BankIsBack(_))) || is_late, "{outcome:?}");
+}
+
 /// Tries keys until it is at this bank, and does the rest there. An endless task stays there.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct At(u16, u64, Do);
