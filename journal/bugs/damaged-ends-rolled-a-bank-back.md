@@ -10,4 +10,4 @@
 
 **Cost.** A second sync for each write: 0.19 ms a commit on a fast disk and 0.3 ms a verdict, as [measured when it went](../one-sync.md#what-it-gained).
 
-**Test.** `quick_disks_confirm_nothing_before_the_end_of_the_log_is_noted`.
+**Test.** `no_write_is_confirmed_before_the_note_of_its_end_is_synced`, and `quick_disks_confirm_nothing_before_the_end_of_the_log_is_noted`.

@@ -22,7 +22,7 @@ use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use allback_consensus::{Append, Entry, Past, Saved, Snapshot, Write};
 use allback_protocol::BankId;
@@ -54,6 +54,7 @@ pub struct Folder {
     segment: Segment,
     end: EndFile,
     has_other_seats: bool,
+    slow_sync: Duration,
     /// Until it has been, the log is only what was made of the portable state, if there is one.
     is_written: bool,
     /// The number of each segment, and the highest index in it. The last is being written.
@@ -147,6 +148,7 @@ impl Folder {
             segment: Segment::open(&file(dir, LOG, number), number, end.bytes)?,
             end: end_file,
             has_other_seats: false,
+            slow_sync: SLOW_SYNC,
             is_written: false,
             segments,
             chore: None,
@@ -262,6 +264,11 @@ impl Folder {
         self.has_other_seats = has_other_seats;
     }
 
+    /// Changes how long a write must take to count as slow.
+    pub fn set_slow_sync(&mut self, time: Duration) {
+        self.slow_sync = time;
+    }
+
     /// Goes on in a new file, as happens by itself whenever one is full.
     pub fn start_segment(&mut self) -> Result<(), Error> {
         let number = self.segment.number() + 1;
@@ -328,7 +335,7 @@ impl Folder {
         let began = Instant::now();
         self.segment.append(&self.record)?;
         let end = End { segment: self.segment.number(), bytes: self.segment.bytes() };
-        let is_lazy = self.has_other_seats && began.elapsed() > SLOW_SYNC;
+        let is_lazy = self.has_other_seats && began.elapsed() > self.slow_sync;
         if is_lazy { self.end.note_lazily(end) } else { self.end.note(end) }?;
         note_last_index(&mut self.segments, &self.record.append);
         self.record.append.entries.clear();
