@@ -295,6 +295,7 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` succeeded while one of the host's replicas was down](ready-with-a-replica-down.md).
 - [A worker exited with 0 and had the last copies](released-on-a-dead-disk.md).
 - [Workers left on the strength of a disk that hung](released-on-a-hung-disk.md).
+- [Writers' files on different workers kept out each other's copies](writers-kept-out-each-others-copies.md).
 - [A large put from Python or a prover needed its room twice](put-needed-its-room-twice.md).
 - [Hand-overs and puts threw their copies away on a crowded link](hand-over-overran-a-link.md).
 - [With two failure domains, a damaged copy stayed after it was replaced](damaged-copy-stayed-with-two-domains.md).

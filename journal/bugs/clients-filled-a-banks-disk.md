@@ -4,8 +4,10 @@
 
 **How it showed.** In a story: a bank whose disks were out of room went on opening tables and making pins. They belong to no job, so failing jobs could not have stopped that growth.
 
-**Fix.** While a bank refuses jobs, it refuses its clients' new tables, and new pins. A pin can still be read, replaced or removed. Tasks' tables are not refused, since that would fail jobs that do not grow.
+**Fix.** While a bank refuses jobs, it refuses new pins. A pin can still be read, replaced or removed. Tasks' tables are not refused, since that would fail jobs that do not grow.
 
-**Cost.** A client's `put` and `pin` can be refused for room, and so can the shipping of a program.
+**Still open** for clients' tables. To refuse those too was undone: a tester showed that it refused a repeated `submit` of a job that exists, since that puts its program first.
 
-**Test.** `a_bank_without_room_refuses_new_pins_and_the_tables_of_clients_but_not_those_of_tasks`.
+**Cost.** `pin` can be refused for room.
+
+**Test.** `a_bank_without_room_refuses_new_pins_but_no_tables`.

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use allback_net::{Connection, Outgoing};
 use allback_protocol::TableId;
@@ -31,8 +30,7 @@ use crate::runs::CHUNKS_PER_RUN;
 use crate::uplink::{Rank, Sending};
 use crate::vetting;
 use crate::wire::{
-    Failure, Reply, Request, SAVE_SILENCE, SERVER_SILENCE, SIGN_OF_LIFE, Save, Step, Wish,
-    recv_reply,
+    Failure, Reply, Request, SAVE_SILENCE, SIGN_OF_LIFE, Save, Step, Wish, recv_reply,
 };
 
 /// What a copy is made from.
@@ -269,14 +267,6 @@ impl Exchange for LeadStream<'_> {
                 }
                 _ => return Err(Failure::WrongBytes),
             }
-        }
-    }
-
-    /// A repair that fails has its home shun the disk, and a starved one would look no better than a dead one.
-    fn patience(&self) -> Duration {
-        match *self.0.transfer.original {
-            Original::Given(..) => SERVER_SILENCE,
-            Original::Saved(..) => SAVE_SILENCE,
         }
     }
 }

@@ -92,6 +92,11 @@ impl TableBytes {
         if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
+    /// Whether they wait in a writer's file, and so take room on a disk.
+    pub fn is_spooled(&self) -> bool {
+        matches!(self.0, Place::Spool(_))
+    }
+
     /// The same bytes in memory, where their giver can no longer change them. A writer has a file only for too many.
     pub(crate) fn snapshot(&self) -> Option<Bytes> {
         match &self.0 {

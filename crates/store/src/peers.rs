@@ -23,11 +23,6 @@ pub(crate) struct Peers {
 pub(crate) trait Exchange {
     /// Runs it. After a failure it may be run again, on another connection.
     fn run(&mut self, on: &mut Connection) -> impl Future<Output = Result<(), Failure>> + Send;
-
-    /// How long it waits for a new connection.
-    fn patience(&self) -> Duration {
-        SERVER_SILENCE
-    }
 }
 
 /// Notices that a transfer keeps failing. One that is merely slow never fails.
@@ -101,7 +96,7 @@ impl Peers {
         }
         // A suspect is tried when nobody else is left, and may only be far away or overloaded.
         let is_suspect = self.suspects.lock().contains_key(&disk.id);
-        let patience = if is_suspect { CLIENT_SILENCE } else { exchange.patience() };
+        let patience = if is_suspect { CLIENT_SILENCE } else { SERVER_SILENCE };
         let connecting = Box::pin(connect(&disk.address, Service::Tables, &self.security));
         self.run(timeout(patience, connecting).await??, exchange).await
     }

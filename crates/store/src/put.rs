@@ -75,6 +75,8 @@ impl Placed {
     ) -> Result<Placed, Unplaced> {
         let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
         let copies = Copies { table, digest: manifest.digest(table), disks: Vec::new() };
+        let putter =
+            putter.map(|it| Putter { has_others: it.has_others || bytes.is_spooled(), ..it });
         let (recorded, began) = (OnceCell::new(), Instant::now());
         let mut placed = Placed { copies, recorded, node, bytes, manifest, putter, began };
         placed.copies.disks = placed.make_copies().await?;

@@ -504,20 +504,13 @@ fn one_pin_too_many_is_refused_unless_it_replaces_one() {
 }
 
 #[test]
-fn a_bank_without_room_refuses_new_pins_and_the_tables_of_clients_but_not_those_of_tasks() {
+fn a_bank_without_room_refuses_new_pins_but_no_tables() {
     let mut story = Story::new(Rules::default());
     let (table, extent) = (story.open_tables(1)[0], Default::default());
     let pin = |name: &str| Request::Pin { name: name.into(), table, extent };
     story.ask([pin("old")]);
     story.apply(Command::RefuseJobs(true));
     assert_eq!(story.ask([pin("new"), pin("old")]), [over(Limit::Room), Reply::Ok]);
-    assert_eq!(story.open_tables(1).len(), 1);
-
-    let profile = story.bank.identities.live[&story.worker].profile.clone();
-    story.apply(Command::Join(Profile { nonce: 2, slots: 0, ..profile }));
-    story.worker.serial += 1;
-    assert_eq!(story.ask([Request::OpenTable]), [over(Limit::Room)]);
-    story.apply(Command::RefuseJobs(false));
     assert_eq!(story.open_tables(1).len(), 1);
 }
 

@@ -41,8 +41,6 @@ impl Bank {
                 Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
             } else if is_for_more && clients_are_full {
                 Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences))
-            } else if is_for_more && is_client && self.jobs.are_refused && opens_tables(&request) {
-                Reply::Refused(Refusal::OverLimit(Limit::Room))
             } else {
                 self.reply(worker, envelope, request).unwrap_or_else(Reply::Refused)
             };
@@ -305,8 +303,4 @@ fn is_for_more(identity: &Identity, request: &Request) -> bool {
         | Request::KeepOutput { .. } => true,
         _ => false,
     }
-}
-
-fn opens_tables(request: &Request) -> bool {
-    matches!(request, Request::OpenTable | Request::OpenTableWith(_) | Request::ReserveIds { .. })
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use allback_protocol::tables::{Disk, Trouble};
+use allback_protocol::tables::Trouble;
 use allback_protocol::wait::Need;
 use allback_store::{Options, StoreError, TableBytes};
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -232,20 +232,4 @@ async fn a_copy_outlasts_some_seconds_in_which_its_link_carries_nothing() {
     stall(&cluster, &nodes[2], Duration::from_secs(3)).await;
     let table = timeout(Duration::from_secs(60), cluster.put(&nodes[0], 2 * MB)).await.unwrap();
     assert_eq!(cluster.sound_copies(&table), 3);
-}
-
-#[tokio::test]
-async fn a_repair_waits_for_the_handshake_of_a_starved_worker() {
-    let cluster = Cluster::new();
-    let mut nodes = cluster.workers(3).await;
-    cluster.put(&nodes[0], 1000).await;
-    let mute = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let starved = cluster.start(cluster.options("starved")).await;
-    let address = mute.local_addr().unwrap().to_string();
-    cluster.list(starved.id, starved.store.disk().map(|disk| Disk { address, ..disk }));
-    let began = std::time::Instant::now();
-    cluster.kill_and_fence(nodes.remove(0));
-    let (mut call, _) = timeout(Duration::from_secs(60), mute.accept()).await.unwrap().unwrap();
-    _ = tokio::io::copy(&mut call, &mut tokio::io::sink()).await;
-    assert!(began.elapsed() > Duration::from_secs(4));
 }

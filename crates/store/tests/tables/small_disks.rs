@@ -4,8 +4,10 @@ use std::ffi::CString;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
-use allback_store::{Options, StoreError, TableBytes};
+use allback_protocol::task::Kind;
+use allback_store::{Options, Putter, StoreError, TableBytes};
 
 use crate::MB;
 use crate::cluster::{Cluster, Table, within};
@@ -98,5 +100,31 @@ fn a_written_table_needs_its_room_only_once() {
         assert_eq!(cluster.sound_copies(&table), 3);
         let files = || fs::read_dir(small.options.dir.as_ref().unwrap().join("tables")).unwrap();
         within(30, "only the copy is left", || files().count() == 1).await;
+    });
+}
+
+#[test]
+fn the_younger_of_two_writers_whose_files_keep_out_each_others_copies_is_in_the_way() {
+    with_small_temp_dir(200, async || {
+        let (cluster, mut writers) = (Cluster::new(), Vec::new());
+        for name in 0..3 {
+            let options = cluster.options(name);
+            assert!(mount(options.dir.as_ref().unwrap(), 20));
+            let node = cluster.start(options).await;
+            let mut writer = node.store.writer();
+            writer.write_all(&vec![7; 12 * MB]).unwrap();
+            writers.push((node, TableBytes::from(writer)));
+        }
+        let gives_way = async |since: u64| {
+            let ((node, bytes), table) = (&writers[since as usize], cluster.open());
+            let putter = Some(Putter { work: (table, Kind(0)), since, has_others: false });
+            let put = || node.store.start_save_for(putter, table, bytes.clone());
+            while !put().await.is_err_and(|it| it.is_in_the_way) {}
+        };
+        tokio::select! {
+            () = gives_way(0) => panic!("the older has given way"),
+            () = gives_way(1) => {}
+            () = tokio::time::sleep(Duration::from_secs(60)) => panic!("neither gives way"),
+        }
     });
 }
