@@ -5,7 +5,7 @@
 **Cause.** The kernel enforces that limit by SIGKILL, and every SIGKILL passed for an outsider's. So did that of a script's own `timeout`.
 
 **Fix.** Before it reaps a prover, the worker compares its CPU time with its hard limit. A kill past the limit is the task's error.
-Nothing shows who has sent any other signal. Behind a wrapper, which may have, the excuses end after 16. The task then still has its tries, and their span.
+Nothing shows who has sent any other signal. If a wrapper, which may have, passes it on as an exit code, the excuses end after 16. At first they did for any prover with a child, and a tester failed a job so by 41 kills. The task then still has its tries, and their span.
 
 | what lost | why |
 |---|---|

@@ -15,8 +15,9 @@ A run that itself uses a name on both sides of a checkpoint says so, and then ev
 | Free the names at a checkpoint | Those helpers would count twice. |
 | Compare the children of every repeated flush | A plain rerun may draw other seeds. |
 
-The digest leaves out tables' ids, since a sound rerun puts its tables anew. So two runs' batches that differ in nothing but the bytes of equally large tables still pass for one.
+The digest was first a CRC of each child. A model that tested it failed sound jobs with a set, whose order a checkpoint changes, and with `retry --program`, since a shipped child holds its program's size.
+It now ignores the order of bytes and a shipped child's tables, as it does all tables' ids. Two runs' batches that differ only so, or in their tags, [still pass for one](../../known/calls/other_tags_pass_for_a_repeated_flush.py).
 
-**Cost.** A CRC of each child that is flushed or sent ahead, and 16 bytes a name. A task that flushes helpers with new seeds at the start of every run now fails its job once it goes on from a checkpoint. It must skip that flush there.
+**Cost.** A pass over each child that is flushed or sent ahead, and 16 bytes a name. A task that flushes helpers with new seeds at the start of every run now fails its job once it goes on from a checkpoint. It must skip that flush there.
 
 **Test.** `children_under_a_name_from_before_a_checkpoint_are_dropped_only_if_they_are_a_repeat`.

@@ -9,6 +9,6 @@ Private memory had the same race when a child ended between two readings, so the
 
 To cap the sum at the mapping's size would still count a half-used mapping twice. To take the largest process would miss children that each fill a piece.
 
-**Cost.** Eight bytes to read for each page and process, only for segments that no process has whole. Pages of a mapping that is used to under a thousandth can be missed.
+**Cost.** Eight bytes to read for each page and process, only for segments that no process has whole. A model that tested the fix stalled a prover so, with 16 children and a mapping of 128 GiB. Beyond 8 GiB of mappings the sum is now only capped at the segment's size, so a large one that is partly used can still count twice.
 
 **Test.** `a_page_counts_once_though_a_child_maps_it_after_its_parent_was_read`. The race in private memory was never seen, and has none.

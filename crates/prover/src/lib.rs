@@ -300,7 +300,7 @@ pub enum Killer {
     Nobody,
     /// Another process has, or the kernel for lack of memory.
     Outsider,
-    /// It runs behind a script or a command such as `timeout`, which may have sent the signal itself.
+    /// A script has passed the signal on as its exit code, and may have sent it itself.
     Unknown,
 }
 

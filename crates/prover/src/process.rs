@@ -468,7 +468,7 @@ impl Process {
         let killer = match signal {
             Some(libc::SIGKILL) if has_run_out => Killer::Nobody,
             Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP) => {
-                if self.is_wrapper { Killer::Unknown } else { Killer::Outsider }
+                if passed_on.is_some() { Killer::Unknown } else { Killer::Outsider }
             }
             _ => Killer::Nobody,
         };

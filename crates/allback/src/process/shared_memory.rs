@@ -11,8 +11,8 @@ use procfs::process::{MMPermissions, MMapPath, MemoryMap, Process, Status};
 
 /// Less than this is not worth a closer look.
 const FEW_BYTES: u64 = 4 << 20;
-/// A mapping is not listed page by page if it spans so many times what its segment seems to have in memory.
-const SPARSE: u64 = 1024;
+/// A segment is not listed page by page if its mappings span more than this together. Its prover waits meanwhile.
+const MOST_LISTED_BYTES: u64 = 8 << 30;
 /// How many pages are listed at once.
 const PIECE_PAGES: u64 = 4096;
 
@@ -44,18 +44,21 @@ impl Segment {
         let most = |name| all(name).max().unwrap_or(0);
         let mut in_memory = all("Pss").sum();
         if in_memory > most("Rss") {
-            in_memory = self.distinct_bytes(SPARSE * in_memory).clamp(most("Rss"), in_memory);
+            in_memory = self.distinct_bytes().clamp(most("Rss"), in_memory);
         }
         // Each mapping shows all that is in swap.
         in_memory + most("Swap")
     }
 
-    /// The size of the pages that any of its mappings has in memory, but for those that are over `max_span`.
-    fn distinct_bytes(&self, max_span: u64) -> u64 {
+    /// The size of the pages that any of its mappings has in memory, or of all that they span if that is too much to list.
+    fn distinct_bytes(&self) -> u64 {
+        if self.0.iter().map(|(_, map)| span(map)).sum::<u64>() > MOST_LISTED_BYTES {
+            return self.0.iter().map(|(_, map)| map.offset + span(map)).max().unwrap_or(0);
+        }
         let (page_bytes, mut seen) =
             (procfs::page_size(), rustc_hash::FxHashMap::<u64, u64>::default());
         let mut entries = vec![[0; 8]; PIECE_PAGES as usize];
-        for (pid, map) in self.0.iter().filter(|(_, map)| span(map) <= max_span) {
+        for (pid, map) in &self.0 {
             let Ok(list) = File::open(format!("/proc/{pid}/pagemap")) else { continue };
             let (first, pages) = (map.address.0 / page_bytes, span(map) / page_bytes);
             for at in (0..pages).step_by(PIECE_PAGES as usize) {

@@ -2,12 +2,13 @@
 
 use allback_protocol::commit::Flush;
 use allback_protocol::fleet::mix;
+use allback_protocol::kind::{Kind, SHIPPED};
 use allback_worker::Call;
 use rustc_hash::FxHashMap;
 
 use crate::limits::{Limit, MAX_FLUSHES};
 use crate::payload::take_origins;
-use crate::{Context, Error};
+use crate::{Context, DynamicTask, Error};
 
 /// The digest of children that are known to be further ones, however much they look like the first.
 const UNLIKE_ANY: u64 = u64::MAX;
@@ -96,9 +97,27 @@ impl Context {
     }
 }
 
-/// Banks store sums of these, so it must never change. It leaves out the child's version and its tables' ids, which a
-/// sound rerun may have anew.
 fn digest(child: &Call) -> u64 {
-    let value = crc32fast::hash(take_origins(&child.payload, &child.tables));
-    mix(mix(child.label.kind.name_bits()) ^ u64::from(value))
+    digest_of(child.label.kind, take_origins(&child.payload, &child.tables))
+}
+
+/// Banks store sums of these, so it must never change. It leaves out what a sound rerun may have anew: the child's
+/// version, its program, its tables' ids, and the order of its bytes, since a set does not keep that.
+fn digest_of(kind: Kind, value: &[u8]) -> u64 {
+    let is_shipped = kind.without_results() == Kind::of(SHIPPED);
+    let shipped = is_shipped.then(|| DynamicTask::peek(value)).flatten();
+    let (name, arguments) = shipped.unwrap_or(("", value));
+    let bytes = name.as_bytes().iter().take_while(|&&it| it != b'@').chain(arguments);
+    mix(bytes.map(|&byte| mix(byte.into())).fold(kind.name_bits(), u64::wrapping_add))
+}
+
+#[test]
+fn a_childs_digest_depends_on_its_arguments_but_not_on_their_order_or_its_program() {
+    let of = |arguments: &str, program_bytes: u64| {
+        let value = allback_protocol::codec::encode(&("helper", arguments, program_bytes));
+        digest_of(Kind::of(SHIPPED), &value)
+    };
+    assert_eq!(of("{1, 2}", 100), of("{2, 1}", 100));
+    assert_eq!(of("{1, 2}", 100), of("{1, 2}", 101));
+    assert_ne!(of("{1, 2}", 100), of("{1, 3}", 100));
 }
