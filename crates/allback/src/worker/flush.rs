@@ -2,7 +2,9 @@
 
 use allback_protocol::commit::Flush;
 use allback_protocol::fleet::mix;
+use allback_protocol::goal::GoalKey;
 use allback_protocol::kind::{Kind, SHIPPED};
+use allback_protocol::task::Place;
 use allback_worker::Call;
 use rustc_hash::FxHashMap;
 
@@ -98,26 +100,33 @@ impl Context {
 }
 
 fn digest(child: &Call) -> u64 {
-    digest_of(child.label.kind, take_origins(&child.payload, &child.tables))
+    let key = match child.place {
+        Place::Once(key) | Place::Wait(key, ..) => Some(key),
+        _ => None,
+    };
+    digest_of(child.label.kind, key, take_origins(&child.payload, &child.tables))
 }
 
 /// Banks store sums of these, so it must never change. It leaves out what a sound rerun may have anew: the child's
 /// version, its program, its tables' ids, and the order of its bytes, since a set does not keep that.
-fn digest_of(kind: Kind, value: &[u8]) -> u64 {
+fn digest_of(kind: Kind, key: Option<GoalKey>, value: &[u8]) -> u64 {
     let is_shipped = kind.without_results() == Kind::of(SHIPPED);
     let shipped = is_shipped.then(|| DynamicTask::peek(value)).flatten();
     let (name, arguments) = shipped.unwrap_or(("", value));
     let bytes = name.as_bytes().iter().take_while(|&&it| it != b'@').chain(arguments);
-    mix(bytes.map(|&byte| mix(byte.into())).fold(kind.name_bits(), u64::wrapping_add))
+    let bytes = bytes.copied().chain(key.into_iter().flat_map(|it| it.to_bytes()));
+    mix(bytes.map(|byte| mix(byte.into())).fold(kind.name_bits(), u64::wrapping_add))
 }
 
 #[test]
 fn a_childs_digest_depends_on_its_arguments_but_not_on_their_order_or_its_program() {
     let of = |arguments: &str, program_bytes: u64| {
         let value = allback_protocol::codec::encode(&("helper", arguments, program_bytes));
-        digest_of(Kind::of(SHIPPED), &value)
+        digest_of(Kind::of(SHIPPED), None, &value)
     };
     assert_eq!(of("{1, 2}", 100), of("{2, 1}", 100));
     assert_eq!(of("{1, 2}", 100), of("{1, 2}", 101));
     assert_ne!(of("{1, 2}", 100), of("{1, 3}", 100));
+    let tagged = |tag: &[u8]| digest_of(Kind::of("leaf"), Some(GoalKey::of(tag)), &[]);
+    assert_ne!(tagged(b"1"), tagged(b"2"));
 }
