@@ -21,7 +21,7 @@ once it has heard the notice and every seat that answers, and a majority, has th
 
 At first it was enough that they had heard of it. 150 seeds of random faults passed, and seed 513 did not: the power failed before a slow disk had the commit, and the roll call then wanted the disk that had gone.
 
-A dead seat takes any spare that has the log, since a slow vote is better than none. A live one waits until the spare keeps up, [for 15 s at most](bugs/lagging-spare-outlasted-the-notice.md), and comes second if spares are scarce.
+A dead seat takes any spare that has the log, since a slow vote is better than none. A live one waits until the spare keeps up, and comes second if spares are scarce.
 
 **SIGTERM cannot say whether the disk goes too.** To wait for a spare is right on a spot machine, and would make every restart of a bank without spares take 30 s. To wait only if the bank would lose its majority
 would do that to every shutdown of a whole cluster. So it is a flag, `--wait-for-spare`. `allback drain` is unambiguous, and always waits. SIGINT is the quick restart, which systemd can send by `RestartKillSignal`.

@@ -187,17 +187,6 @@ fn a_seat_is_not_handed_to_a_spare_that_lags() {
 }
 
 #[test]
-fn spares_that_go_on_lagging_get_the_seats_in_the_end() {
-    for seed in 0..10 {
-        let mut cluster = healthy(seed, 3, 2);
-        (3..5).for_each(|n| cluster.consensus(n).set_behind(true));
-        dismiss(&mut cluster, &[0, 1], ms(6000));
-        assert_eq!(holders(&cluster), [2, 3, 4]);
-        cluster.expect_progress(ms(3000));
-    }
-}
-
-#[test]
 fn a_spare_that_knows_nobody_finds_its_bank_by_a_hint() {
     let mut cluster = healthy(1, 3, 0);
     cluster.machines.push(Default::default());

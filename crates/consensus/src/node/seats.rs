@@ -270,9 +270,7 @@ impl Consensus {
             // A vote that works is not given up for one that lags, which would cost the bank its slack.
             let keeps_up = self.has_log(&successor, self.seats.keep_up_to)
                 && self.peers.at(&successor.address).is_some_and(|it| self.is_healthy(it));
-            // But a slow vote is better than one that is about to go.
-            let is_urgent = !votes(&seat) || self.is_about_to_go(&holders[seat]);
-            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || is_urgent) {
+            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || !votes(&seat)) {
                 next.outgoing.clone_from(&holders);
                 next.voters[seat] = successor;
             } else {
@@ -284,14 +282,6 @@ impl Consensus {
         next.learners.sort_by_key(|learner| learner.id);
         next.learners.dedup();
         (next, planned)
-    }
-
-    /// Whether it has had notice for so long that a rival of its successor has had its chance too.
-    fn is_about_to_go(&self, holder: &Replica) -> bool {
-        let patience = self.config.settings.replace_after * 3 / 2;
-        let sound_at = self.seats.sound_at.get(&holder.address);
-        self.peers.at(&holder.address).is_some_and(|it| it.has_notice)
-            && sound_at.is_some_and(|&(at, _)| self.clock.now >= at + patience)
     }
 
     /// Who is to catch up for a seat, the best first. One that is slow gets a rival and is not turned out,
