@@ -6,8 +6,9 @@
 
 **Cause.** A vote that works was never given up for one that lags, though it was about to go.
 
-**Fix.** After one and a half times `--replace-after-ms`, 15 s, any spare that has the log will do. A rival starts after 10 s, and the default notice lasts 30. To take a slow spare at once would pass over a quick one that starts a moment later.
+**What we tried.** After 15 s of notice, any spare that had the log got the seat. That moved both seats in the simulation.
 
-**Cost.** A drained replica may be succeeded by a slow one. A notice of under 15 s gains nothing, and a spare that comes too late to be sent the state cannot be helped.
+**Why we undid it.** A model that tested it let the spare's disk hang after 12 s. The spare still got the seat, and a bank of one seat never served again, in 4 runs of 4, though the drained replica ran with all the data.
+A change of seats cannot be taken back, so [a spare that fails during one](../../known/operator/spare_dies_during_a_hand_over.py) stops the bank. That has to be mended first.
 
-**Test.** `spares_that_go_on_lagging_get_the_seats_in_the_end`.
+**The bug is open.**
