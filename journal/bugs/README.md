@@ -198,6 +198,7 @@ Each says what happened, what found it, and what fixed it.
 - [A client's keys for S3 went to every worker](s3-keys-went-to-workers.md).
 - [A cut between two banks kept a backup's job paused](backup-paused-by-a-cut-link.md).
 - [A job whose `resume` was killed waited for ever](killed-resume-waited-for-ever.md).
+- [A resume undid a new program, or a cancel](resume-undid-a-retry-or-a-cancel.md).
 - [A resumed task did not wait for a larger worker](resumed-task-did-not-wait-for-a-larger-worker.md).
 - [Another bank's outage failed a resume that was alive](outage-failed-a-live-resume.md).
 - [A bit that flipped at a leader could change a lemma](lemmas-had-no-checksum.md).

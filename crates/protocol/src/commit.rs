@@ -307,6 +307,8 @@ pub enum Request {
         table: TableId,
         /// For the workers that ask for it.
         extent: Extent,
+        /// Whether it comes from the call that is resuming the job.
+        is_of_load: bool,
     },
     /// Keeps a handle to the last such program.
     KeepProgram(JobId),
@@ -475,6 +477,9 @@ pub enum Refusal {
     /// The job goes on from its copy, which would lack the change.
     #[error("the job has been suspended: resume it, which can also give it a new program")]
     Suspended,
+    /// What is yet to come of its copy would undo the change.
+    #[error("the job is being resumed: try again once that has ended")]
+    Resuming,
 }
 
 #[test]

@@ -174,12 +174,18 @@ impl Job {
     /// `allback_prover::Program` has put. Each task that starts from then on runs in that, if it has the task's
     /// type in the same shape and version.
     pub fn retry_with(&self, program: &TableRef) -> Result<(), Error> {
+        self.set_program(program, false)?;
+        self.retry()
+    }
+
+    pub(super) fn set_program(&self, program: &TableRef, is_of_load: bool) -> Result<(), Error> {
         let (job, table, extent) = (self.id, program.account(), program.extent());
         let tables = [program.handle.clone()].into_iter().collect();
-        let set = || self.client.request(Request::SetProgram { job, table, extent }, tables);
+        let set =
+            || self.client.request(Request::SetProgram { job, table, extent, is_of_load }, tables);
         self.client.0.turns.take(super::Subject::Program(job), set)?;
         std::thread::sleep(NEWS_LAG);
-        self.retry()
+        Ok(())
     }
 
     /// Whether nothing is left of it but parked tasks, and what waits for those.

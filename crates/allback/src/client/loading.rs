@@ -6,6 +6,7 @@ use std::time::Duration;
 use allback_protocol::commit::Request;
 use allback_protocol::message::Query;
 use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
+use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::tables::Likeness;
 use allback_protocol::{JobId, TableId, codec};
@@ -20,6 +21,7 @@ use crate::error::check_name;
 /// How long to wait for a home that is busy, at first and at most.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
 const REMIND_EVERY: Duration = Duration::from_secs(2);
+const CANCELLED: &str = "it was cancelled meanwhile";
 
 /// A job that is being resumed. If this is dropped, the job fails after a minute, unless another load replaces it.
 pub(crate) struct Load<'a> {
@@ -79,7 +81,11 @@ impl<'a> Load<'a> {
             return self.abandon().and(Err(unsound("a table is missing")));
         };
         self.loader.add(page);
-        self.catch_up(&tables)
+        match self.catch_up(&tables) {
+            // The call will start over with new tables, and must not so undo a `cancel`.
+            Err(Error::Fenced) => self.abandon().and(Err(Error::Fenced)),
+            outcome => outcome,
+        }
     }
 
     /// Lets the job end by itself from now on.
@@ -91,11 +97,14 @@ impl<'a> Load<'a> {
         self.job().ok_or(Error::Protocol)
     }
 
-    /// Leaves nothing of a job that will never have all of its pages.
+    /// Leaves nothing of a job that will never have all of its pages. Errs if somebody has cancelled or deleted it.
     pub fn abandon(&self) -> Result<(), Error> {
         let Some(job) = self.job() else { return Ok(()) };
-        match self.ask(Request::Resume(Order::Abandon(job.id())), &Handles::new())? {
-            Progress::Ended(_) => job.wait().and_then(|_| job.delete()),
+        let request = Request::Resume(Order::Abandon(job.id()));
+        match self.ask(request, &Handles::new())? {
+            Progress::Ended(_) if remove(&job)? == Verdict::Cancelled => {
+                Err(Error::NotResumed(CANCELLED.into()))
+            }
             _ => Ok(()),
         }
     }
@@ -124,9 +133,7 @@ impl<'a> Load<'a> {
         let (Some(Progress::Ended(_)), Some(job)) = (self.loader.progress(), self.job()) else {
             return Ok(());
         };
-        let verdict = job.wait()?.verdict.ok_or(Error::Protocol)?;
-        job.delete()?;
-        Err(Error::NotResumed(verdict.reason().unwrap_or("it was cancelled meanwhile").into()))
+        Err(Error::NotResumed(remove(&job)?.reason().unwrap_or(CANCELLED).into()))
     }
 
     fn ask(&self, request: Request, tables: &Handles) -> Result<Progress, Error> {
@@ -135,6 +142,12 @@ impl<'a> Load<'a> {
             _ => Err(Error::Protocol),
         }
     }
+}
+
+/// Deletes a job that is ending, and gives its verdict.
+fn remove(job: &Job) -> Result<Verdict, Error> {
+    let verdict = job.wait()?.verdict.ok_or(Error::Protocol)?;
+    job.delete().map(|()| verdict)
 }
 
 async fn remind(homes: Homes, job: JobId) {

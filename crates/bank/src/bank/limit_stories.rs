@@ -678,8 +678,12 @@ fn a_program_that_is_long_on_its_way_does_not_replace_a_later_one() {
     }
     let [Reply::Job(job)] = story.ask([shipped])[..] else { panic!("it was refused") };
     let [stale, later] = [1, 2].map(|call| {
-        let set =
-            Request::SetProgram { job, table: story.open_tables(1)[0], extent: Default::default() };
+        let set = Request::SetProgram {
+            job,
+            is_of_load: false,
+            table: story.open_tables(1)[0],
+            extent: Default::default(),
+        };
         let (home, made_by) = (story.bank.id, story.bank.position);
         Request::Forward { home, made_by, call, request: codec::encode(&set).into() }
     });

@@ -152,6 +152,11 @@ impl Bank {
             {
                 return Err(Refusal::Suspended);
             }
+            Request::Retry(job) | Request::SetProgram { job, is_of_load: false, .. }
+                if self.loads.unfinished().any(|it| it == job) =>
+            {
+                return Err(Refusal::Resuming);
+            }
             Request::Retry(job) => {
                 super::suspend::outdate(self, job);
                 self.retry_parked(job)?

@@ -6,8 +6,9 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback::{Context, Error, Place, Task, TaskError};
+use allback::{Client, Context, Error, Job, Place, Task, TaskError};
 use allback_place::{Draft, Index, Saved, Storage};
+use allback_protocol::BankId;
 use allback_protocol::suspension::records::Page;
 use serde::{Deserialize, Serialize};
 
@@ -175,22 +176,28 @@ fn a_table_without_a_live_copy_does_not_keep_its_job_paused() {
     assert_eq!(done(&job).counters["bytes"], 300_000);
 }
 
-/// Pages that name a table go through the client's bank, and the home gives up a load after a minute's silence.
-#[test]
-fn a_resume_outlasts_a_long_outage_of_its_clients_bank() {
+/// Suspends a job with many pages that name a table. Its home is not its client's bank, which comes last.
+fn suspend_many_pages(turn: &Turn) -> (Up, Client, Job, BankId) {
     let prover = r#"echo allback 2 root leaf
         read -r _ id _; printf "$id put 1\nx"; read -r _
         for n in $(seq 100); do printf "$id spawn leaf tables=0 slots=9 : %0800000d\n" $n; done
         echo $id done; read -r _"#;
-    let (turn, flags) = (Turn::take(), "--banks 2 --replicas 1 --workers 4 --slots 1");
-    let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", prover]);
+    let flags = "--banks 2 --replicas 1 --workers 4 --slots 1";
+    let up = Up::with_program(turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", prover]);
     let client = up.client();
     let own = client.put(vec![0]).unwrap().account().home();
     let name = (0..).map(|n| format!("job{n}")).find(|it| client.home_of(it).unwrap() != own);
     let old = client.submit_json(&name.unwrap(), "root", "0").unwrap();
     eventually("its tasks wait", || old.status().unwrap().tally.finished == 1);
     client.suspend(old.name(), turn.path("copy")).unwrap();
+    (up, client, old, own)
+}
 
+/// Pages that name a table go through the client's bank, and the home gives up a load after a minute's silence.
+#[test]
+fn a_resume_outlasts_a_long_outage_of_its_clients_bank() {
+    let turn = Turn::take();
+    let (up, client, old, own) = suspend_many_pages(&turn);
     let bank = up.pids("bank")[usize::from(own.0)];
     std::thread::scope(|threads| {
         let resume = threads.spawn(|| client.resume(turn.path("copy")));
@@ -200,4 +207,26 @@ fn a_resume_outlasts_a_long_outage_of_its_clients_bank() {
         signal(bank, libc::SIGCONT);
         assert_eq!(resume.join().unwrap().unwrap().status().unwrap().verdict, None);
     });
+}
+
+#[test]
+fn a_resume_that_is_fenced_starts_over_unless_its_job_was_cancelled() {
+    for cancels in [false, true] {
+        let turn = Turn::take();
+        let (up, client, old, _) = suspend_many_pages(&turn);
+        let resume = Process::capture(up.command("resume").arg(turn.path("copy")));
+        eventually("it has begun", || client.job(old.name()).unwrap().id() != old.id());
+        signal(resume.pid(), libc::SIGSTOP);
+        if cancels {
+            client.job(old.name()).unwrap().cancel().unwrap();
+        }
+        std::thread::sleep(Duration::from_secs(5));
+        signal(resume.pid(), libc::SIGCONT);
+        let (ran, job) = (resume.finish(), client.job(old.name()).unwrap());
+        if cancels {
+            eventually("it stays ended", || job.status().unwrap().verdict.is_some());
+        } else {
+            assert_eq!((ran.code, job.status().unwrap().verdict), (Some(0), None), "{ran:#?}");
+        }
+    }
 }

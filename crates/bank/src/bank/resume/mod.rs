@@ -134,7 +134,8 @@ pub(super) fn serve(
         Order::Ask(job) => advance(bank, job, |_, _| Ok(())),
         Order::Abandon(job) => {
             if let Progress::Loading { .. } = progress_of(bank, job)? {
-                bank.end_early(job, Verdict::Cancelled);
+                // By this the client tells its own doing from somebody's `cancel`.
+                bank.end_early(job, cut_short());
             }
             progress_of(bank, job)
         }
@@ -188,10 +189,13 @@ pub(super) fn note_new_program(bank: &mut Bank, job: JobId) {
 /// Fails the jobs whose clients are gone. Nothing else would give them a verdict.
 pub(super) fn give_up_silent(bank: &mut Bank) {
     while let Some((_, job)) = bank.loads.first_due().filter(|it| it.0 <= bank.clock.now_ms()) {
-        let reason = "its `resume` was cut short: repeat that".into();
-        bank.end_early(job, Verdict::Failed { reason });
+        bank.end_early(job, cut_short());
         bank.loads.end(job);
     }
+}
+
+fn cut_short() -> Verdict {
+    Verdict::Failed { reason: "its `resume` was cut short: repeat that".into() }
 }
 
 /// Gives back the shares of loads that have ended. They may be millions.

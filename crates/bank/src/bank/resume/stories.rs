@@ -591,3 +591,20 @@ fn a_task_that_had_outgrown_a_worker_waits_for_a_larger_ones_return() {
     let waits = queues.flat_map(|it| it.outgrown().map(|class| it.has_ever_fitted(class)));
     assert_eq!(Vec::from_iter(waits), [true]);
 }
+
+#[test]
+fn only_its_own_load_can_give_a_job_a_program_until_it_is_whole() {
+    let mut cluster = Cluster::new(1);
+    let table = cluster.table();
+    let pages = copy(table);
+    let Some(Progress::Loading { job, .. }) = cluster.load(head(&pages), &pages[..1]).progress()
+    else {
+        panic!("it has not begun")
+    };
+    let set =
+        |is_of_load| Request::SetProgram { job, table, extent: Default::default(), is_of_load };
+    for request in [Request::Retry(job), set(false)] {
+        assert_eq!(cluster.ask(request), Reply::Refused(Refusal::Resuming));
+    }
+    assert_eq!(cluster.ask(set(true)), Reply::Ok);
+}

@@ -122,7 +122,7 @@ fn a_retry_or_a_new_program_is_either_in_the_cut_that_ends_a_job_or_refused() {
         let mut shares = vec![home.0.open_table(None)];
         let (table, extent) = (shares[0].account(), Default::default());
         let request = if is_program {
-            Request::SetProgram { job, table, extent }
+            Request::SetProgram { job, table, extent, is_of_load: false }
         } else {
             Request::Retry(job)
         };
