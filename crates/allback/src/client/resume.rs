@@ -115,7 +115,7 @@ fn resume(
         // A program that the job was given earlier is among its results, and would replace this one if it came
         // later. But tasks start as soon as the load is finished, so it must come before that.
         if let Some(program) = unsent.take_if(|_| !matches!(page, Page::Results(_))) {
-            job.set_program(program, true)?;
+            job.set_program(program, true).or_else(|it| load.abandon().and(Err(it)))?;
         }
         load.add(page, handle, keeps)?;
     }
