@@ -11,4 +11,6 @@ A fenced call gives up its load before it starts over. That now fails the job, s
 
 **Cost.** A field and a refusal in the protocol. Until a fenced call has its tables again, the name is the suspended job's, or free.
 
+**Still open.** Whoever [waits for the first job](../../known/operator/fenced_resume_ends_its_first_job.py) is told that it failed, where before it passed for cancelled. To go on with the same load would give the job two of each table.
+
 **Tests.** `only_its_own_load_can_give_a_job_a_program_until_it_is_whole` and `a_resume_that_is_fenced_starts_over_unless_its_job_was_cancelled`.
