@@ -606,5 +606,5 @@ fn only_its_own_load_can_give_a_job_a_program_until_it_is_whole() {
     for request in [Request::Retry(job), set(false)] {
         assert_eq!(cluster.ask(request), Reply::Refused(Refusal::Resuming));
     }
-    assert_eq!(cluster.ask(set(true)), Reply::Ok);
+    assert_eq!(cluster.ask(set(true)), Reply::Refused(Refusal::NotShipped));
 }
