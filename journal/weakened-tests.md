@@ -1,6 +1,6 @@
 # Tests that were made less strict
 
-A review of the history found these changes. For each we restored the old load and bound, or show that the test asked for more than [is promised](../docs/promises.md).
+A review of the history found these changes. Most have their old load and bound again. The others asked for more than [is promised](../docs/promises.md) now, take too long, or are known issues. Another model checked these verdicts by reading.
 The times are from single runs of a development build on three busy cores.
 
 ## Restored
@@ -25,6 +25,8 @@ These scripts asked for 5 s on disks and links below the floor, and their succes
 |---|---|---|
 | `slow_syncs.sh` (27687ee7): syncs of 3 s | passes | Still none at that pace: the test has two tasks, and so several syncs in a row. It has 5 s at 240 ms. |
 | `slow_link_between_replicas.sh` (27687ee7): 1 MB at 0.25 MB/s | fails, with 9.1 s. The task must reach a follower and a worker over one link, which takes 8 s. | 5 s for each task beside what the bytes need, and 5 s in all at 2.1 MB/s |
+| `slow_disk_holds_up_a_hand_over.sh` (27687ee7) | was not run; its cause is fixed | 5 s, in `sim/tests/removals.rs` |
+| `slow_disk_holds_up_an_election.sh` (27687ee7) | is a known issue again | 8 s in a story of the consensus, which needs up to 5.7 s |
 | `disk_turns_slow.sh` (3141abc6): 2 MB at 0.25 MB/s | fails, with 8.04 s. Only a put that always waits for its save could pass. | 5 s more than the bytes need, and 5 s at 2 MB/s |
 | `slow_link_after_an_outage.sh` (3141abc6): 0.5 MB/s | fails, with 9.5 s, which is the time of about 4.7 MB | In the simulator, no gap of 5 s at that rate, and a verdict in 3 s at 2 MB/s. So the story is milder than the script. |
 
@@ -38,7 +40,9 @@ Since a7f7f83b a nested put [waits for its save](flat-unsaved-tables.md), and no
 - **A relay of 20,000 steps** took seven minutes, and was right after 414 kills of workers and 206 of leaders.
 - Its bound on fetched bytes held only while nested tables travelled unsaved. The line of plain tables has that bound now.
 
-## Never promised
+## Promises that were withdrawn
+
+None of these was promised at 6b514bc1. But 2defbdd0 withdrew its promise together with its tests and a failing script, and b27cfb71 had replaced failure after three errors only 75 minutes before 501cb9ef.
 
 - **2defbdd0: five tests that refused a task whose `Deserialize` reorders it.** A task [arrives as its own `Deserialize` reads it](serde.md). The documents promised the refusal for a while, but neither at f82361c nor at 6b514bc1.
 - **5110d8cc: a try counts at any worker that stands no worse.** That rule [failed a sound job](parking.md#many-bad-tasks-on-a-busy-cluster), so its test had to go. The story that showed the slow parking still has its 1,500 tasks and 34 s.
