@@ -25,7 +25,7 @@ These scripts asked for 5 s on disks and links below the floor, and their succes
 |---|---|---|
 | `slow_syncs.sh` (27687ee7): syncs of 3 s | passes | Still none at that pace: the test has two tasks, and so several syncs in a row. It has 5 s at 240 ms. |
 | `slow_link_between_replicas.sh` (27687ee7): 1 MB at 0.25 MB/s | fails, with 9.1 s. The task must reach a follower and a worker over one link, which takes 8 s. | 5 s for each task beside what the bytes need, and 5 s in all at 2.1 MB/s |
-| `slow_disk_holds_up_a_hand_over.sh` (27687ee7) | was not run; its cause is fixed | 5 s, in `sim/tests/removals.rs` |
+| `slow_disk_holds_up_a_hand_over.sh` (27687ee7) | is a known issue again | 5 s in `sim/tests/removals.rs`, but only for the first try |
 | `slow_disk_holds_up_an_election.sh` (27687ee7) | is a known issue again | 8 s in a story of the consensus, which needs up to 5.7 s |
 | `disk_turns_slow.sh` (3141abc6): 2 MB at 0.25 MB/s | fails, with 8.04 s. Only a put that always waits for its save could pass. | 5 s more than the bytes need, and 5 s at 2 MB/s |
 | `slow_link_after_an_outage.sh` (3141abc6): 0.5 MB/s | fails, with 9.5 s, which is the time of about 4.7 MB | In the simulator, no gap of 5 s at that rate, and a verdict in 3 s at 2 MB/s. So the story is milder than the script. |

@@ -16,7 +16,7 @@ So the bank never counted as away, and gave no last word. A leader whose disk ha
 The test is `a_leader_whose_disk_hangs_gives_up_even_if_nobody_can_follow_it`, in `crates/consensus/tests/stories.rs`. It costs such a bank an election once its disk is back.
 
 **Those 10 s still held up the scopes,** as its author knew. Now a hand-over that has waited 4 s for a third bank is called off too, whatever that bank says, and rests for 10 s. Each further try waits twice as long,
-or one steadily slow bank would keep the others from ever retiring. So a bank whose syncs take seconds [could still hold up a scope](slow-third-bank-held-up-jobs.md) that has outlasted the rest. The test is `a_third_bank_whose_disk_hangs_or_is_slow_…`
+or one steadily slow bank would keep the others from ever retiring. So a bank whose syncs take seconds [can still hold up a scope](slow-third-bank-held-up-jobs.md) that has outlasted the rest. The test is `a_third_bank_whose_disk_hangs_or_is_slow_…`
 in `sim/tests/removals.rs`. Beside a slow bank, a retirement takes 14 s longer or more. A tester of the fix saw 40 s instead of 12 with syncs of 2 s, and 73 instead of 18 with syncs of 3 s.
 
 **Cost.** A hand-over may take one more round trip. Its stage can go back. What was parked is sent in one entry. The membership and the messages about removals have changed.

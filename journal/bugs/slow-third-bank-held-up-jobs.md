@@ -1,5 +1,8 @@
 # While a bank retired, a slow third bank held up jobs that had nothing there
 
+**It is open: we undid the fix below, with its test.** Beside a bank that stays slow, a retirement then waited for every running job, and `a_scope_goes_on_and_is_right_while_a_slow_bank_holds_up_the_retirement_of_its_own` failed.
+A retirement that waits for days is worse than a pause of some seconds. A sound fix must keep the scopes going during a hand-over.
+
 **How it showed.** In the simulator, bank 1 retired while the syncs of bank 2 took up to 6 s. A job with a scope at bank 1 ran nothing for over 5 s.
 
 **Found by** the author of [the fix before](hand-over-held-up.md), who left it to P5's floor. But the slow disk had no part in the job.

@@ -312,33 +312,6 @@ fn a_third_bank_whose_disk_hangs_or_is_slow_holds_up_neither_a_job_nor_a_retirem
     }
 }
 
-#[test]
-fn nor_does_it_hold_up_a_job_that_outlasts_the_first_try() {
-    for links in (60..260).step_by(4) {
-        let shape = Shape { banks: vec![1; 3], workers: vec![Some(1)], ..Shape::default() };
-        let mut world = World::new(Shape { seed: links, ..shape });
-        world.run(ms(2000));
-        let [then, last] = [(); 2].map(|()| world.task([]));
-        let link = |next: TaskNo, _| world.task([Step::Work(ms(200)), Step::spawn(next)]);
-        let line = (0..links).fold(last, link);
-        let root = world.task([Step::scope(then, 1), Step::spawn(line)]);
-        world.submit(Mission::new(root));
-        world.run(ms(5000));
-
-        world.inject(Fault::SlowDisk(world.replicas(2).start, ms(6000)));
-        world.inject(Fault::Retire(1));
-        let (mut runs, mut ran_at) = (0, world.now());
-        while !world.is_done(root) {
-            world.run(ms(100));
-            if std::mem::replace(&mut runs, world.report().runs) != runs {
-                ran_at = world.now();
-            }
-            assert!(world.now() - ran_at < ms(5000), "P5, with {links} links");
-        }
-        world.run_until(|world| world.removal(1) == Some(Removal::Retired));
-    }
-}
-
 /// Opens scopes that count for 100 kB each, and that short tasks keep open for at least 6 s.
 fn long_scopes(world: &mut World, count: usize) -> Vec<Step> {
     let scope = |_| {

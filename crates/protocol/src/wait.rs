@@ -253,8 +253,7 @@ impl Wait {
                 format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
             }
             Need::Verdict(job) => format!(
-                "the retirement of bank {bank} waits for job {job}, whose unique tasks or shared goals it keeps, \
-                 or which a slow bank would hold up meanwhile"
+                "the retirement of bank {bank} waits for job {job}, whose unique tasks or shared goals it keeps"
             ),
             Need::Room => format!(
                 "the retirement of bank {bank} waits until bank 0 has room for its unfinished tasks and its jobs"

@@ -348,11 +348,6 @@ impl Jobs {
         self.contains(id) && self.verdict(id).is_none()
     }
 
-    /// One of those that have no verdict.
-    pub fn any_open(&self) -> Option<JobId> {
-        (self.running > 0).then(|| self.by_id.keys().copied().rfind(|&id| self.is_open(id)))?
-    }
-
     pub fn named(&self, name: &str) -> Option<JobId> {
         self.by_name.get(name).copied()
     }

@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
+use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::{Estate, FromBank, ToBank};
 use allback_protocol::status::ReplicaStatus;
-use allback_protocol::{BankId, JobId};
 
 use super::attendance::Workers;
 use super::leader::Leader;
 use super::peer::Peers;
 use super::peer::UNREACHABLE;
 use super::{ServerState, Settings};
+use crate::Rules;
 use crate::command::Command;
-use crate::{Bank, Rules};
 
 /// For how long this bank's hand-over may hold up its accounts while it waits for a third bank.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -27,37 +27,21 @@ const SMALL_ESTATE_BYTES: u64 = 4 << 20;
 #[derive(Default)]
 pub(super) struct HandOverWatch {
     waits_since: Option<Time>,
-    /// Whether it has called one off for that.
-    has_given_up: bool,
-    /// So often with no job at stake. Each doubles the patience, or a bank that is always slow would keep this one
-    /// from ever retiring.
-    doublings: u32,
+    /// Each doubles the patience, or a bank that is always slow would keep this one from ever retiring.
+    call_offs: u32,
     rests_until: Time,
 }
 
 impl HandOverWatch {
-    /// A running job for whose sake this bank does not wait for a slow one.
-    pub fn spared_job(&self, bank: &Bank) -> Option<JobId> {
-        self.has_given_up.then(|| bank.jobs.any_open().or_else(|| bank.frontier().jobs().next()))?
-    }
-
-    fn gives_up(&mut self, bank: &Bank, now: Time) -> bool {
-        let waits = now >= self.rests_until
-            && bank.removals.may_call_off(&bank.directory)
-            && bank.removals.awaits_third_bank(&bank.directory, &bank.channels);
+    fn gives_up(&mut self, waits: bool, now: Time) -> bool {
+        let waits = waits && now >= self.rests_until;
         self.waits_since = waits.then(|| self.waits_since.unwrap_or(now));
-        let waited = now - self.waits_since.unwrap_or(now);
-        if waited < PATIENCE {
-            return false;
+        let patience = PATIENCE * 2_u32.saturating_pow(self.call_offs);
+        let is_over = self.waits_since.is_some_and(|since| now >= since + patience);
+        if is_over {
+            (self.call_offs, self.rests_until) = (self.call_offs + 1, now + REST);
         }
-        if self.spared_job(bank).is_none() {
-            if waited < PATIENCE * 2_u32.saturating_pow(self.doublings) {
-                return false;
-            }
-            self.doublings += 1;
-        }
-        (self.has_given_up, self.rests_until) = (true, now + REST);
-        true
+        is_over
     }
 }
 
@@ -89,7 +73,11 @@ impl Leader {
         let bank = &state.bank;
         let is_cut_off = !bank.directory.away.is_empty()
             || self.peers.values_mut().any(|peer| peer.has_stopped_calling(now));
-        let is_late = self.hand_over.gives_up(bank, now);
+        let is_late = self.hand_over.gives_up(
+            bank.removals.may_call_off(&bank.directory)
+                && bank.removals.awaits_third_bank(&bank.directory, &bank.channels),
+            now,
+        );
         let is_held = bank.removal(bank.id).is_some() && bank.job_that_cannot_move().is_some();
         if (is_cut_off || is_late || is_held) && bank.removals.may_call_off(&bank.directory) {
             self.proposals.push(&Command::CallOff);

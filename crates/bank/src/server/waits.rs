@@ -39,7 +39,6 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     waits.extend(leader.duplicate_banks.waits());
     waits.extend(leader.peers.cramped_retirees(state).map(|bank| Wait::of_bank(bank, Need::Room)));
     let holding = state.bank.removal(state.bank.id).and_then(|_| state.bank.job_that_cannot_move());
-    let holding = holding.or_else(|| leader.hand_over.spared_job(&state.bank));
     waits.extend(holding.map(|job| Wait::of_bank(state.bank.id, Need::Verdict(job))));
     let cut_off = leader.peers.iter().filter(|(_, peer)| peer.is_cut_off);
     waits.extend(cut_off.map(|(&other, _)| Wait::of_bank(state.bank.id, Need::Link(other))));
