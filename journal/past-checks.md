@@ -1,6 +1,6 @@
 # Past runs of the black-box check
 
-Each whole run up to d4ae7c2f, with what failed in it. [Faults](../docs/faults.md) has the current one.
+Each whole run up to 304a1137, with what failed in it. [Faults](../docs/faults.md) has the current one.
 
 Commit **a184a50** was checked once on one machine, and **no promise was broken**. The run on 20 machines is of the older d3f06fb, which had no
 [loans](../docs/loans.md) and no shared cache, and was not repeated. Three fixes came later. After the last of them, at c3844ad, all 83 scenarios were run again with seed 6201.
@@ -33,6 +33,20 @@ The 3.45 s comes from the scenario in which Python tasks hog the interpreter's l
 Runs per task leave out the errors that the load makes on purpose, and tasks in cancelled scopes. A node counts as healthy unless a
 fault hit it, or cut it off from its bank, in the 8 s before.
 
+## At 304a1137
+
+Seed 228339038, in a release build, nine at a time on 32 quiet cores.
+
+**Of 164 scenarios, 162 passed and 2 failed.**
+No `done` was wrong, no table was freed early, and within the failure model no checkpoint and nothing else that was confirmed was lost.
+
+| failed | why |
+|---|---|
+| `write-off-everything` | A `pin` that a write-off overtook [was refused](bugs/unconfirmed-pin-was-called-lost.md). That is fixed. |
+| `links-shared-faults` | Two jobs ran nothing for 6.0 and 6.9 s, while 16 workers filled one link of 10 MB/s. It is a [known issue](../known/README.md#without-a-test). |
+
+Elsewhere the slowest verdict took 4.9 s, the longest stall 4.9 s and the slowest free 17 s. In all, 24 fences hit nodes that counted as healthy.
+
 ## At d4ae7c2f
 
 The run had seed 228339038, in the dev profile, which is optimised and has assertions on. 113 scenarios ran on commit d4ae7c2f, and 27 on 76fa3763, four fixes later. Five ran on both.
@@ -58,7 +72,7 @@ Where P5 held, the slowest verdict took 3.7 s, the longest stall 4.1 s and the s
 
 There is no result for `power-loss`, `pauses`, `cuts`, `one-way-cuts`, `flapping`, `replica-disks`, `hung-disks`, `repair`, `floods-outage`, `floods-outage-late`, `tail-results`, `tail-put`, `puts-at-once`, `puts-small-disks`, `puts-small-disks-faults`, `links-results`, `links-one-slow`, `links-shared`, `links-shared-faults`, `pace-nameless`, `python-hogs`, `loans-calm`, `beyond-all-old`, `beyond-all-empty`, `beyond-second-bank`, `beyond-three-banks`, `beyond-two-empty`, `beyond-two-old` and `beyond-every-copy`.
 
-Nine of these ten, and `links-between-banks` with 0.1 s to spare, passed at 304a1137 on a machine of their own. We cannot tell which of them load had caused, and which a fix has mended.
+All ten, `links-between-banks` with only 0.1 s to spare, passed at 304a1137 on a machine of their own. We cannot tell which of them load had caused, and which a fix has mended.
 
 ## At 216a911a
 

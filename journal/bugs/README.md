@@ -486,3 +486,5 @@ Each says what happened, what found it, and what fixed it.
 - [A pin that was never confirmed was called lost](unconfirmed-pin-was-called-lost.md).
 - [Four small bugs of the clients](four-small-ones-of-the-clients.md).
 - [`put_object` is fenced by its client's move](put-object-is-fenced-by-a-move.md).
+- [A full cache still ends work unnoticed](full-cache-ends-a-coroutine.md).
+- [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
