@@ -150,3 +150,17 @@ This is ee73bf8b against 6b514bc1, measured in the same way. Every count was exa
 | `uts` | 1.00, 1.02, 0.91 | 1.04, 1.09, 1.25 | **1.09** |
 
 The host was busier in each of the runs after, so the searches neither show nor rule out a cost of 5%. A task of `uts` takes 209 ns of processor time against 196.
+
+## At cef4c4aa
+
+The method is the same, with five runs each, and `allback bench latency --jobs 1000` besides. Every count was exact. The figures are medians and ranges.
+
+| | 6b514bc1 | cef4c4aa | ratio |
+|---|---|---|---|
+| the search, s | 8.59 (8.19 to 8.73) | 8.55 (8.30 to 9.85) | 1.00 |
+| under kills, s | 8.74 (8.59 to 8.95) | 9.27 (8.60 to 10.44) | 1.06 |
+| `uts`, s | 0.96 (0.92 to 1.02) | 1.06 (1.03 to 1.15) | 1.10 |
+| from the last task to the verdict, ms | 2.76 (2.50 to 3.03) | 3.53 (3.28 to 3.88) | 1.28 |
+
+The three slow runs under kills lasted long enough for a third kill of a leader, so that ratio is not sure. The later verdict is probably [the second sync](bugs/damaged-ends-rolled-a-bank-back.md), which we did not time alone.
+With syncs of 120 ms, a model that tested the replicas saw a failover take 1.4 s in place of 0.7.
