@@ -488,3 +488,4 @@ Each says what happened, what found it, and what fixed it.
 - [`put_object` is fenced by its client's move](put-object-is-fenced-by-a-move.md).
 - [A full cache still ends work unnoticed](full-cache-ends-a-coroutine.md).
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
+- [A deleted job now and then kept its files](deleted-job-kept-its-files.md).

@@ -64,6 +64,8 @@ pub(crate) struct Room {
     is_out: bool,
     /// The most that the state has taken since a snapshot was last hastened for that.
     most_state: u64,
+    /// The same for its blobs.
+    most_blobs: u64,
 }
 
 impl Room {
@@ -102,6 +104,7 @@ impl Room {
             is_short: false,
             is_out: false,
             most_state: 0,
+            most_blobs: 0,
         })
     }
 
@@ -122,7 +125,8 @@ impl Room {
         let unsaved = if free < near + sizes.blobs { unsaved() } else { 0 };
         let Standing { stale, spare, is_short, is_out } = disk.standing(sizes, unsaved);
         lock(&self.disk).counts_below = near + unsaved;
-        if self.has_more_stale(stale, state) {
+        let has_lost_blobs = disk.files.is_some() && self.has_lost_blobs(sizes);
+        if self.has_more_stale(stale, state) || has_lost_blobs {
             return Some(Request::HastenSnapshot);
         }
         self.look_at = now + if disk.files.is_some() { LOOK_EVERY / 4 } else { LOOK_EVERY };
@@ -151,6 +155,13 @@ impl Room {
         let has_shed = bytes < self.most_state / 2 && self.most_state - bytes > much;
         self.most_state = if has_shed { bytes } else { self.most_state.max(bytes) };
         has_shed
+    }
+
+    /// The stale files need not grow by that, since an earlier snapshot may free as much at the same time.
+    fn has_lost_blobs(&mut self, state: Sizes) -> bool {
+        let has_lost = self.most_blobs > state.blobs + SHED_BYTES_IF_SHORT.max(state.memory / 2);
+        self.most_blobs = if has_lost { state.blobs } else { self.most_blobs.max(state.blobs) };
+        has_lost
     }
 
     /// Whether so many stale `bytes` are worth another snapshot of the `state`.
@@ -222,4 +233,11 @@ fn the_reserve_goes_by_what_the_state_takes_on_the_disk() {
         disk.standing(Sizes { memory: 900 << 20, blobs: 0 }, 0).is_short
     };
     assert!(!is_short(3800, 200) && !is_short(1000, 200) && is_short(2000, 900));
+}
+
+#[test]
+fn blobs_that_go_hasten_one_snapshot_whatever_the_stale_files_do() {
+    let mut room = Room::watch(std::env::temp_dir()).unwrap();
+    let has_lost = |mb: u64| room.has_lost_blobs(Sizes { memory: 0, blobs: mb << 20 });
+    assert_eq!([190, 180, 143, 143, 200].map(has_lost), [false, false, true, false, false]);
 }
