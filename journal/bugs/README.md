@@ -489,3 +489,4 @@ Each says what happened, what found it, and what fixed it.
 - [A full cache still ends work unnoticed](full-cache-ends-a-coroutine.md).
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
 - [A deleted job now and then kept its files](deleted-job-kept-its-files.md).
+- [A disk that was full for a moment refused jobs](full-disk-refused-at-once.md).

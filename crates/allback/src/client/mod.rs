@@ -10,6 +10,7 @@ mod logs;
 mod removal;
 mod result_tables;
 mod resume;
+mod room;
 mod succession;
 mod suspend;
 mod turns;
@@ -42,6 +43,7 @@ use self::background::Background;
 use self::homes::{Homes, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
+use self::room::until_it_has_room;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
 use self::turns::{Subject, Turns};
@@ -383,8 +385,12 @@ impl Client {
         }
     }
 
-    /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
     fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
+        until_it_has_room(|| self.request_once(request.clone(), tables.clone()))
+    }
+
+    /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
+    fn request_once(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
         if let Some(matter) = request.matter().filter(|_| request.needs_identity()) {
             return self.once(|identity| {
                 until_at_home(|| {

@@ -105,3 +105,19 @@ fn a_retirement_waits_until_its_results_fit_on_the_disk_of_the_first_bank() {
         });
     });
 }
+
+#[test]
+fn a_submit_outlasts_a_disk_that_is_full_for_a_moment() {
+    with_free(50, 1, |client, disk| {
+        eventually("the bank knows", || {
+            client.status().unwrap().banks[0].replicas[0].is_out_of_room
+        });
+        std::thread::scope(|threads| {
+            threads.spawn(|| {
+                std::thread::sleep(std::time::Duration::from_secs(2));
+                std::fs::remove_file(disk.join("other")).unwrap();
+            });
+            assert_eq!(done(&client.submit_json("job", "emitter", "1").unwrap()).results, 1);
+        });
+    });
+}
