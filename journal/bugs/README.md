@@ -303,6 +303,7 @@ Each says what happened, what found it, and what fixed it.
 - [A damaged copy that nobody had read ended a write-off](unread-copy-ended-a-write-off.md).
 - [Clients' tables and pins were never refused for room](clients-filled-a-banks-disk.md).
 - [Workers left on the strength of a disk whose sampled copy had just been repaired](failed-sample-was-mended.md).
+- [Workers left on the strength of copies that were damaged where nobody had read](released-on-unread-damage.md).
 - [The kernel's kill of another process was blamed on a task](neighbours-kill-was-blamed-on-a-task.md).
 - [SIGKILL to a prover behind a shell cost its task a try](kill-behind-a-shell-cost-a-try.md).
 - [A task that its prover's own limit killed was tried for ever](own-limit-was-excused.md).

@@ -16,6 +16,6 @@
 | **Review it when a sample is wanted.** | Chosen. |
 
 **Cost.** The first release after a damaged copy waits for one short read of each copy on that disk. The message has changed.
-Damage that neither a sample, a read nor the scrub has met still goes unnoticed.
+Damage that neither a sample, a read nor the scrub has met [still went unnoticed](released-on-unread-damage.md).
 
 **Tests.** `a_disk_that_has_failed_a_sample_is_not_trusted_for_having_that_copy_replaced` and `a_release_rests_on_samples_that_this_leader_has_asked_for_in_this_round`.

@@ -13,6 +13,7 @@ mod disk_list;
 mod missed;
 mod placement;
 mod placer;
+mod proofs;
 mod races;
 mod repair;
 mod samples;

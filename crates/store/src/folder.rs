@@ -11,6 +11,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -255,6 +256,14 @@ impl Folder {
     pub async fn verify(self: &Arc<Self>, table: TableId) -> io::Result<()> {
         let copy = self.clone().read(table).await?;
         let chunks = copy.manifest.chunks();
+        if let Some(at) = copy.packed {
+            let (copy, blocks) = (copy.clone(), room_for(at.record.size));
+            let uncache = move || {
+                copy.uncache(at.record.offset, NonZeroU64::new(blocks));
+                Ok(())
+            };
+            self.drive.read(uncache).await?;
+        }
         for first in (0..chunks).step_by(CHUNKS_PER_READ) {
             copy.read_all(first..chunks.min(first + CHUNKS_PER_READ)).await?;
         }
@@ -269,7 +278,7 @@ impl Folder {
         self.drive.check()?;
         let copy = self.clone().read(table).await?;
         let read = move || {
-            copy.uncache();
+            copy.uncache(0, None);
             (0..copy.manifest.chunks().min(1)).try_for_each(|at| copy.chunks(at..at + 1).map(drop))
         };
         self.drive.read(read).await
@@ -596,11 +605,11 @@ impl SavedCopy {
         chunks.map(|index| check(index, all.split_to(all.len().min(CHUNK_BYTES)))).collect()
     }
 
-    /// Has the kernel forget its pack, if it is in one. Other copies are not read through the page cache.
-    fn uncache(&self) {
+    /// Has the kernel forget that part of its pack, if it is in one. Other copies are not read through the page cache.
+    fn uncache(&self, start: u64, len: Option<NonZeroU64>) {
         #[cfg(target_os = "linux")]
         if self.packed.is_some() {
-            _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+            _ = rustix::fs::fadvise(&self.file, start, len, rustix::fs::Advice::DontNeed);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! When another disk is to go on their strength, one copy stands for all, but only until any is found damaged.
 //! Whatever did that may have hit the others too, and the next sample may well be of that copy's replacement.
-//! So the disk then answers only after a **review** of all.
+//! So the disk then answers only after a **review** of all. Besides, home has those copies verified to their ends
+//! that it must be sure of.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::tables::{Sample, ToCatalog};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::drive;
 use crate::folder::Folder;
@@ -24,6 +25,18 @@ pub(crate) struct Samples {
     reviewed: Mutex<u64>,
     /// The copies that are being verified, or wait for that.
     verifying: parking_lot::Mutex<FxHashSet<TableId>>,
+    turns: Turns,
+}
+
+/// However many lists of copies are being verified, readers and repairs keep half of the disk's turns.
+struct Turns(Semaphore);
+
+const READS_AT_ONCE: usize = drive::TURNS / 2;
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns(Semaphore::new(READS_AT_ONCE))
+    }
 }
 
 impl Samples {
@@ -42,16 +55,20 @@ impl Samples {
         }
     }
 
-    /// Reads each of these copies to its end, and tells its home if it is sound.
+    /// Reads each of these copies to its end, and tells its home whether it is sound.
     pub async fn verify(self: Arc<Self>, node: Arc<StoreState>, mut tables: Vec<TableId>) {
         let Some(folder) = &node.folder else { return };
         tables.retain(|&table| self.verifying.lock().insert(table));
-        for table in tables {
+        let verify = async |table: TableId| {
+            let _turn = self.turns.0.acquire().await;
             if folder.verify(table).await.is_ok() {
                 (node.homes.send)(table.home(), ToCatalog::Verified(table));
+            } else if !folder.contains(table) {
+                (node.homes.send)(table.home(), ToCatalog::Lost(folder.id, vec![table]));
             }
             self.verifying.lock().remove(&table);
-        }
+        };
+        stream::iter(tables).for_each_concurrent(READS_AT_ONCE, |table| verify(table)).await;
     }
 
     /// Reviews the disk if that is due. A sample that comes meanwhile does not wait, since homes ask again.
@@ -73,5 +90,5 @@ async fn review(folder: &Arc<Folder>) -> io::Result<()> {
             .await
             .or_else(|it| if folder.contains(table) { Err(it) } else { Ok(()) })
     };
-    stream::iter(folder.tables()).map(Ok).try_for_each_concurrent(drive::TURNS / 2, judge).await
+    stream::iter(folder.tables()).map(Ok).try_for_each_concurrent(READS_AT_ONCE, judge).await
 }

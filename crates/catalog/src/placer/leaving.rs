@@ -2,9 +2,9 @@
 //!
 //! A leaving disk's copy can be read, but does not count, so the ordinary repair replaces it. The worker
 //! keeps listing its tables, and each is **released** once the disks that stay serve it, and have
-//! [shown that they work](crate::samples) since it began to ask.
+//! [shown that they work](crate::samples) since it began to ask, and that [their copies are sound](crate::proofs).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
@@ -61,7 +61,8 @@ impl Growth {
 impl Placer {
     /// What the tables would lose with these `disks`. It reads the whole catalog.
     ///
-    /// It cannot tell that they would lose nothing until the other disks have shown that they work, so ask again.
+    /// It cannot tell that they would lose nothing until the other disks have shown that they work and have sound
+    /// copies, so ask again.
     pub fn reliance(
         &mut self,
         catalog: &Catalog,
@@ -71,6 +72,8 @@ impl Placer {
         self.placement.is_informed.then_some(())?;
         let (list, mut reliance) = (&self.disk_list, Reliance::default());
         let mut is_proven = true;
+        let going =
+            BTreeMap::from_iter(disks.iter().map(|&it| (it, self.proofs.note_going(it, now))));
         // Nothing says where a disk without a worker is. It may be on the same machine as these.
         let may_go = |&disk: &DiskId| {
             disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
@@ -84,10 +87,23 @@ impl Placer {
                 reliance.short += 1;
                 reliance.stranded += u64::from(is_lost || !back.is_empty());
             } else {
+                let since = record.disks.iter().filter_map(|disk| going.get(disk)).max();
+                let mut are_sound = |disks: &[&Disk]| {
+                    since.is_none_or(|&since| {
+                        self.proofs.suffice(
+                            table,
+                            owners(disks, list),
+                            self.placement.copies,
+                            since,
+                        )
+                    })
+                };
+                // So that the copies are read while the samples are.
+                is_proven &= are_sound(&others);
                 keep_working(&mut others, list, |it| {
                     self.samples.has_worked_lately(it, table, now)
                 });
-                is_proven &= self.placement.is_served_by(list, &others);
+                is_proven &= self.placement.is_served_by(list, &others) && are_sound(&others);
             }
         }
         (is_proven || reliance.short > 0).then_some(reliance)
@@ -103,6 +119,7 @@ impl Placer {
         now: Time,
     ) {
         let Some((_, disk)) = self.disk_list.by_worker(from) else { return };
+        self.proofs.note_going(disk.id, now);
         let releases = self.releases.entry(from).or_insert_with(|| Releases::new(round, now));
         if round > releases.round {
             *releases = Releases::new(round, now);
@@ -160,6 +177,15 @@ impl Placer {
         }
     }
 
+    /// Takes word that `from` has read all of its copy of `table`.
+    pub(super) fn note_proof(&mut self, from: WorkerId, table: TableId, catalog: &Catalog) {
+        if let Some(record) = catalog.get(table)
+            && self.proofs.note_sound(table, from)
+        {
+            self.release_holders(table, record, catalog);
+        }
+    }
+
     /// Releases a table whose record has changed, so that its holders need not wait until they ask again.
     pub(super) fn release_holders(&mut self, table: TableId, record: &Record, catalog: &Catalog) {
         if catalog.leaving.is_empty() {
@@ -172,7 +198,9 @@ impl Placer {
     }
 
     pub(super) fn send_releases(&mut self, catalog: &Catalog, now: Time) {
-        let Placer { releases, samples, disk_list: list, placement, growth, actions, .. } = self;
+        let Placer {
+            releases, samples, proofs, disk_list: list, placement, growth, actions, ..
+        } = self;
         let full = Redundancy::full(placement.copies);
         let may_do_with_less = placement.is_informed && growth.until.is_none();
         let suffice = |disks: &[&Disk]| {
@@ -182,6 +210,8 @@ impl Placer {
         releases.retain(|&worker, _| list.by_worker(worker).is_some());
         let has_news = samples.take_news();
         for (&worker, Releases { round, since, needless, candidates, unproven }) in releases {
+            let Some((_, own)) = list.by_worker(worker) else { continue };
+            let noticed = proofs.note_going(own.id, now);
             if has_news {
                 candidates.extend(std::mem::take(unproven));
             }
@@ -192,10 +222,10 @@ impl Placer {
                     continue;
                 }
                 keep_working(&mut disks, list, |it| samples.has_worked(it, table, *since, now));
-                if suffice(&disks) {
-                    needless.push(table);
-                } else {
+                if !suffice(&disks) {
                     unproven.insert(table);
+                } else if proofs.suffice(table, owners(&disks, list), placement.copies, noticed) {
+                    needless.push(table);
                 }
             }
             let send =
@@ -203,6 +233,10 @@ impl Placer {
             actions.extend(std::mem::take(needless).chunks(MAX_LISTED).map(send));
         }
     }
+}
+
+fn owners(disks: &[&Disk], list: &DiskList) -> Vec<WorkerId> {
+    disks.iter().filter_map(|disk| list.by_disk(disk.id)).map(|&(worker, _)| worker).collect()
 }
 
 fn keep_working(disks: &mut Vec<&Disk>, list: &DiskList, mut works: impl FnMut(WorkerId) -> bool) {

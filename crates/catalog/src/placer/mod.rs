@@ -19,6 +19,7 @@ use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
 use crate::placement::Placement;
+use crate::proofs::Proofs;
 use crate::repair::Repairs;
 use crate::samples::Samples;
 use crate::shortage::Shortage;
@@ -58,6 +59,7 @@ pub struct Placer {
     /// And word of the tables that leaving workers need no longer stay for.
     releases: BTreeMap<WorkerId, Releases>,
     samples: Samples,
+    proofs: Proofs,
     /// Since when a leaving worker has waited for each unsaved table, with no word of its put.
     unplaced: BTreeMap<TableId, Time>,
     /// When each disk that is written off has first been heard of again.
@@ -127,6 +129,7 @@ impl Placer {
             expected: BTreeMap::new(),
             releases: BTreeMap::new(),
             samples: Samples::new(seed),
+            proofs: Proofs::default(),
             unplaced: BTreeMap::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
@@ -229,7 +232,10 @@ impl Placer {
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
-            ToCatalog::Verified(table) => self.note_verified(from, table, catalog, now),
+            ToCatalog::Verified(table) => {
+                self.note_proof(from, table, catalog);
+                self.note_verified(from, table, catalog, now);
+            }
             ToCatalog::Sampled(sample, lost) => self.note_sample(from, sample, lost, catalog, now),
         }
     }
@@ -270,6 +276,7 @@ impl Placer {
                     for &disk in &copies.disks {
                         self.count_copy(copies.table, disk);
                         let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
+                        self.proofs.note_sound(copies.table, worker);
                         self.expected
                             .entry(worker)
                             .or_default()
@@ -311,6 +318,7 @@ impl Placer {
         self.announced.remove(&table);
         self.unplaced.remove(&table);
         self.trials.remove(&table);
+        self.proofs.forget(table);
         self.returning_tables.remove(&table);
     }
 
@@ -331,7 +339,10 @@ impl Placer {
         self.send_lists(expected, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
+        self.proofs.advance(now);
         self.send_releases(catalog, now);
+        let unproven = self.proofs.take_wanted();
+        self.send_lists(unproven, FromCatalog::Verify);
         while let Some((worker, sample)) = self.samples.poll(now) {
             self.actions.push_back(Action::Send(worker, FromCatalog::Sample(sample)));
         }

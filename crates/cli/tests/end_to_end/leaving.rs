@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -178,6 +179,29 @@ fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
     fleet.up.run("drain m2 --wait").assert_error("5 tables still need the data folders on m2");
     fleet.machines[0].dir.push("worker-0");
     fleet.expect(&tables);
+}
+
+#[test]
+fn no_worker_leaves_on_the_strength_of_copies_that_are_damaged_where_nobody_has_read() {
+    for (leavers, successors) in [(2, 0), (1, 0), (2, 1)] {
+        let turn = Turn::take();
+        let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+        fleet.add(3, "--drain-timeout 5m");
+        let bytes = contents(10);
+        let _tables = Vec::from_iter((0..6).map(|_| fleet.client.put(bytes.clone()).unwrap()));
+        let files = fs::read_dir(fleet.machines[2].dir.join("tables")).unwrap();
+        let files = Vec::from_iter(files.map(|it| it.unwrap().path()));
+        assert_eq!(files.len(), 6);
+        for file in &files {
+            let file = fs::File::options().write(true).open(file).unwrap();
+            file.write_all_at(&[0; 100], 1_400_000).unwrap();
+        }
+        fleet.add(successors, "");
+        give_notice(&fleet.machines[..leavers]);
+        see_off(fleet.machines.drain(..leavers).collect());
+        let sound = files.iter().filter(|it| fs::read(it).unwrap().starts_with(&bytes));
+        assert_eq!(sound.count(), 6, "{leavers} have left, and {successors} came");
+    }
 }
 
 #[test]

@@ -60,6 +60,32 @@ async fn a_disk_that_has_failed_a_sample_is_not_trusted_for_having_that_copy_rep
 }
 
 #[tokio::test]
+async fn an_operator_hears_that_disks_are_needed_for_one_copy_that_is_damaged_at_its_end() {
+    for len in [1000, 1 << 20] {
+        let cluster = Cluster::new();
+        let (mut nodes, mut tables) = (cluster.workers(3).await, Vec::new());
+        for _ in 0..3 {
+            tables.push(cluster.put(&nodes[0], len).await);
+        }
+        let gone = nodes[..2].iter().map(|node| node.store.disk().unwrap().id).collect();
+        nodes.drain(..2).for_each(|node| _ = cluster.kill_and_fence(node));
+        let staying = nodes[0].options.dir.as_ref().unwrap();
+        let copy = cluster.copies(tables[1].id).find(|it| it.file.starts_with(staying)).unwrap();
+        let file = File::options().write(true).open(&copy.file).unwrap();
+        file.write_all_at(&[0; 100], copy.start() + len as u64 - 100).unwrap();
+        let mut reliance = None;
+        within(30, "an answer", || {
+            let home = &mut *cluster.home.lock();
+            let now = home.now();
+            reliance = home.placer.reliance(&home.catalog, &gone, now);
+            reliance.is_some()
+        })
+        .await;
+        assert_eq!(reliance.unwrap().short, 1, "{len} bytes");
+    }
+}
+
+#[tokio::test]
 async fn only_a_sound_copy_ends_a_write_off_even_if_its_worker_knows_of_no_damage() {
     let cluster = Cluster::new();
     let nodes = cluster.workers(3).await;
