@@ -299,6 +299,8 @@ Each says what happened, what found it, and what fixed it.
 - [Writers' files on different workers kept out each other's copies](writers-kept-out-each-others-copies.md).
 - [A large put from Python or a prover needed its room twice](put-needed-its-room-twice.md).
 - [Hand-overs and puts threw their copies away on a crowded link](hand-over-overran-a-link.md).
+- [A hand-over missed its one sound successor, or crowded out its own first copies](hand-over-waited-for-cut-successors.md).
+- [A worker that was drained before a `stop` did not end at SIGTERM](drained-worker-outlasted-a-stop.md).
 - [With two failure domains, a damaged copy stayed after it was replaced](damaged-copy-stayed-with-two-domains.md).
 - [A damaged copy that nobody had read ended a write-off](unread-copy-ended-a-write-off.md).
 - [Clients' tables and pins were never refused for room](clients-filled-a-banks-disk.md).

@@ -22,8 +22,8 @@ Of the six puts, two had ended after 220 s. Now all take 164 s.
 
 We had blamed the number of streams. Fewer would slow down every hand-over to disks whose syncs are slow, and proved needless.
 
-**Not all of it is cured.** Of 18 runs with 200 tables on busy cores, [two still lost 2 and 29](../../known/tables/many_small_tables_overrun_a_link.sh). They had made about 100 needless copies, probably as spares for a successor that was ahead.
-To call off a small table's other rescues once one has arrived lost tables in five of six runs, though in a less optimised build on busier cores. It was dropped. A limit on the spares of one target has yet to be tried.
+**Not all of it was cured.** Of 18 runs with 200 tables on busy cores, [two still lost 2 and 29](hand-over-waited-for-cut-successors.md). They had made about 100 needless copies, probably as spares for a successor that was ahead.
+To call off a small table's other rescues once one has arrived lost tables in five of six runs, though in a less optimised build on busier cores. It was dropped.
 
 **Starved machines.** Four runs at once of `bench weather --kinds churn --seed 9403 --banks 4` on two cores still lose tables. In 170 s, the logs that they printed named 13 without a live copy before these fixes, and 3 after.
 In a further four, 898 repairs failed for silence, and each failure has home shun its target. A longer wait for the handshake was undone before it was measured there, since it delays the way past a successor that is cut off.
@@ -32,6 +32,6 @@ Orders also went on for 8 s to a worker that was gone, while a starved bank was 
 **Cost.** A routine repair to a worker that stops answering, but keeps its lease, fails after 10 s and not 1.5 s.
 A put whose worker has just been cut off [stalls after 16 s](../../known/operator/cut_off_put_stalls_late.py), and not 6 s.
 
-**Still open.** A tester of these fixes [lost 2 to 6 of 100 tables](../../known/operator/hand_over_waits_for_cut_successors.py) with 8 s of notice and most successors cut off, and 2 to 19 before them. A table has at most three orders, and probably all went to those.
+A tester of these fixes [lost 2 to 6 of 100 tables](hand-over-waited-for-cut-successors.md) with 8 s of notice and most successors cut off, and 2 to 19 before them. A table has at most three orders, and probably all went to those.
 
 **Tests.** `first_copies_that_lag_get_no_spares…`, `a_copy_outlasts_some_seconds_in_which_its_link_carries_nothing` and `a_disk_takes_copies_for_as_long_as_its_leaving_worker_waits_for_others`.

@@ -53,6 +53,8 @@ struct Pace {
     bytes: u64,
     took: Time,
     ended: Time,
+    /// How many repairs in a row, up to that one, have not lagged.
+    streak: usize,
 }
 
 /// A repair that is under way.
@@ -76,6 +78,10 @@ pub(crate) struct RepairOrder {
     left: Option<Time>,
     /// Whether it goes on only while it is well ahead of its table's other orders.
     is_challenger: bool,
+    /// Whether its source hears nothing from its target. It may yet go on, but nothing waits for it.
+    is_unheard: bool,
+    /// Whether it was given because all its table's other orders were unheard.
+    is_stand_in: bool,
 }
 
 /// The live copies of a table that needs another.
@@ -166,7 +172,7 @@ impl Repairs {
         disk_list: &DiskList,
     ) {
         if let Some(live) = self.in_need(record, placement, disk_list) {
-            let ordered = self.orders.range(orders_of(table)).count();
+            let ordered = self.heard_orders(table).count();
             self.queue.insert(Turn { counted: live.counted.len(), ordered, table });
         }
     }
@@ -192,7 +198,8 @@ impl Repairs {
             self.races = Races::default();
         }
         self.paces.retain(|_, pace| now < pace.ended + PACE_MEMORY);
-        let under_way: u64 = self.orders.values().map(|order| order.bytes).sum();
+        let under_way: u64 =
+            self.orders.values().filter(|it| !it.is_unheard).map(|it| it.bytes).sum();
         let lagging = self.orders.iter_mut().filter_map(|(&(table, to), order)| {
             let is_quicker = |(&disk, pace): (&DiskId, &Pace)| {
                 let would_take = pace.took.as_secs_f64() * order.bytes as f64 / pace.bytes as f64;
@@ -231,7 +238,9 @@ impl Repairs {
         let done = self.orders.extract_if(orders_of(copies.table), is_done);
         for ((_, to), order) in done.filter(|((_, to), _)| copies.disks.contains(to)) {
             let (bytes, took) = (order.bytes.max(1), self.now.saturating_sub(order.began));
-            self.paces.insert(to, Pace { bytes, took, ended: self.now });
+            let before = self.paces.get(&to).map_or(0, |pace| pace.streak);
+            let streak = if took < lags_after(bytes) { before + 1 } else { 0 };
+            self.paces.insert(to, Pace { bytes, took, ended: self.now, streak });
         }
     }
 
@@ -247,17 +256,27 @@ impl Repairs {
     pub fn note_headway(&mut self, table: TableId, to: DiskId, sent: u64, now: Time) {
         if let Some(order) = self.orders.get_mut(&(table, to)) {
             order.left = Some(races::time_left(order.bytes, sent, now - order.began));
+            order.is_unheard = false;
         }
     }
 
-    /// Drops that order if it has lost a race, and says so.
+    /// Notes that `source` hears nothing from the disk `to`. Says whether it has an order to copy `table` there.
+    pub fn note_unheard(&mut self, table: TableId, source: WorkerId, to: DiskId) -> bool {
+        let order = self.orders.get_mut(&(table, to)).filter(|it| it.source == source);
+        order.map(|it| (it.is_unheard, it.left) = (true, None)).is_some()
+    }
+
+    /// Drops that order if it has lost a race, or the one that it stands in for goes on after all. Says whether it has.
     pub fn end_if_outrun(&mut self, table: TableId, to: DiskId, now: Time) -> bool {
-        let own = self.orders.get(&(table, to)).filter(|it| it.is_challenger);
-        let Some(&RepairOrder { left: Some(left), began, .. }) = own else { return false };
+        let own = self.orders.get(&(table, to)).filter(|it| it.is_challenger || it.is_stand_in);
+        let Some(&RepairOrder { left: Some(left), began, is_challenger, .. }) = own else {
+            return false;
+        };
         let rivals = self.orders.range(orders_of(table)).filter(|(_, it)| it.began < began);
         let best = rivals.filter_map(|(_, it)| it.left).min();
-        best.is_some_and(|best| self.races.judge(to, left, best, now))
-            && self.orders.remove(&(table, to)).is_some()
+        let has_lost =
+            |best| if is_challenger { self.races.judge(to, left, best, now) } else { left >= best };
+        best.is_some_and(has_lost) && self.orders.remove(&(table, to)).is_some()
     }
 
     /// Notes that the copy of `table` to the disk `to` has failed.
@@ -317,8 +336,9 @@ impl Repairs {
         let is_slow = |it: &RepairOrder| {
             it.patience.is_some() && it.left.is_some_and(|left| self.races.is_due(left, now))
         };
-        let tables = self.orders.keys().map(|&(table, _)| table).filter(|&table| {
-            self.orders.range(orders_of(table)).all(|(_, it)| is_slow(it))
+        let heard = self.orders.iter().filter(|(_, it)| !it.is_unheard);
+        let tables = heard.map(|(&(table, _), _)| table).filter(|&table| {
+            self.heard_orders(table).all(is_slow)
                 && catalog
                     .get(table)
                     .is_some_and(|it| disk_list.reliable_among(&it.disks).is_empty())
@@ -337,11 +357,10 @@ impl Repairs {
     ) {
         let mut load = RepairLoad::default();
         for (&(table, _), order) in &self.orders {
-            let is_first =
-                self.orders.range(orders_of(table)).all(|(_, it)| it.began >= order.began)
-                    && catalog
-                        .get(table)
-                        .is_some_and(|it| disk_list.reliable_among(&it.disks).is_empty());
+            let is_first = self.heard_orders(table).all(|it| it.began >= order.began)
+                && catalog
+                    .get(table)
+                    .is_some_and(|it| disk_list.reliable_among(&it.disks).is_empty());
             load.add(order, is_first, now);
         }
         let most = self.orders.len() + ORDERS_PER_TIMEOUT;
@@ -359,7 +378,7 @@ impl Repairs {
             };
             // A last copy does not wait for the repairs of tables that are better off.
             let window = WINDOW * (3 - live.counted.len().min(2) as u64);
-            let is_free = |disk: &Disk| load.of(disk) < window;
+            let is_free = |disk: &Disk| load.of(disk) - load.unheard_by(disk) < window;
             let cost = |(_, disk): &&&DiskOwner| {
                 let is_doubted = self.doubted.contains_key(&disk.id)
                     || disk_list.is_shunned(disk.id)
@@ -377,18 +396,25 @@ impl Repairs {
             // Orders to a slow disk last longest, and would in the end take all of their source's window.
             let has_turn = |to: &Disk| {
                 is_free(to)
+                    && !self.orders.contains_key(&(table, to.id))
                     && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
             };
             let is_challenger = self.to_race.take_if(|it| *it == table).is_some();
             let is_first = disks.is_empty();
             let may_win = |to: &Disk| match is_challenger {
                 true => !self.races.has_lost(to.id),
-                false => is_first || !load.would_delay_first_copies(from, to, urgency),
+                false => {
+                    is_first || !load.would_delay_first_copies(from, to, urgency, self.streak(to))
+                }
             };
-            let Some(to) = placement
-                .next(disk_list, &disks, rng, |it| has_turn(it) && may_win(it) && suits(it))
-            else {
-                if placement.next(disk_list, &disks, rng, suits).is_none() {
+            let fits = |it: &Disk| has_turn(it) && may_win(it) && suits(it);
+            let is_spare = urgency == Urgency::Rescue && !is_first;
+            let to = match is_spare {
+                true => self.target_of_spare(&disks, placement, disk_list, rng, fits),
+                false => placement.next(disk_list, &disks, rng, fits),
+            };
+            let Some(to) = to else {
+                if !is_spare && placement.next(disk_list, &disks, rng, suits).is_none() {
                     // No failure domain is left for it. A disk that comes has it looked at again.
                     self.queue.remove(&turn);
                 }
@@ -408,12 +434,41 @@ impl Repairs {
                 has_failed: false,
                 left: None,
                 is_challenger,
+                is_unheard: false,
+                is_stand_in: self.orders.range(orders_of(table)).next().is_some()
+                    && self.heard_orders(table).next().is_none(),
                 patience: Some(now + lags_after(record.bytes())),
             };
             load.add(&order, is_first, now);
             self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
         }
+    }
+
+    /// Where else a table goes that only leaving disks have, and whose copies to these `disks` all lag.
+    ///
+    /// Any one copy saves it. So a disk that keeps up will do, whatever its domain, and however many have been tried.
+    fn target_of_spare<'a>(
+        &self,
+        disks: &[&Disk],
+        placement: Placement,
+        disk_list: &'a DiskList,
+        rng: &mut Rng,
+        fits: impl Fn(&Disk) -> bool,
+    ) -> Option<&'a DiskOwner> {
+        let keeps_up = |it: &Disk| self.streak(it) > 0 && fits(it);
+        let may_try_any = disks.len() < placement.copies.max(2);
+        (placement.next(disk_list, disks, rng, keeps_up))
+            .or_else(|| placement.next(disk_list, &[], rng, keeps_up))
+            .or_else(|| may_try_any.then(|| placement.next(disk_list, disks, rng, &fits))?)
+    }
+
+    fn streak(&self, disk: &Disk) -> usize {
+        self.paces.get(&disk.id).map_or(0, |pace| pace.streak)
+    }
+
+    fn heard_orders(&self, table: TableId) -> impl Iterator<Item = &RepairOrder> {
+        self.orders.range(orders_of(table)).map(|(_, order)| order).filter(|it| !it.is_unheard)
     }
 
     /// The head of the queue, and the next stretch of the rest. Those at the head may all wait for one disk.
@@ -435,10 +490,13 @@ impl Repairs {
     ) -> Option<Vec<&'a Disk>> {
         let mut disks = live.disks();
         for (&(_, to), order) in self.orders.range(orders_of(table)) {
+            if order.is_unheard && !live.leaving.is_empty() {
+                continue;
+            }
             disks.extend(disk_list.by_disk(to).map(|(_, disk)| disk));
             if live.leaving.is_empty()
                 || order.patience.is_some() && self.to_race != Some(table)
-                || disks.len() >= placement.copies.max(2)
+                || !live.counted.is_empty() && disks.len() >= placement.copies.max(2)
             {
                 return None;
             }
@@ -525,15 +583,19 @@ struct RepairLoad {
     pairs: BTreeMap<(DiskId, DiskId, Urgency), u64>,
     /// The sources from which a table's first copy lags, by its target.
     lagging: BTreeMap<DiskId, BTreeSet<DiskId>>,
-    /// The targets of any other copies.
-    further: BTreeSet<DiskId>,
+    /// How many other copies go to each target.
+    further: BTreeMap<DiskId, usize>,
+    /// The part of each source's weight that goes to targets which it does not hear.
+    unheard: BTreeMap<DiskId, u64>,
 }
 
 impl RepairLoad {
     /// An order `is_first` if it is the oldest of a table that only leaving disks have.
     fn add(&mut self, order: &RepairOrder, is_first: bool, now: Time) {
-        if !is_first {
-            self.further.insert(order.to.1.id);
+        if order.is_unheard {
+            *self.unheard.entry(order.from).or_default() += order.weight;
+        } else if !is_first {
+            *self.further.entry(order.to.1.id).or_default() += 1;
         } else if now >= order.began + lags_after(order.bytes) {
             self.lagging.entry(order.to.1.id).or_default().insert(order.from);
         }
@@ -545,15 +607,30 @@ impl RepairLoad {
 
     /// Whether a spare or a second copy would take from a link on which first copies lag. Their source may be at
     /// fault, so a spare from another may go, and so may one second copy at a time.
-    fn would_delay_first_copies(&self, from: &Disk, to: &Disk, urgency: Urgency) -> bool {
-        self.lagging.get(&to.id).is_some_and(|sources| match urgency {
-            Urgency::Rescue => sources.contains(&from.id),
-            Urgency::HandOver | Urgency::Routine => self.further.contains(&to.id),
-        })
+    ///
+    /// Nothing says which targets share a link. So while any first copy lags, each takes only one more at a time
+    /// than its `streak`: a free link soon carries many, and a crowded one does not.
+    fn would_delay_first_copies(
+        &self,
+        from: &Disk,
+        to: &Disk,
+        urgency: Urgency,
+        streak: usize,
+    ) -> bool {
+        let further = self.further.get(&to.id).copied().unwrap_or(0);
+        !self.lagging.is_empty() && further > streak
+            || self.lagging.get(&to.id).is_some_and(|sources| match urgency {
+                Urgency::Rescue => sources.contains(&from.id),
+                Urgency::HandOver | Urgency::Routine => further > 0,
+            })
     }
 
     fn of(&self, disk: &Disk) -> u64 {
         self.disks.get(&disk.id).copied().unwrap_or(0)
+    }
+
+    fn unheard_by(&self, disk: &Disk) -> u64 {
+        self.unheard.get(&disk.id).copied().unwrap_or(0)
     }
 
     fn between(&self, from: &Disk, to: &Disk, urgency: Urgency) -> u64 {

@@ -1023,3 +1023,66 @@ fn first_copies_that_lag_get_no_spares_from_sources_that_lag_too_and_few_second_
     let further = Vec::from_iter(&bank.orders(3000) - &first);
     assert!((1..=3).contains(&further.len()), "{further:?}");
 }
+
+/// Three workers leave with so many tables of `len` bytes. Their successors are in the same three domains.
+fn leaving_with(count: u64, len: u64, successors: u64) -> Bank {
+    let (mut bank, tables) = (Bank::new(), Vec::from_iter((0..count).map(table)));
+    bank.disk_list(0..3 + successors, |n| n % 3);
+    tables.iter().for_each(|&table| bank.save(table, len, [0, 1, 2]));
+    bank.wait(Time::from_secs(2));
+    for leaver in (0..3).map(worker) {
+        let notice = ToCatalog::Leaving(0, tables.clone());
+        bank.placer.handle_message(leaver, notice, &bank.catalog, bank.now);
+    }
+    bank
+}
+
+/// How many of `count` tables reach the one sound successor of six in 5 s, if sources give this `answer` for the others.
+fn rescued_beside(count: u64, answer: fn(TableId, DiskId) -> ToCatalog) -> u64 {
+    let (mut bank, mut known) = (leaving_with(count, 1_100_000, 6), BTreeSet::new());
+    for _ in 0..100 {
+        for (table, from, to) in bank.orders(50) {
+            if !known.insert((table, to)) {
+                let answer = answer(table, DiskId(to));
+                bank.placer.handle_message(worker(from), answer, &bank.catalog, bank.now);
+            } else if to == 8 {
+                bank.report_copy(table, to);
+            }
+        }
+    }
+    known.iter().filter(|&&(_, to)| to == 8).count() as u64
+}
+
+#[test]
+fn a_rescue_reaches_the_one_successor_that_keeps_up_whatever_its_domain() {
+    assert_eq!(rescued_beside(100, |table, to| ToCatalog::Repairing(table, to, 0)), 100);
+}
+
+#[test]
+fn orders_to_successors_that_are_cut_off_do_not_fill_their_sources_windows() {
+    assert_eq!(rescued_beside(1000, ToCatalog::Unheard), 1000);
+}
+
+#[test]
+fn a_stand_in_is_called_off_if_the_first_copy_goes_on_after_all() {
+    let mut bank = leaving_with(1, LARGE, 3);
+    let (table, from, to) = bank.orders(100).pop_first().unwrap();
+    let unheard = ToCatalog::Unheard(table, DiskId(to));
+    bank.placer.handle_message(worker(from), unheard, &bank.catalog, bank.now);
+    let (_, source, stand_in) = bank.orders(100).pop_first().unwrap();
+    assert_ne!(stand_in, to);
+    let headway = ToCatalog::Repairing(table, DiskId(stand_in), LARGE / 10);
+    assert_eq!(bank.tell(source, headway.clone()), []);
+    bank.tell(from, ToCatalog::Repairing(table, DiskId(to), LARGE / 2));
+    let call_off = FromCatalog::CallOff(table, DiskId(stand_in));
+    assert_eq!(bank.tell(source, headway), [Action::Send(worker(source), call_off)]);
+}
+
+#[test]
+fn a_successor_that_is_ahead_on_a_crowded_link_gets_one_further_copy_at_a_time() {
+    let mut bank = leaving_with(200, 200_000, 3);
+    let first = bank.orders(1500);
+    first.iter().filter(|it| it.2 == 3).for_each(|&(table, _, to)| bank.report_copy(table, to));
+    let further = Vec::from_iter(&bank.orders(3000) - &first);
+    assert_eq!(further.iter().filter(|it| it.2 == 3).count(), 1);
+}

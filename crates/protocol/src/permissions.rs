@@ -30,13 +30,16 @@ impl Role {
 
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled, Verified};
+        use ToCatalog::{
+            Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled, Unheard, Verified,
+        };
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
                 message: Lost(..)
                     | RepairFailed(..)
                     | Repairing(..)
+                    | Unheard(..)
                     | Leaving(..)
                     | Crowded(..)
                     | Sampled(..)

@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use allback_net::{Connection, Outgoing};
+use allback_net::{Connection, Incoming, Outgoing};
 use allback_protocol::TableId;
 use allback_protocol::codec::encode;
 use allback_protocol::tables::{Disk, DiskId};
@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::folder::SavedCopy;
 use crate::given::{Place, Spool, TableBytes};
+use crate::hearing::Hearing;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
@@ -30,7 +31,7 @@ use crate::runs::CHUNKS_PER_RUN;
 use crate::uplink::{Rank, Sending};
 use crate::vetting;
 use crate::wire::{
-    Failure, Reply, Request, SAVE_SILENCE, SIGN_OF_LIFE, Save, Step, Wish, recv_reply,
+    Failure, Reply, Request, SAVE_SILENCE, SIGN_OF_LIFE, Save, Step, Wish, recv_reply_noting,
 };
 
 /// What a copy is made from.
@@ -50,9 +51,15 @@ pub(crate) struct Progress {
     pub has_rested: AtomicBool,
     /// How many have been written to a connection to their last byte.
     written: AtomicUsize,
+    pub hearing: Arc<Hearing>,
 }
 
 impl Progress {
+    /// That of one of several copies to the same disk.
+    pub fn sharing(hearing: Arc<Hearing>) -> Progress {
+        Progress { hearing, ..Progress::default() }
+    }
+
     pub fn bytes_sent(&self) -> u64 {
         (self.written.load(Relaxed) * CHUNK_BYTES) as u64
     }
@@ -175,7 +182,12 @@ impl Transfer {
             Original::Saved(_, rank) => rank,
         });
         let first = Round { transfer: self, sending, chunks, taken, partner };
+        let _listening = self.progress.hearing.listen();
         self.node.peers.call(&self.disk, &mut LeadStream(first)).await
+    }
+
+    async fn reply(&self, from: &mut Incoming) -> Result<Reply, Failure> {
+        recv_reply_noting(from, SAVE_SILENCE, || self.progress.hearing.note_sign_of_life()).await
     }
 }
 
@@ -255,7 +267,7 @@ impl Exchange for LeadStream<'_> {
         let all = transfer.original.manifest().chunks();
         loop {
             match tokio::try_join!(
-                recv_reply(from, SAVE_SILENCE),
+                transfer.reply(from),
                 round.lead(to, std::mem::take(&mut frames))
             )?
             .0
@@ -279,6 +291,6 @@ impl Exchange for ExtraStream<'_> {
             frames.push(encode(&Step::End));
             Ok(to.send(&frames).await?)
         };
-        tokio::try_join!(recv_reply(from, SAVE_SILENCE), send).map(drop)
+        tokio::try_join!(self.0.transfer.reply(from), send).map(drop)
     }
 }

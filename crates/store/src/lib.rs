@@ -34,6 +34,7 @@ mod excerpt;
 mod fetch;
 mod folder;
 mod given;
+mod hearing;
 mod home;
 mod likeness;
 mod manifest;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::copy::{Original, Progress};
+use crate::hearing::Hearing;
 use crate::node::StoreState;
 use crate::uplink::Rank;
 use crate::vetting;
@@ -27,6 +29,7 @@ pub(crate) struct Repairs {
     all: BTreeMap<(TableId, DiskId), (Arc<Repair>, AbortOnDropHandle<()>)>,
     /// Those of each target, and those that all targets share.
     turns: BTreeMap<(Urgency, Option<DiskId>), Arc<Semaphore>>,
+    hearings: BTreeMap<DiskId, Arc<Hearing>>,
     tidy_at: Instant,
 }
 
@@ -52,7 +55,8 @@ const CALLED_OFF_AFTER: Duration = Duration::from_millis(2500);
 
 impl Repairs {
     pub fn new(node: Arc<StoreState>) -> Repairs {
-        Repairs { node, all: BTreeMap::new(), turns: BTreeMap::new(), tidy_at: Instant::now() }
+        let (all, turns, hearings) = Default::default();
+        Repairs { node, all, turns, hearings, tidy_at: Instant::now() }
     }
 
     /// Takes an order, or a repeat of one.
@@ -66,8 +70,12 @@ impl Repairs {
         if let Some(repair) = known.clone().find(|it| it.to == to).or_else(|| known.find(will_do)) {
             if !repair.is_over.load(Relaxed) {
                 repair.repeated.notify_one();
-                let going_on =
-                    ToCatalog::Repairing(table, repair.to.id, repair.progress.bytes_sent());
+                let going_on = match repair.progress.hearing.is_silent() {
+                    true => ToCatalog::Unheard(table, repair.to.id),
+                    false => {
+                        ToCatalog::Repairing(table, repair.to.id, repair.progress.bytes_sent())
+                    }
+                };
                 (self.node.homes.send)(table.home(), going_on);
             }
         } else if self.all.len() < MAX_REPAIRS {
@@ -77,7 +85,9 @@ impl Repairs {
                     .or_insert_with(|| Semaphore::new(count).into())
                     .clone()
             });
-            let (key, (progress, repeated, is_over)) = ((table, to.id), Default::default());
+            let progress =
+                Progress::sharing(self.hearings.entry(to.id).or_default().clone()).into();
+            let (key, (repeated, is_over)) = ((table, to.id), Default::default());
             let repair = Arc::new(Repair { table, to, urgency, progress, repeated, is_over });
             let task = tokio::spawn(repair.clone().run(self.node.clone(), turns));
             self.all.insert(key, (repair, AbortOnDropHandle::new(task)));
@@ -97,6 +107,7 @@ impl Repairs {
         if !self.turns.is_empty() && Instant::now() >= self.tidy_at {
             self.all.retain(|_, (_, task)| !task.is_finished());
             self.turns.retain(|_, turns| Arc::strong_count(turns) > 1);
+            self.hearings.retain(|_, hearing| Arc::strong_count(hearing) > 1);
             self.tidy_at = Instant::now() + REPEAT_WINDOW;
         }
     }
@@ -126,7 +137,7 @@ impl Repair {
     ) -> Result<Copies, Failure> {
         let (folder, table) = (node.folder.clone().ok_or(Refusal::NoCopy)?, self.table);
         vetting::confirm(node, table).await?;
-        let _turns = (of_target.acquire().await, of_all.acquire().await);
+        let (_turn, shared_turn) = (of_target.acquire().await, of_all.acquire().await);
         let rank = match self.urgency {
             Urgency::Routine => Rank::Repair,
             Urgency::HandOver => Rank::Small,
@@ -134,7 +145,21 @@ impl Repair {
         };
         let original = Arc::new(Original::Saved(folder.read(table).await?, rank));
         let digest = original.manifest().digest(table);
-        original.copy_to(node.clone(), self.to.clone(), table, self.progress.clone(), None).await?;
+        let mut copy = pin!(original.copy_to(
+            node.clone(),
+            self.to.clone(),
+            table,
+            self.progress.clone(),
+            None
+        ));
+        tokio::select! {
+            outcome = &mut copy => outcome?,
+            // A few silent targets would have all the turns.
+            () = self.progress.hearing.falls_silent() => {
+                drop(shared_turn);
+                copy.await?;
+            }
+        }
         Ok(Copies { table, digest, disks: vec![self.to.id] })
     }
 

@@ -68,7 +68,7 @@ impl Samples {
             }
             self.verifying.lock().remove(&table);
         };
-        stream::iter(tables).for_each_concurrent(READS_AT_ONCE, |table| verify(table)).await;
+        stream::iter(tables).for_each_concurrent(READS_AT_ONCE, verify).await;
     }
 
     /// Reviews the disk if that is due. A sample that comes meanwhile does not wait, since homes ask again.

@@ -145,9 +145,22 @@ pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
 
 /// The next frame that is not empty, unless no byte at all arrives for `silence`.
 pub(crate) async fn recv(incoming: &mut Incoming, silence: Duration) -> Result<Bytes, Failure> {
+    recv_noting(incoming, silence, || ()).await
+}
+
+/// The same, and it calls `on_frame` for the empty ones too.
+async fn recv_noting(
+    incoming: &mut Incoming,
+    silence: Duration,
+    on_frame: impl Fn(),
+) -> Result<Bytes, Failure> {
     loop {
         let before = incoming.buffered();
-        match timeout(silence, incoming.recv()).await {
+        let received = timeout(silence, incoming.recv()).await;
+        if matches!(received, Ok(Ok(_))) {
+            on_frame();
+        }
+        match received {
             Ok(Ok(frame)) if frame.is_empty() => {}
             Ok(frame) => return Ok(frame?),
             Err(_) if incoming.buffered() > before => {}
@@ -160,7 +173,15 @@ pub(crate) async fn recv_reply(
     incoming: &mut Incoming,
     silence: Duration,
 ) -> Result<Reply, Failure> {
-    match decode(&recv(incoming, silence).await?)? {
+    recv_reply_noting(incoming, silence, || ()).await
+}
+
+pub(crate) async fn recv_reply_noting(
+    incoming: &mut Incoming,
+    silence: Duration,
+    on_frame: impl Fn(),
+) -> Result<Reply, Failure> {
+    match decode(&recv_noting(incoming, silence, on_frame).await?)? {
         Reply::Refused(refusal) => Err(refusal.into()),
         reply => Ok(reply),
     }

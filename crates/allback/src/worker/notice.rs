@@ -4,6 +4,7 @@
 //! order to have its copies replaced.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -25,11 +26,16 @@ const REMIND_EVERY: Duration = Duration::from_secs(3);
 pub(super) struct Notice {
     stage: watch::Receiver<Stage>,
     store: Store,
+    /// Whether it was asked to end after its cluster was stopped. A machine that got its signal before
+    /// may be about to lose its disk, of which the operator knows nothing.
+    ends_with_cluster: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Stage {
     is_given: bool,
+    /// Whether a signal has come. An operator gives notice without one.
+    is_signalled: bool,
     /// Whether the time for running tasks is up, and whether that for its copies is too.
     is_late: bool,
     is_over: bool,
@@ -47,8 +53,21 @@ impl Notice {
                 () = signals.next() => None,
                 () = dismissal.notified() => drained_exit_code,
             };
-            sender.send_replace(Stage { is_given: true, exit_code, ..Stage::default() });
-            _ = timeout(drain_timeout, signals.second()).await;
+            let is_signalled = signals.has_any_come();
+            sender.send_replace(Stage {
+                is_given: true,
+                is_signalled,
+                exit_code,
+                ..Stage::default()
+            });
+            let second_signal = async {
+                if !is_signalled {
+                    signals.next().await;
+                    sender.send_modify(|stage| stage.is_signalled = true);
+                }
+                signals.second().await;
+            };
+            _ = timeout(drain_timeout, second_signal).await;
             // Without a signal, nothing is about to end the machine. To give up would only put its tables out of
             // reach, and have a service manager start a worker that takes tasks again.
             if !signals.has_any_come() {
@@ -57,7 +76,7 @@ impl Notice {
             }
             sender.send_modify(|stage| stage.is_over = true);
         });
-        Notice { stage, store: node.store.clone() }
+        Notice { stage, store: node.store.clone(), ends_with_cluster: false.into() }
     }
 
     pub fn is_given(&self) -> bool {
@@ -82,7 +101,7 @@ impl Notice {
         self.until(|stage| stage.is_given).await;
         identity.is_signalled.store(true, Relaxed);
         if is_cluster_stopped(identity) {
-            return tracing::info!("the cluster is stopped, and needs its data folders to go on");
+            return self.end_with_cluster();
         }
         tracing::info!("draining");
         let copies = self.store.copies();
@@ -101,7 +120,13 @@ impl Notice {
         };
         // Tasks that outlast their time end with their identity. The next has none, and stays for the copies.
         let may_have_tasks = !self.stage.borrow().is_late;
+        let awaits_signal = !self.stage.borrow().is_signalled;
+        let is_stopped_at_signal = async {
+            self.until(|stage| stage.is_signalled).await;
+            is_cluster_stopped(identity)
+        };
         tokio::select! {
+            true = is_stopped_at_signal, if awaits_signal => return self.end_with_cluster(),
             () = self.until(|stage| stage.is_over) => {}
             () = self.until(|stage| stage.is_late), if may_have_tasks => {}
             () = has_nothing_to_stay_for => return,
@@ -116,8 +141,13 @@ impl Notice {
     /// How the process is to end now that `identity` has, unless it is to join anew.
     pub fn outcome(&self, identity: &Arc<Identity>) -> Option<Result<(), Error>> {
         let copies = self.is_given().then(|| identity.close_disk())?;
-        let is_hopeless = self.stage.borrow().is_over || is_cluster_stopped(identity);
+        let is_hopeless = self.stage.borrow().is_over || self.ends_with_cluster.load(Relaxed);
         (copies == 0 || is_hopeless).then(|| self.conclude(copies))
+    }
+
+    fn end_with_cluster(&self) {
+        tracing::info!("the cluster is stopped, and needs its data folders to go on");
+        self.ends_with_cluster.store(true, Relaxed);
     }
 
     fn conclude(&self, copies_left: usize) -> Result<(), Error> {

@@ -229,6 +229,15 @@ impl Placer {
                     self.actions.push_back(Action::Send(from, FromCatalog::CallOff(table, to)));
                 }
             }
+            ToCatalog::Unheard(table, to) => {
+                self.repairs.prolong(table, from, now);
+                if let Some(record) = catalog.get(table)
+                    && self.repairs.note_unheard(table, from, to)
+                {
+                    self.disk_list.shun(to, now);
+                    self.repairs.inspect(table, record, self.placement, &self.disk_list);
+                }
+            }
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
             ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),

@@ -217,6 +217,20 @@ fn the_workers_of_a_stopped_cluster_end_at_once_and_say_that_their_folders_are_n
 }
 
 #[test]
+fn workers_that_were_drained_before_a_stop_end_at_their_first_signal() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+    fleet.add(3, "--drain-timeout 1h");
+    let _tables = fleet.put(5);
+    fleet.up.run("drain m0 m1 m2 --json").json();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fleet.up.run("stop --json").json();
+    give_notice(&fleet.machines);
+    within(20, "they have ended", || fleet.machines.iter().all(|it| is_gone(it.process.pid())));
+    fleet.machines.into_iter().for_each(|it| assert_eq!(it.process.finish().code, Some(1)));
+}
+
+#[test]
 fn drain_fails_if_a_dead_worker_of_its_host_may_have_the_only_copies() {
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");

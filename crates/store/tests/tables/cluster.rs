@@ -12,7 +12,7 @@ use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_net::{Security, make_credentials};
 use allback_protocol::credential;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
+use allback_protocol::tables::{Disk, DiskId, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId};
 use allback_store::{Options, Reader, Role, Store, StoreError};
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub struct Home {
     pub cut_off: BTreeSet<WorkerId>,
     /// How far the placer's clock has been put forward.
     pub skipped: Time,
+    /// The disks of which a source has said that it hears nothing.
+    pub unheard: BTreeSet<DiskId>,
     pub placer: Placer,
     stores: BTreeMap<WorkerId, Store>,
     disk_list: BTreeMap<WorkerId, Disk>,
@@ -67,6 +69,7 @@ impl Cluster {
             loss: 0.0,
             cut_off: BTreeSet::new(),
             skipped: Time::ZERO,
+            unheard: BTreeSet::new(),
             placer: Placer::new(BankId::FIRST, 3, 1, Time::ZERO),
             stores: BTreeMap::new(),
             disk_list: BTreeMap::new(),
@@ -220,6 +223,9 @@ impl Home {
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
             if self.rng.f32() >= self.loss && !self.cut_off.contains(&from) {
+                if let ToCatalog::Unheard(_, disk) = message {
+                    self.unheard.insert(disk);
+                }
                 self.placer.handle_message(from, message, &self.catalog, now);
             }
         }

@@ -233,3 +233,16 @@ async fn a_copy_outlasts_some_seconds_in_which_its_link_carries_nothing() {
     let table = timeout(Duration::from_secs(60), cluster.put(&nodes[0], 2 * MB)).await.unwrap();
     assert_eq!(cluster.sound_copies(&table), 3);
 }
+
+#[tokio::test]
+async fn a_repair_tells_home_that_its_target_is_silent_and_yet_goes_on() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(3).await;
+    let table = cluster.put(&nodes[0], 2 * MB).await;
+    let successor = cluster.start(cluster.options("new")).await;
+    stall(&cluster, &successor, Duration::from_secs(7)).await;
+    cluster.kill_and_fence(nodes.remove(0));
+    let disk = successor.store.disk().unwrap().id;
+    within(60, "home hears of the silence", || cluster.home.lock().unheard.contains(&disk)).await;
+    within(60, "the copy arrives", || cluster.sound_copies(&table) == 4).await;
+}

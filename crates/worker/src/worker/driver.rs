@@ -106,8 +106,7 @@ impl Worker {
             }
             Some(FromBank::Guides(_, banks)) => self.events.push_back(Event::Guides(banks)),
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
-            // One that had notice before may be about to lose its disk, of which the operator knows nothing.
-            Some(FromBank::Stopped) => self.is_cluster_stopped = self.hand_over.is_none(),
+            Some(FromBank::Stopped) => self.is_cluster_stopped = true,
             Some(FromBank::Notice) => self.events.push_back(Event::Notice),
             Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
