@@ -434,7 +434,6 @@ Each says what happened, what found it, and what fixed it.
 - [The word `seed` in a task hid that the client's seed had stayed behind](word-seed-hid-the-seed.md).
 - [A task's child program read the worker's variable](child-read-the-workers-variable.md).
 - [An element of one of sympy's rings could be neither spawned nor returned](sympy-ring-could-not-be-spawned.md).
-- [A later client ran a result's constructor](later-client-ran-a-constructor.md).
 - [A forked child deleted its parent's `LocalCluster`](forked-child-deleted-the-cluster.md).
 - [Threads that shared `job.results()` got a result twice](threads-got-a-result-twice.md).
 - [A pool's `callback` spawned outside its scope](pools-callback-left-its-scope.md).
@@ -489,7 +488,9 @@ Each says what happened, what found it, and what fixed it.
 - [A pin that was never confirmed was called lost](unconfirmed-pin-was-called-lost.md).
 - [Four small bugs of the clients](four-small-ones-of-the-clients.md).
 - [`put_object` is fenced by its client's move](put-object-is-fenced-by-a-move.md).
-- [A full cache still ends work unnoticed](full-cache-ends-a-coroutine.md).
+- [A full cache still ended work unnoticed](full-cache-ends-a-coroutine.md).
+- [A lemma with a path in its statement was not found](lemma-of-a-path-was-not-found.md).
+- [A `LocalCluster` left read-only folders behind](local-cluster-left-read-only-folders.md).
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
 - [A deleted job now and then kept its files](deleted-job-kept-its-files.md).
 - [A disk that was full for a moment refused jobs](full-disk-refused-at-once.md).

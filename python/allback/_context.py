@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _pickling, _poison, _sympy, _threads, _unshipped
+from . import _hindrances, _native, _pickling, _poison, _sympy, _threads, _unshipped
 from ._native import PendingTable, TableRef
 from ._pickling import PROTOCOL
 from ._tables import Tables
@@ -286,6 +286,7 @@ class Context(Tables):
                 _unshipped.check_after(self._name, self._proof)
         except AllbackError as error:
             _poison.fail(str(error))
+        _hindrances.judge()
         _poison.check()
 
     def _spawn(self, child: Child) -> None:

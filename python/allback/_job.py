@@ -32,6 +32,8 @@ from .errors import AllbackError
 
 # The folder with the read-only copy, and the files that a client or `submit --program` has added to it.
 COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
+# With this file, workers give the paths in a job's tags and statements the client's spelling.
+CLIENTS_KEYS = ".allback-keys"
 # The worker passes on what `LAUNCH` has in this.
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import json
 import os
 import shutil
@@ -16,7 +17,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from . import _output
-from ._client import Client, check_not_loading
+from ._client import Client, _close_clients, check_not_loading
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -24,6 +25,9 @@ if TYPE_CHECKING:
 
 COMMAND = Path(__file__).parent / "bin" / "allback"
 LOGS_KEPT = 20
+
+# What ends the processes of each cluster that has not been closed, with the process that has started it.
+_open: dict[ExitStack, int] = {}
 
 
 class LocalCluster(Client):
@@ -95,7 +99,28 @@ class LocalCluster(Client):
 def _remove(folder: StrPath, owner: int) -> None:
     """A forked child comes here too, as it drops the cluster or exits."""
     if os.getpid() == owner:
+        # A prover may have made some read-only.
+        for parent, names, _ in os.walk(folder):
+            for inner in (Path(parent, it) for it in names):
+                with suppress(OSError):
+                    if not inner.is_symlink():
+                        inner.chmod(0o700)
         shutil.rmtree(folder, ignore_errors=True)
+
+
+@atexit.register
+def _end_clusters() -> None:
+    """Their guards would do so too, but the script's next run could find a folder still in use."""
+    if own := [it for it, owner in _open.copy().items() if owner == os.getpid()]:
+        # That cancels the jobs of `run`, and so needs the clusters.
+        _close_clients()
+        for ending in own:
+            ending.close()
+
+
+def _forget(ending: ExitStack) -> None:
+    """With `_open.pop`, a cluster would refer to `_open`, and a job whose code names it would try to ship that."""
+    del _open[ending]
 
 
 def _up(arguments: list[str], cleanup: ExitStack) -> str:
@@ -119,13 +144,16 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             pass_fds=[stdout.fileno(), stderr.fileno()],
             start_new_session=True,
         )
-    cleanup.enter_context(up)
-    cleanup.callback(up.terminate)
+    ending = cleanup.enter_context(ExitStack())
+    _open[ending] = os.getpid()
+    ending.callback(_forget, ending)
+    ending.enter_context(up)
+    ending.callback(up.terminate)
     # The guard ends the cluster if this process dies without a word.
     guard = subprocess.Popen(
         ["sh", "-c", f"read -r _ || kill {up.pid}"], stdin=subprocess.PIPE, start_new_session=True
     )
-    cleanup.callback(guard.communicate, b"\n")
+    ending.callback(guard.communicate, b"\n")
 
     assert up.stdout
     description = json.loads(up.stdout.readline() or "{}")

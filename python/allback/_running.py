@@ -17,6 +17,7 @@ from . import (
     _copy,
     _earlier,
     _effects,
+    _hindrances,
     _job,
     _modules,
     _native,
@@ -51,6 +52,7 @@ def connect() -> None:
     faulthandler.enable()
     _output.capture()
     _threads.follow_starts()
+    _hindrances.follow()
 
 
 def serve(types: list[tuple[str, str]]) -> None:
@@ -106,6 +108,9 @@ def run(
                 _unshipped.check_after(name, proof)
             if result is not None:
                 native.emit(result)
+            if _hindrances.raised:
+                _hindrances.judge()
+                _hindrances.raised.clear()
         finally:
             # An error of the note's own that is on its way has the better traceback.
             if _poison.note[0] and process is _context.process and not _is_noted(sys.exception()):
@@ -113,6 +118,7 @@ def run(
     except BaseException as error:  # noqa: BLE001
         if process is not _context.process:
             end_child(error)
+        _hindrances.raised.clear()
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
         _copy.explain(error)

@@ -171,6 +171,7 @@ def gather(
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())
+    program.add_file(_job.CLIENTS_KEYS, b"")
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(repr(identity).encode()).digest()
 

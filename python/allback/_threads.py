@@ -55,19 +55,14 @@ def is_foreign() -> bool:
 
 def follow_starts() -> None:
     """In a process that runs tasks, before those are imported."""
-    start, usual_report = threading.Thread.start, threading.excepthook
+    start = threading.Thread.start
 
     @functools.wraps(start)
     def start_in_block(self: threading.Thread) -> None:
         setattr(self, GIVEN_IN, block())
         start(self)
 
-    def report(failure: threading.ExceptHookArgs) -> None:
-        _note_hindrance(failure.exc_value)
-        usual_report(failure)
-
     threading.Thread.start = start_in_block  # type: ignore[method-assign]
-    threading.excepthook = report
     # It imports none, since the user's own modules may have their names.
     _modules.after_import(POOLS.__contains__, _follow_pools)
 
@@ -96,7 +91,7 @@ def _hand_over(owner: type, name: str, parameters: list[str]) -> None:
 
 
 def _note_hindrance(error: BaseException | None) -> None:
-    """A task need not catch these, and so must run again even if one has ended only a thread's work."""
+    """A task need not catch these. One that reads a pool's futures may take any error for a piece without a result."""
     if isinstance(error, TablesFull | Unreachable):
         with suppress(AllbackError):
             _poison.fail(f"one of the task's threads was stopped: {error}")

@@ -1,6 +1,8 @@
 """What can go wrong. A task need not catch any of these."""
 
 import pickle
+from collections.abc import Callable
+from typing import ClassVar
 
 
 class AllbackError(Exception):
@@ -35,7 +37,22 @@ class Cancelled(AllbackError):
     """This run should stop: its job or scope is ending early, or its task is to run again."""
 
 
-class TablesFull(AllbackError):
+class _Hindrance(AllbackError):
+    """An error that is no fault of its task. In a worker's process, `_hindrances` hears of its start and its end."""
+
+    _watchers: ClassVar[tuple[Callable[[BaseException], None], ...]] = ()
+
+    def __init__(self, *args: object) -> None:
+        super().__init__(*args)
+        if self._watchers:
+            self._watchers[0](self)
+
+    def __del__(self) -> None:
+        if self._watchers:
+            self._watchers[1](self)
+
+
+class TablesFull(_Hindrance):
     """Mapped tables fill the machine's cache. The task runs again, and is not blamed."""
 
 
@@ -51,7 +68,7 @@ class NotFound(Refused, LookupError):
     """There is no such job or pin."""
 
 
-class Unreachable(AllbackError, ConnectionError):
+class Unreachable(_Hindrance, ConnectionError):
     """No cluster answered, it turned this client away, or a task's worker cannot reach a table."""
 
 

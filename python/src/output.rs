@@ -45,6 +45,9 @@ impl<'py> IntoPyObject<'py> for Score {
 
 /// No language could read deeper data, which may be cyclic too.
 const PLAIN_DEPTH: u32 = allback::limits::MAX_RESULT_LEVELS as u32;
+/// A dict with just these keys could be mistaken for a result that is pickled or keeps tables, or for a reference.
+const RESERVED: [&[&str]; 3] =
+    [&["$pickle", "tables"], &["value", "tables"], &["table_index", "len", "nesting"]];
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
@@ -106,15 +109,12 @@ fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
     } else {
         let depth = depth.checked_sub(1)?;
         let entry = |(key, value): (Bound<PyAny>, _)| {
-            // With those keys, it could be mistaken for a result that is pickled or refers to tables.
-            let key = plain(&key, depth, room)
-                .filter(|key| key.as_text().is_some_and(|k| !["tables", "$pickle"].contains(&k)));
+            let key = plain(&key, depth, room).filter(Value::is_text);
             Some((key?, plain(&value, depth, room)?))
         };
         let dict = value.cast_exact::<PyDict>().ok()?;
-        // With these, it would be refused as a table reference that was read as plain data.
         let has = |key| dict.contains(key).unwrap_or(false);
-        if dict.len() == 3 && ["table_index", "len", "nesting"].into_iter().all(has) {
+        if RESERVED.iter().any(|keys| dict.len() == keys.len() && keys.iter().all(has)) {
             return None;
         }
         Value::Map(dict.iter().map(entry).collect::<Option<_>>()?)

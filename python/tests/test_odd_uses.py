@@ -1,12 +1,15 @@
 """Uses that are rare, and must still end with the right answer or a clear error."""
 
+import json
 import os
+import subprocess
+import sys
 import threading
 from pathlib import Path
 
 import pytest
 import tasks
-from support import within
+from support import is_gone, within
 from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
 
@@ -171,3 +174,37 @@ def test_a_job_keeps_its_local_cluster():
     code = f"import gc, time\n{task('time.sleep(1)')}"
     code += "job = allback.LocalCluster(1).submit('job', solve)\n"
     assert output("-c", code + "gc.collect(); print(job.wait(20).verdict)") == "done"
+
+
+def test_a_cluster_that_is_left_open_has_ended_when_its_script_has():
+    code = """
+import allback, json
+cluster = allback.LocalCluster(1, dir="cluster")
+print(*(it["pid"] for it in json.load(open("cluster/cluster.json"))["processes"]), file=open("pids", "w"))
+"""
+    for _ in range(3):
+        subprocess.run([sys.executable, "-c", code], check=True)
+        assert all(map(is_gone, Path("pids").read_text().split()))
+
+
+def test_a_result_with_the_key_tables_is_plain(bare):  # noqa: F811
+    value = {"tables": [{"tables": 3, "rows": 4}], "$pickle": 1, "value": 2}
+    put({"plain.py": task(f"return {value}")})
+    words = ["submit", "plain", "solve", "--program=plain.py", "--wait", "--json"]
+    lines = output("-m", "allback", *words, env=join_env(bare)).splitlines()
+    assert value in [json.loads(it).get("result") for it in lines]
+    assert [*bare.job("plain").results()] == [value]
+
+
+def test_a_cluster_leaves_no_read_only_folder_behind():
+    code = """
+import allback, os
+allback._copy.hold_root_to_modes()
+os.mkdir("own", 0o500)
+with allback.LocalCluster(1) as cluster:
+    (folder := cluster.dir / "worker-0/made").mkdir()
+    (folder / "link").symlink_to(os.path.abspath("own"))
+    folder.chmod(0o500)
+print(cluster.dir.exists(), oct(os.stat("own").st_mode))
+"""
+    assert output("-c", code) == "False 0o40500"

@@ -144,3 +144,26 @@ if __name__ == "__main__":
     print(run(look, folder))
 """
     assert said(bare, script) == "True"
+
+
+def test_a_tag_or_a_statement_is_the_same_by_either_path(bare):
+    script = """
+@allback.task
+def solve(cx): cx.add("solved"); return 1
+@allback.task
+def then(cx): pass
+@allback.task
+def first(cx, given):
+    with cx.scope(then): cx.spawn(second, given)
+@allback.task
+def second(cx, given):
+    for path in __file__, given:
+        cx.spawn_once(path, solve)
+        cx.wait_for((path, 2, path), solve)
+    cx.wait_for(f"file {__file__}", solve)
+if __name__ == "__main__":
+    job = allback.Client().submit_keeping_lemmas("either path", first, __file__)
+    keys = (__file__, 2, __file__), f"file {__file__}"
+    print(job.wait().counters["solved"], *(job.lemma(it) and job.lemma(it).results for it in keys))
+"""
+    assert said(bare, script) == "3 [1] [1]"

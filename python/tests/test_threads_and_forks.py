@@ -95,3 +95,87 @@ def test_a_run_does_not_count_if_a_full_cache_has_stopped_its_thread(bare, start
     """
     put({"main.py": main})
     assert output("main.py", env=join_env(bare)) == "1"
+
+
+HINDERED = """
+import _thread, allback, asyncio, contextlib, os, sys, threading, time, weakref
+threading.excepthook = lambda failure: None
+class View: pass
+@allback.task
+def first(cx, mark, code):
+    views = weakref.WeakSet()
+    def work():
+        views.add(view := View())
+        if not os.path.exists(mark):
+            os.mkdir(mark)
+            raise allback.TablesFull
+        cx.add("again")
+    def spare(work=work):
+        try: work()
+        except allback.TablesFull: pass
+    def other():
+        try: work()
+        except allback.TablesFull as error: raise KeyError from error
+        finally: pass
+    async def plain(work=work): work()
+    async def tidy():
+        try:
+            async with asyncio.Lock(): await asyncio.create_task(plain())
+        except KeyError: pass
+        finally: await asyncio.sleep(0)
+    async def telling():
+        try: work()
+        except Exception as error: raise
+    async def pieces(): yield work()
+    async def looping():
+        async for _ in pieces(): pass
+    async def unread(piece): return await asyncio.wait([asyncio.create_task(piece)])
+    async def gathered(): await asyncio.gather(plain(), return_exceptions=True)
+    async def read(piece):
+        try: await asyncio.create_task(piece)
+        except (allback.TablesFull, KeyError) as error: return error
+    def bare_thread():
+        ended = threading.Event()
+        sys.unraisablehook = lambda failure: ended.set()
+        _thread.start_new_thread(lambda: work() or ended.set(), ()), ended.wait()
+    exec(code, {**globals(), **locals()})
+if __name__ == "__main__":
+    print(allback.Client().run(first, os.path.abspath("mark"), sys.argv[1]).counters["again"])
+"""
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "asyncio.run(unread(plain()))",
+        "cx.kept[0] = asyncio.run(unread(plain()))",
+        "asyncio.run(unread(tidy()))",
+        "asyncio.run(unread(telling()))",
+        "asyncio.run(unread(looping()))",
+        "asyncio.run(gathered())",
+        "(thread := threading.Thread(target=work)).start(), thread.join()",
+        "bare_thread()",
+        "kept = asyncio.run(unread(plain())); cx.checkpoint(first, mark, '')",
+    ],
+)
+def test_a_task_runs_again_wherever_a_full_cache_has_ended_its_work(bare, code):
+    put({"main.py": HINDERED})
+    assert output("main.py", code, env=join_env(bare)) == "1"
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "spare(); assert not views",
+        "with contextlib.suppress(allback.TablesFull): work()",
+        "with contextlib.suppress(KeyError): other()",
+        "(thread := threading.Thread(target=spare)).start(), thread.join()",
+        "asyncio.run(unread(plain(spare)))",
+        "spare(lambda: asyncio.run(plain()))",
+        "cx.kept[0] = asyncio.run(read(plain()))",
+        "asyncio.run(read(tidy())); cx.flush(0)",
+    ],
+)
+def test_a_run_counts_that_has_caught_a_full_cache(bare, code):
+    put({"main.py": HINDERED})
+    assert output("main.py", code, env=join_env(bare)) == "0"

@@ -71,6 +71,8 @@ impl AsRef<Path> for Name {
 
 /// Dropping it removes the files, unless another worker has them too.
 pub(crate) struct Copy {
+    /// The folder that has the files.
+    pub top: PathBuf,
     pub placeholders: Arc<Placeholders>,
     /// It comes last, since the placeholders must no longer be watched as they are removed.
     pub folder: Scratch,
@@ -111,7 +113,7 @@ impl Copy {
             }
         })?;
         placeholders.catch_up();
-        Ok(Copy { placeholders: Arc::new(placeholders), folder })
+        Ok(Copy { top, placeholders: Arc::new(placeholders), folder })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -58,6 +58,9 @@ struct Unpacked {
     launch: Launch,
     /// For Python: what its parent's [`Settings`] have from the program.
     python: Option<String>,
+    /// What its copy puts before each of the client's paths, if a Python client has made it.
+    prefix: Option<Arc<[u8]>>,
+    has_clients_keys: bool,
     starts: Starts,
     used_at: Mutex<Instant>,
     /// The folders that have travelled.
@@ -119,8 +122,11 @@ impl Host {
         let witnesses =
             Vec::from_iter(copies.iter().map(|it| Witness::from_now_on(&it.copy.placeholders)));
         programs.push(table.clone());
-        let names = copies.iter().chain([&common]).filter_map(|it| it.name()).collect();
-        let programs = Lineage { tables: programs, names };
+        let all = || copies.iter().chain([&common]);
+        let names = all().filter_map(|it| it.name()).collect();
+        let respelt = all().filter(|_| copies.first().unwrap_or(&common).has_clients_keys);
+        let prefixes = respelt.filter_map(|it| it.prefix.clone()).collect();
+        let programs = Lineage { tables: programs, names, prefixes };
         let result = match common.is_spoilt() {
             false => self.run_in(&common, task, &programs, cx),
             true => self.run_in_spare(&common, task, &programs, cx),
@@ -275,6 +281,10 @@ impl Host {
         let mut command: Vec<OsString> = Vec::new();
         let is_own = program.is_python();
         let python = is_own.then(|| program.launch());
+        let is_clients = python.as_ref().is_some_and(|it| !it.is_empty());
+        let top = is_clients.then(|| copy.top.canonicalize()).transpose()?;
+        let prefix = top.map(|it| it.into_os_string().into_encoded_bytes().into());
+        let has_clients_keys = program.files.contains_key(Path::new(program::CLIENTS_KEYS));
         let starts = Starts::at_once(if is_own { self.most_starting } else { u32::MAX });
         match program.start {
             Start::Command(words) => {
@@ -300,7 +310,17 @@ impl Host {
             is_own,
         };
         let (used_at, spares) = (Mutex::new(Instant::now()), Mutex::default());
-        Ok(Unpacked { launch, python, starts, used_at, folders, spares, copy })
+        Ok(Unpacked {
+            launch,
+            python,
+            prefix,
+            has_clients_keys,
+            starts,
+            used_at,
+            folders,
+            spares,
+            copy,
+        })
     }
 
     fn tidy(&self) {

@@ -4,6 +4,7 @@
 //! has the shape or version of its type after its name, to be compared with that in the new program.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback::{Context, DynamicTask, JobId, NewProgram, TableRef, WorkerId};
@@ -86,11 +87,21 @@ pub(crate) struct Lineage {
     pub tables: Vec<TableRef>,
     /// Those of their copies, if they are in Python.
     pub names: Vec<Name>,
+    /// What each of those puts before the client's paths. There are none if an earlier release has submitted the job,
+    /// whose bank may already have keys with them.
+    pub prefixes: Vec<Arc<[u8]>>,
 }
 
 impl Lineage {
-    /// Has a path in a tag or a statement stay as it was under the job's first program.
-    pub fn respell(&self, key: &mut [u8]) {
+    /// Gives a path in a tag or a statement the client's spelling, or else that of the job's first program.
+    pub fn respell(&self, key: &mut Vec<u8>) {
+        for prefix in &self.prefixes {
+            let mut end = key.len();
+            while let Some(at) = memchr::memmem::rfind(&key[..end], prefix) {
+                key.drain(at..at + prefix.len());
+                end = at;
+            }
+        }
         self.names.iter().skip(1).for_each(|later| later.replace(&self.names[0], key));
     }
 }

@@ -220,7 +220,10 @@ fn wait<'a>(
 }
 
 fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
-    let (words, text) = match line.windows(2).position(|pair| pair == b" :") {
+    // Each of these must go on with a word of the prover's choice, so a colon there is part of that.
+    let starts = ["once ", "wait ", "object ", "add ", "max ", "best ", "offer min ", "offer max "];
+    let start = starts.iter().find(|it| line.starts_with(it.as_bytes())).map_or(0, |it| it.len());
+    let (words, text) = match (start..line.len()).find(|&at| line[at..].starts_with(b" :")) {
         Some(at) => (&line[..at], &line[at + 2..]),
         None => (line, &[][..]),
     };
@@ -492,5 +495,15 @@ mod tests {
         for line in ["allback 2", "allback 1 goal", "allback 3 goal", "hello"] {
             assert!(parse_greeting(line.as_bytes()).is_err(), "{line}");
         }
+    }
+}
+
+#[test]
+fn a_tag_or_a_name_may_begin_with_a_colon() {
+    let Ok(Message::Once(tag, child)) = parse(b"once :named idle :\"a :b\"") else { panic!() };
+    assert_eq!((&tag[..], child.name, child.arguments), (&b":named"[..], "idle", &b"\"a :b\""[..]));
+    assert!(matches!(parse(b"add :steps 1"), Ok(Message::Add(name, 1)) if name == ":steps"));
+    for line in ["wait :p prove : 0", "offer min :cost 3 : 0", "best :cost", "once p idle :0"] {
+        assert!(parse(line.as_bytes()).is_ok(), "{line}");
     }
 }

@@ -17,6 +17,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 pub(crate) const ORIGIN: &str = ".allback-origin";
 /// The file in which a Python client says how its job's interpreter must be started.
 pub(crate) const LAUNCH: &str = ".allback-launch";
+/// A job whose first program has this file spells the paths in its tags and statements as its client does.
+pub(crate) const CLIENTS_KEYS: &str = ".allback-keys";
 
 /// Some files, and how to start a prover among them.
 ///
