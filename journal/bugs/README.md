@@ -494,3 +494,4 @@ Each says what happened, what found it, and what fixed it.
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
 - [A deleted job now and then kept its files](deleted-job-kept-its-files.md).
 - [A disk that was full for a moment refused jobs](full-disk-refused-at-once.md).
+- [A spare that died as it took a seat stopped its bank for good](spare-died-during-a-hand-over.md).

@@ -9,6 +9,6 @@
 **What we tried.** After 15 s of notice, any spare that had the log got the seat. That moved both seats in the simulation.
 
 **Why we undid it.** A model that tested it let the spare's disk hang after 12 s. The spare still got the seat, and a bank of one seat never served again, in 4 runs of 4, though the drained replica ran with all the data.
-A change of seats cannot be taken back, so [a spare that fails during one](../../known/operator/spare_dies_during_a_hand_over.py) stops the bank. That has to be mended first.
+A change of seats could not be taken back then. [Now it can](spare-died-during-a-hand-over.md), but we have not tried again.
 
 **The bug is open.**

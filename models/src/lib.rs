@@ -10,5 +10,6 @@ pub mod once;
 pub mod restart;
 pub mod shared;
 pub mod surplus;
+pub mod take_back;
 pub mod unsaved_tables;
 pub mod window;

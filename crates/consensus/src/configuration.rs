@@ -61,6 +61,16 @@ impl Configuration {
         !self.outgoing.is_empty()
     }
 
+    /// During joint consensus, what is left if the change is taken back.
+    pub fn before_the_change(&self) -> Option<Configuration> {
+        self.is_joint().then(|| Configuration {
+            voters: self.outgoing.clone(),
+            outgoing: Vec::new(),
+            learners: Vec::new(),
+            ..*self
+        })
+    }
+
     /// Everyone whose vote counts. During joint consensus, some appear twice.
     pub fn all_voters(&self) -> impl Iterator<Item = &Replica> {
         self.voters.iter().chain(&self.outgoing)

@@ -2,9 +2,10 @@
 
 mod cluster;
 
+use std::ops::Range;
 use std::time::Duration;
 
-use allback_consensus::MemoryDisk;
+use allback_consensus::{MemoryDisk, Saved};
 use allback_protocol::status::Leaving;
 use cluster::{Cluster, address, ms};
 
@@ -197,6 +198,134 @@ fn a_spare_that_knows_nobody_finds_its_bank_by_a_hint() {
     assert_eq!(cluster.process(0).leaving, Some(Leaving::NoSpare));
     cluster.consensus(3).set_hints(vec![address(0)]);
     dismiss(&mut cluster, &[0], ms(1000));
+}
+
+/// A bank in which most seats are about to go to spares with slow disks, and one more spare that does not run.
+fn handing_over_most_seats(seed: u64, seats: usize) -> (Cluster, Range<usize>) {
+    let count = seats / 2 + 1;
+    let mut cluster = healthy(seed, seats, count + 1);
+    cluster.keeps_tokens = true;
+    cluster.kill(seats + count);
+    cluster.run(ms(10));
+    for machine in &mut cluster.machines[seats..seats + count] {
+        (machine.sync_time, machine.defers_writes) = (ms(300), true);
+    }
+    let leavers = cluster.rng.choose_multiple(0..seats, count);
+    leavers.into_iter().for_each(|n| cluster.consensus(n).give_notice());
+    (cluster, seats..seats + count)
+}
+
+#[test]
+fn the_only_seat_stays_if_its_spare_fails_before_it_has_saved_the_end_of_the_change() {
+    for seed in 0..60 {
+        let (mut cluster, _) = handing_over_most_seats(seed, 1);
+        let is_joint = |c: &Cluster| c.machines[0].disk.saved.seats().len() == 2;
+        cluster.run_until(ms(5000), is_joint).unwrap();
+        let has_end = seed % 2 == 1;
+        if has_end {
+            cluster.run_until(ms(5000), |it| !is_joint(it)).unwrap();
+        }
+        cluster.run(ms(seed * 4));
+        match seed / 2 % 6 {
+            0 => cluster.kill(1),
+            1 => cluster.machines[1].paused = true,
+            2 => cluster.isolate(1),
+            3 => cluster.machines[1].sync_time = ms(1_000_000),
+            4 => cluster.restart_on(1, Saved::default()),
+            _ if has_end => cluster.power_off(1),
+            _ => {
+                (0..2).for_each(|n| cluster.kill(n));
+                cluster.start(0);
+            }
+        }
+        cluster.expect_progress(ms(if seed / 2 % 6 == 3 { 13_000 } else { 3000 }));
+        cluster.machines[1].sync_time = ms(1);
+        calm(&mut cluster);
+        dismiss(&mut cluster, &[0], ms(5000));
+        cluster.expect_progress(ms(1000));
+    }
+}
+
+#[test]
+fn the_old_seats_stay_if_the_spares_for_most_of_them_die_during_the_change() {
+    let mut taken_back = 0;
+    for seed in 0..100 {
+        let seats = [3, 5][seed as usize % 2];
+        let (mut cluster, spares) = handing_over_most_seats(seed, seats);
+        // They are to be ready at one moment.
+        spares.clone().for_each(|n| cluster.consensus(n).set_behind(true));
+        cluster.run(ms(2000));
+        let leader = cluster.leader().unwrap();
+        cluster.max_delay = ms(0);
+        spares.clone().for_each(|n| cluster.consensus(n).set_behind(false));
+        let saved = |c: &Cluster| c.machines[leader].disk.saved.seats();
+        cluster.run_until(ms(5000), |it| saved(it).len() > seats).unwrap();
+        if spares.clone().all(|n| saved(&cluster).contains(&address(n))) {
+            if seed % 4 < 2 {
+                cluster.run_until(ms(5000), |it| saved(it).len() == seats).unwrap();
+                cluster.run(ms(20));
+            } else {
+                cluster.run(ms(20));
+                cluster.power_off(leader);
+            }
+            spares.for_each(|n| cluster.power_off(n));
+            cluster.expect_progress(ms(4000));
+            taken_back += 1;
+        }
+    }
+    assert!(taken_back > 20, "only {taken_back} changes moved most seats at once");
+}
+
+/// The spares are only cut off or paused, so they would go on by themselves if they could.
+#[test]
+fn nothing_is_lost_when_changes_are_taken_back_behind_cuts() {
+    for seed in 0..std::env::var("SEEDS").map_or(25, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut rng = fastrand::Rng::with_seed(!seed);
+        let seats = [1, 1, 3, 3, 5][rng.usize(..5)];
+        let (mut cluster, _) = handing_over_most_seats(seed, seats);
+        let count = cluster.machines.len();
+        cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
+        for _ in 0..8 {
+            let changing = |c: &Cluster| {
+                Some(c.machines[c.leader()?].disk.saved.seats()).filter(|it| it.len() > seats)
+            };
+            cluster.run_until(ms(3000), |it| changing(it).is_some());
+            let joint = changing(&cluster).unwrap_or_default();
+            cluster.run(ms(rng.u64(..1000) >> rng.u8(..4)));
+            for n in 0..count {
+                let is_old = joint.iter().skip(seats).any(|it| *it == address(n));
+                match rng.u8(..if is_old { 20 } else { 5 }) {
+                    0 | 1 => cluster.isolate(n),
+                    2 => cluster.machines[n].paused = true,
+                    3 => cluster.kill(n),
+                    4 => cluster.power_off(n),
+                    _ => {}
+                }
+            }
+            // Those behind the cut may still reach each other.
+            let cut_off = Vec::from_iter((0..count).filter(|&n| cluster.cuts.contains(&(n, n))));
+            cluster.cuts.retain(|(from, to)| cut_off.contains(from) != cut_off.contains(to));
+            for _ in 0..3 {
+                cluster.run(ms(rng.u64(..1500)));
+                let n = rng.usize(..count);
+                cluster.machines[n].sync_time = ms([1, 30, 300][rng.usize(..3)]);
+                if rng.u8(..3) == 0 {
+                    cluster.kill(n);
+                }
+                cluster.start(n);
+            }
+            calm(&mut cluster);
+            while let Some(n) = take_away_next(&mut cluster, ms(rng.u64(1..1000))) {
+                cluster.start(n);
+            }
+            holders(&cluster).into_iter().for_each(|n| cluster.consensus(n).give_notice());
+        }
+        cluster.max_delay = ms(2);
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1));
+        cluster.expect_progress(ms(5000));
+        cluster.expect_health(seats, ms(5000));
+    }
 }
 
 /// Every machine that is released comes back blank, so one that is released too soon takes entries or a quorum along.

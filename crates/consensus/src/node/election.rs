@@ -122,7 +122,7 @@ impl Consensus {
             (self.election.term, self.election.terms_without_leader) = (self.term(), 0);
             // Even if nobody can follow it: other banks would wait for one that talks and saves nothing.
             let is_stuck = self.is_outrun() || self.fitness() == Fitness::Hung;
-            let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.configuration);
+            let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.counted_seats());
             if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
             } else {
@@ -156,9 +156,7 @@ impl Consensus {
         let is_calling = self.tend_roll_call(is_due);
         let may_stand = self.is_voter() && self.may_elect(self.applied);
         if is_due && !is_calling && may_stand && !self.has_fitter_rival() {
-            // After a roll call that came to nothing, Raft may still count by its configuration.
-            self.configure_raft(&self.configuration.clone());
-            self.node.campaign().expect("a local message is never refused");
+            self.stand();
         }
     }
 
@@ -233,7 +231,8 @@ impl Consensus {
         self.leader_address().is_none()
             && self.is_voter()
             && self.has_taken_seats()
-            && self.configuration.has_quorum(would_vote)
+            && (self.configuration.has_quorum(would_vote)
+                || self.way_back().is_some_and(|it| it.seats.has_quorum(would_vote)))
     }
 
     fn forget_leader(&mut self) {

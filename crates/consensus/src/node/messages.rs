@@ -87,6 +87,7 @@ impl Consensus {
         let is_from_leader = is_current && matches!(message.kind, Kind::Append | Kind::Heartbeat);
         // The only error is an answer from a process that is no longer in the configuration.
         let _ = self.node.step(message.into_raft(from.id, self.id()));
+        self.take_back_if_elected();
         if is_from_leader {
             self.heard_from_leader(from);
         }

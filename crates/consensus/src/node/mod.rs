@@ -15,6 +15,7 @@ mod ready;
 mod roll_call;
 mod seats;
 mod snapshots;
+mod take_back;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -58,6 +59,7 @@ pub struct Consensus {
     roll_call: roll_call::RollCall,
     reads: reads::Reads,
     seats: seats::Seats,
+    take_back: take_back::TakeBack,
     /// As it was last written.
     past: Option<Past>,
     /// Whether blank replicas may copy the first entry from this one.
@@ -182,6 +184,7 @@ impl Consensus {
             roll_call: roll_call::RollCall::new(token.map_or(0, |token| token.promised)),
             reads: Default::default(),
             seats: Default::default(),
+            take_back: Default::default(),
             past,
             offers_founding: true,
             gone: BTreeSet::new(),

@@ -4,7 +4,7 @@
 //! been silent or lacked a committed entry for a long time, whose disk is declared gone, or that has been given notice.
 //! The successor becomes a learner, catches up, and takes the seat
 //! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
-//! cannot take any.
+//! cannot take any. If the successor fails meanwhile, the change may be taken back (`take_back.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -177,12 +177,16 @@ impl Consensus {
             );
             self.node.raft.pending_conf_index = self.last().index + 1;
             self.append(Entry::of_configuration(Position::default(), &next));
+            if self.configuration.is_joint() {
+                self.take_back.own_end = Some(self.last());
+            }
         }
     }
 
     /// Makes Raft count by `configuration`. Raft only takes differences, so this goes by way of joint
     /// consensus. On a leader, whose configuration changes one step at a time, it comes to that one step.
     pub(super) fn configure_raft(&mut self, configuration: &Configuration) {
+        self.take_back.candidacy = None;
         let ids = |side: &[Replica]| side.iter().map(|replica| replica.id).collect::<BTreeSet<_>>();
         let (voters, outgoing) = (ids(&configuration.voters), ids(&configuration.outgoing));
         let before = self.node.raft.prs().conf().to_conf_state();
@@ -247,6 +251,10 @@ impl Consensus {
     pub(super) fn next_configuration(&self) -> (Configuration, Vec<Replica>) {
         let mut next = Configuration { outgoing: Vec::new(), ..self.configuration.clone() };
         if self.configuration.is_joint() {
+            // Until the end is in the log, any of the old seats can take the change back, and not only this one.
+            let may_end =
+                self.configuration.has_quorum(|it| self.has_log(it, self.seats.changed_at));
+            let next = if may_end { next } else { self.configuration.clone() };
             return (next, self.configuration.voters.clone());
         }
         next.learners.clear();

@@ -1,0 +1,20 @@
+# A spare that died as it took a seat stopped its bank for good
+
+**Found by** a model that tested [a fix that we undid](lagging-spare-outlasted-the-notice.md).
+
+**How it showed.** The only seat of a bank was drained, and the spare was killed half way. The bank never served again, though the old replica ran with all the data. The same held for two seats of three.
+
+**Cause.** Joint consensus needs a majority of the old seats and of the new, and had no way back.
+
+**Fix.** A candidate stands before the old seats alone if their votes prove that the entry which ends the change was never committed: it has no such entry, or it made that itself and has none of a later term. The winner drops the entry, and names the old seats.
+A leader now appends the end only once most new seats have the start. Until then any old seat can take the change back, also after a restart of its process.
+
+**Wrong guesses.** To go back only while no end is in the log passes the first script, but leaves nearly the same window. To append the old seats behind the end loses an entry, since a follower may apply the end alone.
+`models/src/take_back.rs` shows that, and that both conditions on the end are needed.
+
+**What is left.** New seats that may know of the end's commit could be serving behind a cut, so no rule lets the old ones go on. From then on the spare's loss is that of a seat, even if the old replica has yet to exit.
+The bank also still waits for the spare if the leader that appended the end dies too, or if most old seats lose their votes.
+
+**Cost.** A round trip more for a change of most seats. A spare that is silent for a second during one has to begin it again.
+
+**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the two after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.
