@@ -16,7 +16,7 @@ A run that itself uses a name on both sides of a checkpoint says so, and then ev
 | Compare the children of every repeated flush | A plain rerun may draw other seeds. |
 
 The digest was first a CRC of each child. A model that tested it failed sound jobs with a set, whose order a checkpoint changes, and with `retry --program`, since a shipped child holds its program's size.
-It now ignores the order of bytes and a shipped child's tables, as it does all tables' ids. Two runs' batches that differ only so [still pass for one](../../known/calls/other_tables_pass_for_a_repeated_flush.py).
+It then ignored the order of bytes and all tables' ids. [That was wrong too](set-fails-a-repeated-flush.md): values are now compared, and a mismatch is the task's error.
 
 **Cost.** A pass over each child that is flushed or sent ahead, and 16 bytes a name. A task that flushes helpers with new seeds at the start of every run now fails its job once it goes on from a checkpoint. It must skip that flush there.
 

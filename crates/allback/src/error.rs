@@ -35,6 +35,13 @@ pub enum Error {
     /// A run flushed further children under a name that it had used. They are still its children, and not flushed.
     #[error("this run has flushed the name {0} already: give each flush a number of its own")]
     FlushNameUsed(u64),
+    /// A run flushed other children than its task did under that name before a checkpoint. They are still its children,
+    /// and not flushed.
+    #[error(
+        "this task has flushed the name {0} already, before a checkpoint, and with other children: number each batch \
+         by its place in all of the work, and flush none again after a checkpoint"
+    )]
+    FlushNameSpent(u64),
     /// A task took a checkpoint while it was spawning the members of a scope.
     #[error("a scope is saved whole: take the checkpoint after it, not inside it")]
     CheckpointInScope,

@@ -6,6 +6,7 @@ use std::fmt;
 use allback_protocol::TableId;
 use allback_protocol::nesting::Extent;
 use allback_worker::{Handle, Handles};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 /// A reference to a table: immutable bytes, saved in the cluster.
@@ -96,6 +97,8 @@ thread_local! {
     static PASSAGE: Cell<Passage> = const { Cell::new(Passage::Closed) };
     /// The handles of the payload that this thread is encoding or decoding.
     static BESIDE: RefCell<Handles> = const { RefCell::new(Handles::new_const()) };
+    /// What stands for each table's id, by its account, while a value is looked at.
+    static ALIASES: RefCell<FxHashMap<TableId, u64>> = RefCell::default();
     /// The size of the largest table that this thread has encoded since it was last asked.
     static LARGEST: Cell<u64> = const { Cell::new(0) };
 }
@@ -130,6 +133,19 @@ pub(crate) fn by_id<R>(work: impl FnOnce() -> R) -> R {
         }
     }
     let _restore = Restore(PASSAGE.replace(Passage::ById));
+    work()
+}
+
+/// Has [`by_id`] write these numbers for the tables with these accounts during `work`.
+pub(crate) fn with_aliases<R>(aliases: FxHashMap<TableId, u64>, work: impl FnOnce() -> R) -> R {
+    struct Forget;
+    impl Drop for Forget {
+        fn drop(&mut self) {
+            ALIASES.take();
+        }
+    }
+    ALIASES.set(aliases);
+    let _forget = Forget;
     work()
 }
 
@@ -169,7 +185,12 @@ impl Serialize for TableRef {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match PASSAGE.get() {
             Passage::Closed => return Err(ser::Error::custom(UNCOUNTED)),
-            Passage::ById => return (self.id(),).serialize(serializer),
+            Passage::ById => {
+                return match ALIASES.with_borrow(|it| it.get(&self.account()).copied()) {
+                    Some(alias) => (alias,).serialize(serializer),
+                    None => (self.id(),).serialize(serializer),
+                };
+            }
             Passage::Open | Passage::Used => PASSAGE.set(Passage::Used),
         }
         LARGEST.set(LARGEST.get().max(self.len));

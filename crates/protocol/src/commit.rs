@@ -136,8 +136,17 @@ pub struct Flush {
     pub name: u64,
     /// The version of a shipped first task, which its kind does not show, or else zero.
     pub version: u32,
-    /// It is the same for the same children in any run and release, and zero for none.
-    pub digest: u64,
+    /// Tells them from other children.
+    pub digest: ChildrenDigest,
+}
+
+/// Two hashes of the values of some children, which are zero for none. If either is equal, so are the children.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildrenDigest {
+    /// In this one, each table stands for its id.
+    pub by_id: u64,
+    /// In this one, those that the run has put itself stand for what they hold.
+    pub by_content: u64,
 }
 
 impl Flush {
@@ -328,6 +337,17 @@ pub enum Request {
     Suspend(JobId, suspension::Order),
     /// Takes a step in [resuming](resumption) a job.
     Resume(resumption::Order),
+    /// Gets [`Refusal::NameTaken`] if a task has flushed other children under this name before a checkpoint.
+    CheckFlush {
+        /// The task, which is running on the sender.
+        task: TaskId,
+        /// The name that it is about to flush.
+        name: u64,
+        /// That of its children.
+        digest: ChildrenDigest,
+        /// Whether this very run has flushed the name. Then equal children are further ones too, from now on.
+        is_second: bool,
+    },
 }
 
 /// What a table holds besides its bytes.

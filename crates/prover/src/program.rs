@@ -247,7 +247,7 @@ pub(crate) fn task(
 }
 
 /// A task's name ends in one of these for each earlier program that it refers to.
-pub(crate) const EARLIER: &str = " +";
+pub(crate) const EARLIER: &str = DynamicTask::EARLIER_PROGRAM;
 
 /// Takes them out of its tables, the one that it runs in last.
 pub(crate) fn take_from(task: &mut DynamicTask) -> Result<Vec<TableRef>, Error> {

@@ -2,15 +2,21 @@
 //!
 //! It asks only their homes, and reads no bytes.
 
-use allback_protocol::TableId;
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Answer, Likeness, ToCatalog};
+use allback_protocol::{BankId, TableId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
+use crate::manifest::Manifest;
 use crate::nested::{AT_ONCE, Shape};
 use crate::{Store, StoreError};
 
 impl Store {
+    /// The likeness of a table's own bytes.
+    pub fn likeness_of(bytes: &[u8]) -> Likeness {
+        Manifest::of(bytes).digest(TableId::new(BankId::FIRST, 0)).likeness
+    }
+
     /// A hash of saved tables that the caller holds shares of, in this order. It waits for their homes.
     pub async fn likeness(&self, tables: &[TableId]) -> Result<Likeness, StoreError> {
         let (mut shape, described) = (Shape::default(), self.describe(tables.to_vec()).await?);

@@ -23,6 +23,7 @@ use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Epoch, SentTable};
 use allback_protocol::nesting::Extent;
+use allback_protocol::tables::Likeness;
 use rustc_hash::FxHashMap;
 
 use crate::Handles;
@@ -47,12 +48,23 @@ pub type References = Vec<(Handle, Extent)>;
 #[derive(Clone, Debug)]
 pub struct Handle(Arc<Reach>);
 
-/// But for the origin, only [`Tables`] changes any of this. It is here to save a lookup.
+/// Where a table comes from that a run on this worker has put.
+#[derive(Debug)]
+pub struct PutBy {
+    /// Tells that run from the others of its process.
+    pub run: u64,
+    /// A digest of the tables that it contains.
+    pub inside: u64,
+}
+
+/// But for what is set once, only [`Tables`] changes any of this. It is here to save a lookup.
 #[derive(Debug)]
 struct Reach {
     table: TableId,
     /// Each payload or extent that refers to a resumed table has its origin, so this is set before a user gets the handle.
     origin: OnceLock<TableId>,
+    put_by: OnceLock<PutBy>,
+    likeness: OnceLock<Likeness>,
     nonce: u64,
     /// How many logged tasks carry the table.
     carriers: AtomicU32,
@@ -89,6 +101,8 @@ impl Handle {
         let reach = Reach {
             table,
             origin: OnceLock::new(),
+            put_by: OnceLock::new(),
+            likeness: OnceLock::new(),
             nonce,
             carriers,
             borrowers,
@@ -113,6 +127,16 @@ impl Handle {
     /// Notes that, which never changes.
     pub fn set_origin(&self, origin: TableId) {
         self.0.origin.get_or_init(|| origin);
+    }
+
+    /// Which run on this worker has put the table, if any.
+    pub fn put_by(&self) -> &OnceLock<PutBy> {
+        &self.0.put_by
+    }
+
+    /// The likeness of its bytes, if it was put here and they have been hashed.
+    pub fn likeness(&self) -> &OnceLock<Likeness> {
+        &self.0.likeness
     }
 
     /// How many logged tasks on this worker carry the table.

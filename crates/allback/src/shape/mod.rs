@@ -7,16 +7,18 @@ mod layout;
 mod trace;
 
 use std::any::TypeId;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use allback_protocol::kind::{Kind, SHIPPED};
 use allback_worker::{Handle, Handles};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::layout::{Fit, Layout};
 use self::trace::Graph;
-use crate::table::with_tables;
+use crate::survey::Survey;
+use crate::table::{with_aliases, with_tables};
 use crate::{Error, Task};
 
 /// The name of a task's type, and its kind.
@@ -37,6 +39,33 @@ pub(crate) fn layout_of<T: Task>(task: &T) -> Result<&'static Layout, Error> {
     if task.as_dynamic().is_some() { Ok(&layout::UNKNOWN) } else { Ok(known::<T>()?.1) }
 }
 
+/// How to tell whether two encoded tasks of one kind are equal.
+#[derive(Clone, Copy)]
+pub(crate) enum Form {
+    /// It is no Rust type of this process.
+    Dynamic,
+    /// By their bytes.
+    Ordered,
+    /// It has a hash table, and so by this hash of a payload, its tables, and the numbers that stand for those.
+    Unordered(fn(&[u8], &mut Handles, &[u64]) -> Option<u64>),
+}
+
+static FORMS: RwLock<FxHashMap<Kind, Form>> = RwLock::new(FxHashMap::with_hasher(FxBuildHasher));
+
+/// The form of a kind that this process has spawned.
+pub(crate) fn form_of(kind: Kind) -> Form {
+    FORMS.read().get(&kind.without_results()).copied().unwrap_or(Form::Dynamic)
+}
+
+fn survey<T: Task>(payload: &[u8], tables: &mut Handles, aliases: &[u64]) -> Option<u64> {
+    let aliases = tables.iter().map(Handle::table).zip(aliases.iter().copied()).collect();
+    let read = || {
+        let task: T = with_tables(tables, || postcard::from_bytes(payload)).ok()?;
+        with_aliases(aliases, || Survey::of(&task))
+    };
+    catch_unwind(AssertUnwindSafe(read)).ok()?.filter(|it| !it.is_cut).map(|it| it.content)
+}
+
 /// A type is traced once.
 fn known<T: Task>() -> Result<(Kind, &'static Layout), Error> {
     static KNOWN: Mutex<FxHashMap<TypeId, (Kind, &Layout)>> =
@@ -46,6 +75,8 @@ fn known<T: Task>() -> Result<(Kind, &'static Layout), Error> {
     }
     let graph = graph::<T>();
     let kind = Kind::new(T::NAME, &with_version::<T>(&graph)?);
+    let form = if graph.has_hash_table { Form::Unordered(survey::<T>) } else { Form::Ordered };
+    FORMS.write().insert(kind, form);
     Ok(*KNOWN.lock().entry(TypeId::of::<T>()).or_insert_with(|| (kind, graph.layout())))
 }
 

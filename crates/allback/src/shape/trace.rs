@@ -48,6 +48,8 @@ pub(super) struct Graph {
     /// Whether this decoding gives fields and variants by position, for visitors that take no names.
     by_position: bool,
     dice: u64,
+    /// Whether some part is a hash set or a hash map.
+    pub has_hash_table: bool,
 }
 
 struct Node {
@@ -216,6 +218,7 @@ impl<'a> Probe<'a> {
             let is_serdes = ["serde::", "serde_core::"].iter().any(|it| visitor.starts_with(it));
             let is_certain =
                 node.form == Form::Leaf || is_serdes || visitor.contains("::__Visitor");
+            graph.has_hash_table |= visitor.contains("HashSet") || visitor.contains("HashMap");
             graph.nodes.push(Node { parent: self.slot, is_certain, ..node });
         }
         let known = *graph.nodes[self.slot.0].parts[self.slot.1].get_or_insert(id);

@@ -45,6 +45,10 @@ impl DynamicTask {
     /// worker that has added a type of this name, as `allback_prover::allow_programs` does.
     pub const SHIPPED: &str = allback_protocol::kind::SHIPPED;
 
+    /// Such a task's last table is its program. Its name ends in one of these for each earlier program before that.
+    #[doc(hidden)]
+    pub const EARLIER_PROGRAM: &str = " +";
+
     /// The name and arguments in an encoded one.
     pub(super) fn peek(payload: &[u8]) -> Option<(&str, &[u8])> {
         postcard::from_bytes(payload).ok()

@@ -110,6 +110,7 @@ impl Context {
         }
         let rest = self.take_children_to_send();
         self.spending.note_children_sent(rest.len());
+        self.flushes.get_or_insert_default().end_scope(at, true);
         self.end_scope_at_bank(rest, ScopeEnd { members, is_filled: true })
     }
 
@@ -121,6 +122,7 @@ impl Context {
         self.tags.forget();
         let Some(members) = sent.checked_sub(at + 1) else { return Ok(()) };
         let members = Members::new(members as u32);
+        self.flushes.get_or_insert_default().end_scope(at, false);
         self.end_scope_at_bank(Vec::new(), ScopeEnd { members, is_filled: false })
     }
 

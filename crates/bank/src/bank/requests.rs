@@ -93,6 +93,17 @@ impl Bank {
                 self.identities.committing(worker).name_type(kind, &name);
                 Ok(Reply::Ok)
             }
+            Request::CheckFlush { task, name, digest, is_second } => {
+                let task = self.identities.committing(worker).tasks.get_mut(&task);
+                let Some(task) = task else { return Ok(Reply::Ok) };
+                let job = task.job();
+                let names = task.history.as_mut().and_then(|it| it.spent_names.as_mut());
+                let Some(names) = names else { return Ok(Reply::Ok) };
+                if is_second && names.bar_repeats(name, digest) {
+                    self.parts.stir(job);
+                }
+                names.allows(name, digest).then_some(Reply::Ok).ok_or(Refusal::NameTaken)
+            }
             request => forwarding::ask_home(self, worker, envelope, request),
         }
     }

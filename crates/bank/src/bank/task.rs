@@ -292,6 +292,8 @@ impl History {
             took_a_vacancy: _,
         } = self;
         let is_suspect = crashes > 0 || crashes_beside >= SUSPECT_CRASHES_BESIDE;
+        let (spent_names, spent_by_content) =
+            spent_names.as_ref().map(|it| it.record()).unwrap_or_default();
         records::History {
             flushed: flushed.clone(),
             json_kind,
@@ -299,7 +301,8 @@ impl History {
             is_given_up: replacement == Some(Replacement::Due),
             parked: (next == Some(Next::Pardon)).then(|| error.clone()),
             flushed_as,
-            spent_names: spent_names.as_ref().map(|it| it.record()).unwrap_or_default(),
+            spent_names,
+            spent_by_content,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Long tasks that save their progress. Those in Python are tested in `python/tests/test_checkpoints.py`.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -81,6 +82,8 @@ enum Odd {
     NameReplacementAndDeal,
     /// Each run flushes large children with the last of these letters under one name, saves, and errs.
     DealInRuns(String),
+    /// Each run flushes the last of these batches under one name, saves, and errs.
+    FlushInRuns(Vec<Batch>),
     RefutedWithMuchLeft,
     SaveAllThatFits,
     Padded(String),
@@ -92,6 +95,48 @@ enum Odd {
     Cancel,
     /// A continuation that goes on from a checkpoint, then past a limit, and only then asks how its scope ended.
     AskLate(u8),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Batch {
+    set: HashSet<(u32, u32)>,
+    tables: Vec<TableRef>,
+    /// Tables that each run puts anew, as their byte and their length.
+    puts: Vec<(u8, usize)>,
+    /// How many large members a scope has before it is undone.
+    undone: usize,
+    /// Whether it goes under another name if its own is refused.
+    has_other_name: bool,
+}
+
+impl Batch {
+    fn flush(mut self, cx: &mut Context) -> Result<(), Error> {
+        cx.fill_every_scope();
+        _ = cx.scope(&Odd::Leaf, |cx| {
+            (0..self.undone).try_for_each(|_| cx.spawn(&Odd::Padded("x".repeat(100_000))))?;
+            Err(Error::NoContinuation)
+        });
+        for (byte, len) in self.puts {
+            let inner = cx.put(vec![byte; len])?;
+            self.tables.push(if len == 1 { cx.put_with(vec![0], &[inner])? } else { inner });
+        }
+        cx.spawn(&Helper(self.set, self.tables))?;
+        match cx.flush(0) {
+            Err(Error::FlushNameSpent(0)) if self.has_other_name => cx.flush(1),
+            result => result,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Helper(HashSet<(u32, u32)>, Vec<TableRef>);
+
+impl Task for Helper {
+    const NAME: &'static str = "helper";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        Odd::Leaf.run(cx)
+    }
 }
 
 impl Task for Odd {
@@ -155,6 +200,12 @@ impl Task for Odd {
                 cx.flush(0).and(cx.checkpoint(&Odd::DealInRuns(letters)))?;
                 Err("no luck")?
             }
+            Odd::FlushInRuns(mut batches) => {
+                let Some(batch) = batches.pop() else { return Ok(()) };
+                batch.flush(cx)?;
+                cx.checkpoint(&Odd::FlushInRuns(batches))?;
+                Err("no luck")?
+            }
             Odd::RefutedWithMuchLeft => {
                 cx.scope(&Odd::SaveAllThatFits, |cx| cx.spawn(&Odd::Cancel))?
             }
@@ -183,7 +234,7 @@ impl Task for Odd {
 #[test]
 #[ignore = "not a test: these tests run it as a worker"]
 fn worker_program() {
-    crate::tasks::work(Worker::new().task::<Long>().task::<Odd>());
+    crate::tasks::work(Worker::new().task::<Long>().task::<Odd>().task::<Helper>());
 }
 
 fn cluster(turn: &Turn) -> Up {
@@ -261,6 +312,37 @@ fn children_under_a_name_from_before_a_checkpoint_are_dropped_only_if_they_are_a
         ("others", Odd::DealInRuns("ab".into())),
     ] {
         assert!(failure(&submit(name, task)).contains("has flushed the name 0 already"), "{name}");
+    }
+}
+
+#[test]
+fn a_repeated_flush_is_told_by_its_values_and_its_tables() {
+    let turn = Turn::take();
+    let up = cluster(&turn);
+    let client = up.client();
+    let tables = [1, 2].map(|byte| client.put(vec![byte; 10]).unwrap());
+    let set =
+        |pairs: &[(u32, u32)]| Batch { set: pairs.iter().copied().collect(), ..Batch::default() };
+    let given =
+        |at: [usize; 2]| Batch { tables: at.map(|it| tables[it].clone()).into(), ..set(&[]) };
+    let put = |byte, len| Batch { puts: vec![(byte, len)], ..given([0, 1]) };
+    let many = Vec::from_iter((0..100).zip(1..));
+    let cases = [
+        (set(&many), set(&many), 1),
+        (set(&[(1, 2)]), set(&[(2, 1)]), 2),
+        (given([0, 1]), given([0, 1]), 1),
+        (given([0, 1]), given([1, 0]), 2),
+        (set(&[]), Batch { undone: 100, ..set(&[]) }, 1),
+    ];
+    let puts =
+        [1, 1000, 3 << 20].map(|len| [1, 2].map(|it| (put(1, len), put(it, len), it.into())));
+    let cases = cases.into_iter().chain(puts.into_iter().flatten());
+    let jobs = Vec::from_iter(cases.enumerate().map(|(nth, (second, first, leaves))| {
+        let batches = vec![Batch { has_other_name: true, ..second }, first];
+        (nth, client.submit(&nth.to_string(), &Odd::FlushInRuns(batches)).unwrap(), leaves)
+    }));
+    for (nth, job, leaves) in jobs {
+        assert_eq!(done(&job).counters["leaves"], leaves, "case {nth}");
     }
 }
 

@@ -113,9 +113,12 @@ pub struct Task {
 pub struct History {
     /// The names under which its runs have flushed. Those children must not be spawned again.
     pub flushed: BTreeSet<u64>,
-    /// Those of them that a checkpoint has left behind, each with its [digest](crate::commit::Flush::digest).
+    /// Those of them that a checkpoint has left behind, each with its [digest](crate::commit::ChildrenDigest::by_id).
     #[serde(default)]
     pub spent_names: Vec<(u64, u64)>,
+    /// Their [other digests](crate::commit::ChildrenDigest::by_content), in the same order.
+    #[serde(default)]
+    pub spent_by_content: Vec<u64>,
     /// The kind by which workers decode it, if it is a first task in JSON that has flushed.
     pub json_kind: Option<Kind>,
     /// The version that flushed, if it is a shipped first task, or else zero.

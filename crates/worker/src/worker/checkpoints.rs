@@ -1,12 +1,13 @@
 //! Runs that save their progress, and that are asked to go on elsewhere.
 
+use allback_protocol::commit::{ChildrenDigest, Request};
 use allback_protocol::link::Time;
 use allback_protocol::window::Pause;
 
 use super::waiting::Sends;
-use super::{Stage, Worker};
+use super::{Event, Outcome, Stage, Worker};
 use crate::tasks::{Checkpoint, Staging, Step, Then};
-use crate::{Call, Effects, Run, Ticket};
+use crate::{Call, Effects, Handles, Run, Ticket};
 
 /// Effects larger than this are staged in parts first, which takes one more commit.
 const STAGE_BYTES: usize = 64 << 10;
@@ -60,6 +61,27 @@ impl Checkpoints<'_> {
     /// The version under which an earlier run of the same task has flushed, if any has.
     pub fn flushed_before(&self, run: &Run) -> Option<u32> {
         self.worker.tasks[run.0].failure.flushed_as
+    }
+
+    /// Makes a [`Request::CheckFlush`] for the task of `run`.
+    pub fn check_flush(
+        &mut self,
+        run: &Run,
+        name: u64,
+        digest: ChildrenDigest,
+        is_second: bool,
+    ) -> Ticket {
+        let ticket = self.worker.requests.new_ticket();
+        if self.worker.is_abandoned(run) {
+            self.worker.bank_link().refuse_flushes(vec![ticket]);
+        } else if let Some(task) = self.worker.tasks[run.0].id {
+            let request = Request::CheckFlush { task, name, digest, is_second };
+            self.worker.bank_link().ask(ticket, request, Handles::new());
+        } else {
+            // A task that its bank does not know has taken no checkpoint.
+            self.worker.events.push_back(Event::Answered(ticket, Outcome::Ok));
+        }
+        ticket
     }
 
     /// Whether `run` should save its progress, and go on elsewhere or later.

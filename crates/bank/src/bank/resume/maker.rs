@@ -86,13 +86,14 @@ impl<'a> Maker<'a> {
             let records::History {
                 flushed,
                 spent_names,
+                spent_by_content,
                 flushed_as,
                 json_kind,
                 needs,
                 is_given_up,
                 parked: _,
             } = *history;
-            let spent_names = SpentNames::from_record(spent_names);
+            let spent_names = SpentNames::from_record((spent_names, spent_by_content));
             let replacement = is_given_up.then_some(Replacement::Due);
             History {
                 flushed,

@@ -250,7 +250,7 @@ fn scope(id: ScopeId, scope: &Stored, is_cancelled: bool) -> records::Scope {
 fn task_bytes(task: &records::Task) -> usize {
     let history = task.history.as_ref().map_or(0, |it| {
         RECORD_BYTES
-            + REFERENCE_BYTES * (it.flushed.len() + 2 * it.spent_names.len())
+            + REFERENCE_BYTES * (it.flushed.len() + 3 * it.spent_names.len())
             + it.parked.as_ref().map_or(0, String::len)
     });
     RECORD_BYTES + task.payload.len() + REFERENCE_BYTES * task.tables.len() + history
