@@ -25,7 +25,6 @@ Each of these has a test in [known](../known/README.md). [Stored hashes](kept-ha
 | `childs_own_variable` | A child has its whole environment in its own memory, so no call shows what it reads. What is left is to send what may be a password, or to refuse each job that has both a changed variable and a child. |
 | `old_line_with_the_new_number` | The worker gets the very bytes that a sound prover would send. |
 | `renamed_program_loses_its_classes` | The new program would have to take the old script's name too, which one of its modules may have. The tasks fail and name the missing module. |
-| `run_is_fenced_before_it_deletes` | A deletion that the bank ties to the client's identity would close this window. A fence just after it would still lose the same tables. |
 | `ctrl_c_while_the_cluster_is_away` | The job would have to end with its client's identity, and so at each fence. |
 | `crashed_worker_returns_into_an_edit` | A worker cannot tell a restart after a crash from one that is meant to load the edit. |
 | `du_fails_a_job`, `neighbour_is_charged_for_a_look` | inotify does not say who has looked. To excuse the run would have a long task start again for ever, and to let it count could give a wrong answer. |

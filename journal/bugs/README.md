@@ -492,6 +492,11 @@ Each says what happened, what found it, and what fixed it.
 - [A lemma with a path in its statement was not found](lemma-of-a-path-was-not-found.md).
 - [A `LocalCluster` left read-only folders behind](local-cluster-left-read-only-folders.md).
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
+- [`put_object` was fenced by its client's move](put-object-is-fenced-by-a-move.md).
+- [A full cache still ends work unnoticed](full-cache-ends-a-coroutine.md).
+- [A flush's digest lost other children, and failed equal ones](set-fails-a-repeated-flush.md).
+- [`run` deleted its job after a fence that it had not heard of](run-was-fenced-unawares.md).
+- [A `submit` started its job again after thousands of deletions](submit-outlasted-the-deletions.md).
 - [A deleted job now and then kept its files](deleted-job-kept-its-files.md).
 - [A disk that was full for a moment refused jobs](full-disk-refused-at-once.md).
 - [A spare that died as it took a seat stopped its bank for good](spare-died-during-a-hand-over.md).

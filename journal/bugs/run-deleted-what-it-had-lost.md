@@ -10,4 +10,4 @@
 
 **Test.** `test_a_run_that_is_fenced_as_it_reads_its_results_returns_live_references`.
 
-**Cost.** One more reading for each such fence. A fence after the last reading voids the references as one after `run` does: use `submit` for tables that must last.
+**Cost.** One more reading for each such fence. A fence that the client had yet to hear of needed [another fix](run-was-fenced-unawares.md).

@@ -24,7 +24,16 @@ from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
-from .errors import AllbackError, Fenced, JobCancelled, JobFailed, JobStalled, JobSuspended, Refused
+from .errors import (
+    AllbackError,
+    Fenced,
+    JobCancelled,
+    JobFailed,
+    JobStalled,
+    JobSuspended,
+    NotFound,
+    Refused,
+)
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
@@ -98,11 +107,7 @@ class Client(Tables):
         try:
             job = self._start(submit, task, args, kwargs, may_repeat=False)
             status = job.wait()
-            # A fence voids the references that have been read, and only the job still has their tables.
-            fences = None
-            while fences != (fences := self._native.fences()):
-                results = list(job.results())
-                best = {name: offer for name in status.bounds if (offer := job.best(name))}
+            return self._collect(job, status)
         except (JobFailed, JobCancelled, JobSuspended):
             with suppress(Refused):
                 # Closing the client may have done so.
@@ -115,8 +120,28 @@ class Client(Tables):
             raise
         finally:
             _runs.pop(key, None)
-        job.delete()
-        return Outcome(results, status.counters, status.tasks, best)
+
+    def _collect(self, job: Job, status: JobStatus) -> Outcome:
+        """Reads a job that is done, and deletes it."""
+        outcome = None
+        while True:
+            fences, takings = self._native.fences(), self._native.takings()
+            try:
+                results = list(job.results())
+                best = {name: offer for name in status.bounds if (offer := job.best(name))}
+            except NotFound:
+                if outcome is None:
+                    raise
+                # The fence came only after the deletion.
+                return outcome
+            outcome = Outcome(results, status.counters, status.tasks, best)
+            if takings == self._native.takings():
+                job.delete()
+                return outcome
+            # A fence voids the references that have been read, and only the job still has their tables.
+            with suppress(Fenced):
+                self._native.delete_unless_fenced(job._job, fences)
+                return outcome
 
     # Parking gains that one bad task costs only itself. It is off, since a job with a typo would run
     # all its tasks and never end. Use it for a long search. See journal/parking.md.

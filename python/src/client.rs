@@ -228,6 +228,10 @@ impl Client {
         self.call(py, move |client| client.references(table.own()?)).map(table::wrap)
     }
 
+    fn takings(&self, py: Python) -> PyResult<u64> {
+        self.call(py, |client| Ok(client.takings()))
+    }
+
     fn fences(&self, py: Python) -> PyResult<u64> {
         self.call(py, |client| Ok(client.fences()))
     }
@@ -320,6 +324,10 @@ impl Client {
 
     fn delete(&self, py: Python, job: Job) -> PyResult<()> {
         self.call(py, move |client| client.job_with_id(job.0)?.delete())
+    }
+
+    fn delete_unless_fenced(&self, py: Python, job: Job, fences: u64) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.delete_unless_fenced(fences))
     }
 
     fn best<'py>(

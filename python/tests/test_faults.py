@@ -186,6 +186,25 @@ def test_a_run_that_is_fenced_as_it_reads_its_results_returns_live_references(tm
     assert ran.stdout.strip() == "b'first'", ran.stderr
 
 
+def test_a_run_that_has_yet_to_hear_of_its_fence_returns_live_references(tmp_path):
+    (tmp_path / "work.py").write_text(
+        "import allback\ndef read(): pass\nclass Pause:\n    def __reduce__(self): return pause, ()\n"
+        "def pause(): read()\n@allback.task\ndef make(cx):\n"
+        "    cx.emit(cx.put(b'proof')); cx.offer_min('length', 1, Pause())\n"
+    )
+    (tmp_path / "main.py").write_text("""if True:
+        import allback, os, work
+        def read():
+            work.read = lambda: None
+            os.system(f"kill -STOP {os.getpid()}; sleep 6; kill -CONT {os.getpid()}")
+        with allback.LocalCluster(1) as cluster:
+            work.read = read
+            print(bytes(cluster.map(cluster.run(work.make).results[0])), cluster.jobs())
+    """)
+    ran = run("main.py", timeout=120)
+    assert ran.stdout.strip() == "b'proof' []", ran.stderr
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
 def test_the_job_of_a_run_ends_with_a_program_that_is_signalled(tmp_path, number):
     code = """if True:

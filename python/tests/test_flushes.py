@@ -83,5 +83,7 @@ def main(ship):
 @pytest.mark.parametrize("ship", [True, False])
 def test_a_repeated_flush_is_told_by_its_values(tmp_path, ship):
     (tmp_path / "cases.py").write_text(SCRIPT)
-    (tmp_path / "main.py").write_text(f"import cases\nif __name__ == '__main__': cases.main({ship})")
+    (tmp_path / "main.py").write_text(
+        f"import cases\nif __name__ == '__main__': cases.main({ship})"
+    )
     subprocess.run([sys.executable, "main.py"], check=True, timeout=120)

@@ -73,6 +73,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             keeps_lemmas: true,
             parks: false,
             call: None,
+            earliest: Vec::new(),
             extra_slots: 0,
         }
     };

@@ -263,6 +263,9 @@ pub enum Request {
         /// Drawn at random for each call, and the same in each of its tries. A try starts no job if an
         /// earlier one has, even if that has been deleted since.
         call: Option<u64>,
+        /// For each bank that the call has gone to, its [next job](crate::message::Query::NextJob) before the first try there.
+        #[serde(default)]
+        earliest: Vec<JobId>,
         /// How many slots the task takes besides the first.
         extra_slots: u16,
     },
@@ -348,6 +351,8 @@ pub enum Request {
         /// Whether this very run has flushed the name. Then equal children are further ones too, from now on.
         is_second: bool,
     },
+    /// Does nothing. Its reply shows that the bank is up.
+    Ping,
 }
 
 /// What a table holds besides its bytes.
@@ -500,6 +505,12 @@ pub enum Refusal {
     /// What is yet to come of its copy would undo the change.
     #[error("the job is being resumed: try again once that has ended")]
     Resuming,
+    /// A `submit` was cut off for so long that the bank has forgotten jobs which began after it.
+    #[error(
+        "this call may have started its job already, but thousands of jobs have been deleted since, and it may be one \
+         of them: submit it again if it may run twice"
+    )]
+    PerhapsDeleted,
 }
 
 #[test]

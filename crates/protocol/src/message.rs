@@ -448,6 +448,8 @@ pub enum Query {
     Request(Box<Request>),
     /// The position of the bank that answers for this. Any other refuses, as with every query that has a matter.
     Home(Matter),
+    /// The same, answered by [`Answer::NextJob`].
+    NextJob(Matter),
     /// The same, once the first bank knows the names that are in use at this one.
     Witnessed(Matter),
     /// For the first bank: a page of the names that another has said that it keeps.
@@ -585,6 +587,8 @@ pub enum Answer {
     Lemmas(Vec<Lemma>),
     /// How many log entries the bank has applied.
     Position(u64),
+    /// The same, and an id that is no later than that of any job which the bank starts from now on.
+    NextJob(u64, JobId),
     /// The workers that were given notice, and their disks.
     Draining(Vec<(WorkerId, Option<DiskId>)>),
     /// What its tables would lose, if it can tell.

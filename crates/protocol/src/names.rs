@@ -101,7 +101,9 @@ impl Query {
         use Query::{Best, Home, Job, JobNamed, Lemma, Lemmas, Outputs, Request};
         match self {
             Request(request) => request.matter(),
-            Home(matter) | Query::Witnessed(matter) => Some(matter.clone()),
+            Home(matter) | Query::NextJob(matter) | Query::Witnessed(matter) => {
+                Some(matter.clone())
+            }
             JobNamed(name) => Some(Matter::of(name)),
             Query::CutPage { bank, .. } => Some(Matter::Jobs(*bank)),
             Job { job, .. }

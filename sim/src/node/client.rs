@@ -167,6 +167,7 @@ impl Identity {
             keeps_lemmas: self.search_of(mission.root).is_some(),
             parks: mission.retries_at.is_some(),
             call: Some(self.shared.draw_mark().0.into()),
+            earliest: Vec::new(),
             extra_slots: 0,
         };
         match self.request_of_home(request, tables).await.1 {

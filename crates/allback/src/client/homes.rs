@@ -83,7 +83,8 @@ impl Homes {
         if let Answer::Refused(refusal) = answer { Err(refusal.into()) } else { Ok(answer) }
     }
 
-    async fn ask_and_tell(&self, query: Query) -> Result<(BankId, Answer), Error> {
+    /// Like [`Homes::ask`], and says which bank has answered.
+    pub async fn ask_and_tell(&self, query: Query) -> Result<(BankId, Answer), Error> {
         let (topic, obvious) = match query.matter().unwrap_or(Matter::Jobs(BankId::FIRST)) {
             Matter::Name(name) => (Topic::Names(name.shelf()), BankId::FIRST),
             Matter::Jobs(bank) => (Topic::Jobs(bank), bank),

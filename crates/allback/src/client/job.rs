@@ -1,6 +1,7 @@
 //! A client's view of one job.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::bound::Score;
@@ -207,6 +208,24 @@ impl Job {
         self.client.request(Request::Delete(self.id), Handles::new()).map(drop)
     }
 
+    /// The same, but gives [`Error::Fenced`] if its client has had more than so many [fences](Client::fences), even
+    /// unawares. The job is then kept, unless the last came after the deletion.
+    #[doc(hidden)]
+    pub fn delete_unless_fenced(&self, fences: u64) -> Result<(), Error> {
+        self.client.once(|identity| {
+            if self.client.fences() != fences {
+                return Err(Error::Fenced);
+            }
+            // It goes in a commit, and a bank applies none of an identity that it has fenced.
+            until_at_home(|| {
+                let home = self.client.locate(Matter::Jobs(self.id.home()))?;
+                identity
+                    .request(forward(home, &Request::Delete(self.id))?, Handles::new())
+                    .map(drop)
+            })
+        })
+    }
+
     /// Its results from the first on, as they arrive. The stream ends when the job has. If that was
     /// [suspended](Client::suspend), more may come elsewhere, so the last item is [`Error::Suspended`].
     pub fn results<T: Serialize + DeserializeOwned>(
@@ -316,6 +335,7 @@ impl Job {
     }
 
     fn keep_all(&self, identity: &Arc<Identity>, tables: &[TableId]) -> Result<Handles, Error> {
+        self.client.0.takings.fetch_add(1, Relaxed);
         let mut handles = Handles::new();
         for some in tables.chunks(MAX_REQUESTS) {
             handles.extend(until_at_home(|| self.keep(identity, some))?);

@@ -11,6 +11,7 @@ mod removal;
 mod result_tables;
 mod resume;
 mod room;
+mod submission;
 mod succession;
 mod suspend;
 mod turns;
@@ -18,8 +19,8 @@ mod watch;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use allback_net::Security;
@@ -44,6 +45,7 @@ use self::homes::{Homes, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
 use self::room::until_it_has_room;
+use self::submission::Submissions;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
 use self::turns::{Subject, Turns};
@@ -77,6 +79,9 @@ struct ClientState {
     banks: Banks,
     homes: Homes,
     turns: Turns,
+    submissions: Submissions,
+    /// How often it has taken the tables of some results.
+    takings: AtomicU64,
     options: ClientOptions,
     security: Security,
     /// Last, so that the others can still use it as they are dropped.
@@ -109,6 +114,8 @@ impl Client {
                 has_left,
                 homes: Homes::new(banks.clone()),
                 turns: Turns::default(),
+                submissions: Submissions::default(),
+                takings: AtomicU64::new(0),
                 banks,
                 options,
                 security,
@@ -234,7 +241,14 @@ impl Client {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.once(|it| it.put(location.into().into(), NewTable::with_cleanup(cleanup)?, &|| true))
+        // A move to another bank would fence this call, and a second try would have the first one's clean-up run.
+        // So the client finds a bank that is up, and then stays there.
+        let new = NewTable::with_cleanup(cleanup)?;
+        self.through_fences(|it| it.request(Request::Ping, Handles::new()))?;
+        self.once(|it| {
+            let _stay = it.stays.clone();
+            it.put(location.into().into(), new, &|| true)
+        })
     }
 
     /// The references that a table was [put with](Client::put_with), in order.
@@ -314,6 +328,12 @@ impl Client {
         self.0.succession.lock().as_ref().map_or(0, Succession::fences)
     }
 
+    /// How often this client has taken the tables of some results.
+    #[doc(hidden)]
+    pub fn takings(&self) -> u64 {
+        self.0.takings.load(Relaxed)
+    }
+
     /// A hash of all that a table holds, by which a caller can put tables in the same order in every process.
     #[doc(hidden)]
     pub fn likeness(&self, table: &TableRef) -> Result<Option<[u8; 16]>, Error> {
@@ -365,24 +385,22 @@ impl Client {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
-        match self.request(
-            Request::Submit {
-                name: name.into(),
-                type_name,
-                kind,
-                tables: ids,
-                likeness,
-                payload,
-                keeps_lemmas,
-                parks: self.1 == OnFailure::Park,
-                call: Some(call),
-                extra_slots,
-            },
-            tables,
-        )? {
-            Outcome::Job(id) => Ok(Job::submitted(self, id, name)),
-            _ => Err(Error::Protocol),
-        }
+        let request = Request::Submit {
+            name: name.into(),
+            type_name,
+            kind,
+            tables: ids,
+            likeness,
+            payload,
+            keeps_lemmas,
+            parks: self.1 == OnFailure::Park,
+            call: Some(call),
+            earliest: Vec::new(),
+            extra_slots,
+        };
+        let result = until_it_has_room(|| self.send_submission(call, &request, &tables));
+        self.0.submissions.note_end(call, &result);
+        Ok(Job::submitted(self, result?, name))
     }
 
     fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {

@@ -107,7 +107,10 @@ impl Drop for Succession {
 /// Gives a bank that answers, once its `own` has been silent for a while and the client has no reference that
 /// a move would void.
 async fn way_out(identity: &Arc<Identity>, own: BankId, banks: &Banks) -> BankId {
-    let may_go = || identity.with(|it, now| !it.worker.has_lease(now) && !it.worker.has_handles());
+    let may_go = || {
+        Arc::strong_count(&identity.stays) == 1
+            && identity.with(|it, now| !it.worker.has_lease(now) && !it.worker.has_handles())
+    };
     let mut could_go = may_go();
     loop {
         tokio::time::sleep(SILENCE).await;

@@ -88,6 +88,7 @@ pub(super) enum Item {
     Suspension(CutId, Box<super::suspend::Message>),
     /// Ahead of the names that those jobs had.
     Deleted(Vec<super::homes::deleted::Deletion>),
+    Forgotten(super::homes::deleted::Forgotten),
 }
 
 impl Item {
@@ -147,7 +148,9 @@ impl Item {
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
-            Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) => Vec::new(),
+            Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
+                Vec::new()
+            }
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }

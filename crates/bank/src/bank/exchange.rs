@@ -84,6 +84,7 @@ impl Bank {
             Item::SeenKeys(message) => message.handle(self),
             Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
+            Item::Forgotten(forgotten) => self.jobs.forgotten.adopt(forgotten),
             Item::Deleted(deletions) => self.jobs.deleted.adopt(deletions),
             Item::Names(message) => self.names.handle(self.id, from, message),
             Item::TaskReport(report) if report.early.is_some() => self.take_early(*report),

@@ -20,7 +20,7 @@ use allback_protocol::task::{Counters, Kind, Output, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::homes::deleted::Deleted;
+use super::homes::deleted::{Deleted, Forgotten};
 use super::marks;
 use super::offers::Offers;
 use super::outputs::{OutputFiles, Outputs};
@@ -38,6 +38,8 @@ pub(crate) struct Jobs {
     by_id: BTreeMap<JobId, Job>,
     by_name: BTreeMap<String, JobId>,
     pub(super) deleted: Deleted,
+    #[serde(default)]
+    pub(super) forgotten: Forgotten,
     #[serde(default)]
     pub(super) files: OutputFiles,
     /// What they and their results count for toward the limit.
@@ -602,7 +604,9 @@ impl Jobs {
             }
             self.bytes -= job.bytes();
             self.files.forget(id, &job.outputs);
-            job.first_task.call.inspect(|&call| self.deleted.add(call, id, &job.name));
+            job.first_task
+                .call
+                .inspect(|&call| self.deleted.add(call, id, &job.name, &mut self.forgotten));
         });
         Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))
     }

@@ -98,6 +98,7 @@ fn submission(name: usize) -> Request {
         keeps_lemmas: false,
         parks: false,
         call: None,
+        earliest: Vec::new(),
         extra_slots: 0,
     }
 }

@@ -93,6 +93,7 @@ impl Bank {
                 self.identities.committing(worker).name_type(kind, &name);
                 Ok(Reply::Ok)
             }
+            Request::Ping => Ok(Reply::Ok),
             Request::CheckFlush { task, name, digest, is_second } => {
                 let task = self.identities.committing(worker).tasks.get_mut(&task);
                 let Some(task) = task else { return Ok(Reply::Ok) };
@@ -130,6 +131,7 @@ impl Bank {
                 keeps_lemmas,
                 parks,
                 call,
+                earliest,
                 extra_slots,
             } => {
                 let tables = tables.to_vec();
@@ -144,6 +146,11 @@ impl Bank {
                     call,
                     extra_slots: Some(extra_slots),
                 };
+                if earliest.iter().any(|&it| self.jobs.forgotten.has_any_since(it))
+                    && self.jobs.admit(&name, &task, &self.rules)?.is_none()
+                {
+                    return Err(Refusal::PerhapsDeleted);
+                }
                 self.submit(client, name, task, shares)?
             }
             Request::Cancel(job)
@@ -239,6 +246,11 @@ impl Bank {
             _ => return Err(Refusal::NoSuchTable),
         };
         Ok((reply, None))
+    }
+
+    /// No job that it starts from now on has an earlier id.
+    pub(crate) fn next_job(&self) -> JobId {
+        self.ledger.next_account()
     }
 
     /// Opens a job's account, and gives all its credit to the first task.

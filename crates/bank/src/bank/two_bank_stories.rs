@@ -59,6 +59,7 @@ fn submit(bank: &mut Bank, name: &str) -> JobId {
         keeps_lemmas,
         parks: false,
         call: None,
+        earliest: Vec::new(),
         extra_slots: 0,
     };
     let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };

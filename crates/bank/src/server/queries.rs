@@ -206,6 +206,7 @@ impl Leader {
                 bank.names.at(*at, after.as_ref()).take(PAGE_ITEMS).cloned().collect(),
             ),
             Query::Position | Query::Home(_) => Answer::Position(bank.position),
+            Query::NextJob(_) => Answer::NextJob(bank.position, bank.next_job()),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Partners => {
                 let trades =

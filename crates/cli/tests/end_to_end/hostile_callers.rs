@@ -54,6 +54,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             keeps_lemmas: false,
             parks: false,
             call: None,
+            earliest: Vec::new(),
             extra_slots: 0,
         }
     };

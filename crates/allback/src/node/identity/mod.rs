@@ -46,6 +46,8 @@ pub(crate) struct Identity {
     pub is_signalled: AtomicBool,
     /// Whether a reference of an earlier identity has been used since this was last cleared.
     pub has_met_void_reference: AtomicBool,
+    /// While a call holds a clone of this, a client does not move to another bank.
+    pub stays: Arc<()>,
     /// When a run that had erred last began to wait for such a signal.
     pub signal_awaited_at: parking_lot::Mutex<Option<Instant>>,
     /// Rings every 0.2 to 0.6 s, when the driver is awake anyway. A chore with a timer of its own would wake it again.
@@ -116,6 +118,7 @@ impl Identity {
             store,
             is_signalled: AtomicBool::new(false),
             has_met_void_reference: AtomicBool::new(false),
+            stays: Arc::default(),
             signal_awaited_at: Default::default(),
             mailbox,
             beat: Notify::new(),

@@ -59,6 +59,11 @@ pub(super) fn tend(bank: &mut Bank) {
             if let Some(deletions) = bank.jobs.deleted.take(leaves) {
                 bank.channels.with(to).push(Lane::Credit, &Item::Deleted(deletions));
             }
+            if (drains || matches!(message, NamesMessage::Shelves(_)))
+                && let Some(forgotten) = bank.jobs.forgotten.clone().if_any()
+            {
+                bank.channels.with(to).push(Lane::Credit, &Item::Forgotten(forgotten));
+            }
             bank.channels.with(to).push(Lane::Credit, &Item::Names(message));
         }
     }

@@ -108,15 +108,20 @@ impl TwoBanks {
     }
 
     fn submit(&mut self, call: u64) -> JobId {
+        let request = TwoBanks::submission(call, Vec::new());
+        let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
+        job
+    }
+
+    fn submission(call: u64, earliest: Vec<JobId>) -> Request {
         let (type_name, tables, likeness, payload, keeps_lemmas, parks, extra_slots) =
             Default::default();
         let (name, kind, call) = (name(), Kind(8), Some(call));
         #[rustfmt::skip]
         let request = Request::Submit {
-            name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots,
+            name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, earliest, extra_slots,
         };
-        let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
-        job
+        request
     }
 
     fn delete(&mut self, job: JobId) {
@@ -177,4 +182,33 @@ fn a_repeated_submit_does_not_start_its_deleted_job_at_a_new_home() {
         [0, 1].map(|it| banks.submit(it)),
         [before_its_shelf_is_lent, while_its_bank_drains]
     );
+}
+
+#[test]
+fn a_submit_whose_job_may_have_been_forgotten_is_refused_at_every_later_home() {
+    let mut banks = TwoBanks::new();
+    let begin = |banks: &mut TwoBanks, call| {
+        let home = banks.home(&TwoBanks::submission(call, Vec::new()));
+        TwoBanks::submission(call, vec![home.ledger.next_account()])
+    };
+    let is_refused = |banks: &mut TwoBanks, request: &Request| {
+        let (home, client) = (banks.home(request), WorkerId::reader(SECOND));
+        let reply = home.serve_at_home(client, request.clone(), u64::MAX, &mut Vec::new());
+        reply.err() == Some(super::Refusal::PerhapsDeleted)
+    };
+    let moves: [&[fn(&mut TwoBanks)]; 3] =
+        [&[TwoBanks::settle], &[TwoBanks::drain, TwoBanks::hand_over], &[]];
+    for (first_call, moves) in (0..).step_by(5000).zip(moves) {
+        let first = begin(&mut banks, first_call);
+        for call in first_call..=first_call + 4096 {
+            let request = begin(&mut banks, call);
+            let Reply::Job(job) = banks.ask(request) else { panic!("it was refused") };
+            banks.delete(job);
+        }
+        assert!(is_refused(&mut banks, &first));
+        for step in moves {
+            step(&mut banks);
+            assert!(is_refused(&mut banks, &first));
+        }
+    }
 }

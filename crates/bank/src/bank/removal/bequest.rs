@@ -19,7 +19,7 @@ use super::RemovalMessage;
 use crate::Bank;
 use crate::bank::deferred::{Budget, Deferred};
 use crate::bank::early_results::RunId;
-use crate::bank::homes::deleted::Deletion;
+use crate::bank::homes::deleted::{Deletion, Forgotten};
 use crate::bank::job_part::Has;
 use crate::bank::jobs::{Bulk, Job};
 use crate::bank::offers::Offers;
@@ -59,6 +59,7 @@ pub(in crate::bank) enum Piece {
     /// That of a job with a verdict, which has no account any more.
     Record(JobId, Record),
     Deleted(Vec<Deletion>),
+    Forgotten(Forgotten),
 }
 
 /// A job without its bulk, and how long it has run. The successor's clock is another.
@@ -76,9 +77,11 @@ impl Piece {
             Piece::EarlyResults(_, report) => report.shares().collect(),
             Piece::Offers(_, offers) => offers.shares().collect(),
             Piece::Tables(_, tables) => tables.iter().collect(),
-            Piece::Outputs(..) | Piece::Lemmas(..) | Piece::Record(..) | Piece::Deleted(_) => {
-                Vec::new()
-            }
+            Piece::Outputs(..)
+            | Piece::Lemmas(..)
+            | Piece::Record(..)
+            | Piece::Deleted(_)
+            | Piece::Forgotten(_) => Vec::new(),
         }
     }
 }
@@ -112,6 +115,8 @@ pub(super) fn send(bank: &mut Bank, budget: &mut Budget) -> bool {
 fn next_piece(bank: &mut Bank) -> Option<Piece> {
     if let Some(deletions) = bank.jobs.deleted.take(|_| true) {
         return Some(Piece::Deleted(deletions));
+    } else if let Some(forgotten) = std::mem::take(&mut bank.jobs.forgotten).if_any() {
+        return Some(Piece::Forgotten(forgotten));
     } else if let Some((name, pin)) = bank.pins.pop() {
         return Some(Piece::Pin(name, Pin { inherited: Some((bank.id, pin.position)), ..pin }));
     } else if let Some(task) =
@@ -196,6 +201,7 @@ pub(super) fn accept(bank: &mut Bank, piece: Piece) {
             arriving.entry(job).or_default();
             bank.lemmas.adopt_page(job, page);
         }
+        Piece::Forgotten(forgotten) => bank.jobs.forgotten.adopt(forgotten),
         Piece::Deleted(deletions) => bank.jobs.deleted.adopt(deletions),
         Piece::Record(job, record) => accept_record(bank, job, record),
     }
