@@ -26,6 +26,7 @@ pub(crate) struct DiskList {
     staying: BTreeMap<String, usize>,
     /// The same for each machine.
     machines: BTreeMap<String, usize>,
+    has_a_machine_in_two_domains: bool,
     turnover: Vec<Turnover>,
 }
 
@@ -145,6 +146,10 @@ impl DiskList {
         self.machines.keys().map(String::as_str)
     }
 
+    pub fn has_a_machine_in_two_domains(&self) -> bool {
+        self.has_a_machine_in_two_domains
+    }
+
     pub fn is_leaving(&self, worker: WorkerId) -> bool {
         self.leaving.contains(&worker)
     }
@@ -152,7 +157,7 @@ impl DiskList {
     pub fn note_leaving(&mut self, worker: WorkerId) {
         let counted = self.by_worker(worker).filter(|_| self.worker_stays(worker));
         if let Some(disk) = counted.map(|(_, disk)| disk.clone()) {
-            let places = [(&mut self.staying, &*disk.domain), (&mut self.machines, machine(&disk))];
+            let places = [(&mut self.staying, &*disk.domain), (&mut self.machines, disk.machine())];
             for (counts, place) in places {
                 if let Some((place, disks @ 2..)) = counts.remove_entry(place) {
                     counts.insert(place, disks - 1);
@@ -223,7 +228,10 @@ impl DiskList {
 
     fn count_staying(&mut self) {
         self.staying = self.count_staying_by(|disk| &disk.domain);
-        self.machines = self.count_staying_by(machine);
+        self.machines = self.count_staying_by(Disk::machine);
+        let mut domains = BTreeMap::new();
+        self.has_a_machine_in_two_domains = (self.banks.values().flatten())
+            .any(|(_, it)| *domains.entry(it.machine()).or_insert(&it.domain) != &it.domain);
     }
 
     fn count_staying_by(&self, place: fn(&Disk) -> &str) -> BTreeMap<String, usize> {
@@ -249,11 +257,6 @@ impl DiskList {
             blind.or_else(|| rng.choice(owners.iter().filter(suits).collect::<Vec<_>>()))
         })
     }
-}
-
-/// The workers of one machine differ only in their ports.
-pub(crate) fn machine(disk: &Disk) -> &str {
-    disk.address.rsplit_once(':').map_or(&disk.address, |(host, _)| host)
 }
 
 #[test]

@@ -9,7 +9,7 @@ use allback_protocol::BankId;
 use allback_protocol::tables::{Disk, Redundancy};
 use fastrand::Rng;
 
-use crate::disk_list::{DiskList, DiskOwner, machine};
+use crate::disk_list::{DiskList, DiskOwner};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Placement {
@@ -31,14 +31,25 @@ impl Placement {
         }
         let others = disks.iter().map(|it| &it.domain).filter(|it| !staying.contains_key(*it));
         let domains = staying.len() + others.collect::<BTreeSet<_>>().len();
-        Redundancy { copies, domains: domains.max(2).min(copies) }
+        Redundancy { copies, domains: domains.max(2).min(copies), machines: 0 }
+    }
+
+    /// The same for a put. A repair does the best that it can, but a put is not confirmed on fewer machines than
+    /// there are, even if one is full or slow.
+    pub fn need_of_put(self, list: &DiskList, disks: &[&Disk]) -> Redundancy {
+        let need = self.need(list, disks);
+        // If one machine's workers name several domains, no choice of disks may satisfy both.
+        if need.domains == need.copies || list.has_a_machine_in_two_domains() {
+            return need;
+        }
+        Redundancy { machines: list.machines().take(need.copies).count(), ..need }
     }
 
     /// Whether copies on these `disks` share a machine for want of domains, though there is another.
     pub fn lacks_a_machine(self, list: &DiskList, disks: &[&Disk]) -> bool {
         let need = self.need(list, disks);
         need.domains < need.copies && {
-            let machines = BTreeSet::from_iter(disks.iter().map(|disk| machine(disk)));
+            let machines = BTreeSet::from_iter(disks.iter().map(|disk| disk.machine()));
             machines.len() < need.count(disks.iter().copied()).min(need.copies)
                 && list.machines().any(|other| !machines.contains(other))
         }
@@ -54,7 +65,7 @@ impl Placement {
     ) -> Option<&'a DiskOwner> {
         let (need, lacks_a_machine) = (self.need(list, disks), self.lacks_a_machine(list, disks));
         let spreads =
-            |disk: &Disk| lacks_a_machine && disks.iter().all(|it| machine(it) != machine(disk));
+            |disk: &Disk| lacks_a_machine && disks.iter().all(|it| it.machine() != disk.machine());
         let mut apart_by = |place: fn(&Disk) -> &str| {
             list.draw(self.bank, rng, |disk| {
                 disks.iter().all(|other| place(other) != place(disk))
@@ -64,7 +75,7 @@ impl Placement {
         };
         match apart_by(|disk| &disk.domain) {
             None if need.domains < need.copies => {
-                apart_by(machine).or_else(|| apart_by(|disk| &disk.address))
+                apart_by(Disk::machine).or_else(|| apart_by(|disk| &disk.address))
             }
             found => found,
         }

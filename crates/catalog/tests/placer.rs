@@ -990,6 +990,19 @@ fn readers_get_no_copy_on_the_putters_machine_while_another_has_none() {
 }
 
 #[test]
+fn a_put_does_not_end_on_two_machines_because_the_third_is_full_or_slow() {
+    for trouble in [Trouble::Full, Trouble::Slow] {
+        let mut bank = Bank::new();
+        bank.disk_list(0..12, zone_of);
+        bank.wait(Time::from_secs(2));
+        let third = [8, 9, 10, 11].map(|disk| (DiskId(disk), trouble));
+        assert_eq!(bank.place(0, &[], &third).len(), 2);
+        bank.disk_list(0..8, zone_of);
+        assert_eq!(bank.place(0, &[], &third).len(), 3, "once it has gone");
+    }
+}
+
+#[test]
 fn copies_that_share_a_machine_spread_to_one_that_comes() {
     let (mut bank, tables) = (Bank::new(), [table(0)]);
     bank.disk_list(0..8, zone_of);

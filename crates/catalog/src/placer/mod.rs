@@ -419,14 +419,16 @@ impl Placer {
         }
         let (placement, list) = (self.placement, &self.disk_list);
         let avoided = BTreeSet::from_iter(avoid.iter().map(|&(disk, _)| disk));
-        let is_usable = |disk: &Disk| !avoided.contains(&disk.id);
         // No put has more, and the draws take longer for each that a caller has made up.
         let covered = &covered[..covered.len().min(4 * placement.copies)];
         let mut disks = Vec::from_iter(covered);
-        while let need = placement.need(list, &disks)
+        while let need = placement.need_of_put(list, &disks)
             && need.count(disks.iter().copied()) < need.copies
         {
             let gains = |(_, disk): &&DiskOwner| need.gains(disks.iter().copied(), disk);
+            let is_usable = |disk: &Disk| {
+                !avoided.contains(&disk.id) && need.gains(disks.iter().copied(), disk)
+            };
             // The sender's own disk costs no network, and the readers' saves them a fetch.
             let readers = self.meeting.filter(|it| it.0 == table).map(|(_, worker)| worker);
             let near = [from].into_iter().chain(readers).filter_map(|it| list.by_worker(it));
@@ -462,7 +464,7 @@ impl Placer {
             self.holders.entry(table).or_default().insert(*worker, now);
             disks.push(disk);
         }
-        let need = placement.need(list, &disks);
+        let need = placement.need_of_put(list, &disks);
         let disks = Vec::from_iter(disks.into_iter().skip(covered.len()).cloned());
         let chosen = disks.iter().map(|disk| disk.id).collect();
         self.answer(from, table, Answer::Placement { disks, need });
