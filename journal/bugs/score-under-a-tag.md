@@ -12,4 +12,4 @@
 | Refuse them under `tag` alone, which a serializer can guess | It fails jobs that work today, since their results are read as JSON or from Python. And only `untagged` misreads in silence. |
 | Write results as human-readable | It changes what every other reader gets, and `u128` still fails, as it does with `serde_json`. |
 
-**Test.** `a_tagged_result_keeps_its_score_and_says_how_to_read_what_serde_cannot`. The rest is a [known issue](../../known/rust/result_cannot_be_read.sh).
+**Test.** `a_tagged_result_keeps_its_score_and_says_how_to_read_what_serde_cannot`. `untagged` was [mended later](untagged-result-became-a-later-variant.md).

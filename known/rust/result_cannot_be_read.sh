@@ -1,7 +1,6 @@
 # Breaks a promise (every result can be read). `emit` accepts a `#[serde(tag)]` enum with
 # a `u128` or an `IpAddr` in it. The job is `done`, and `results::<the same type>()`
-# errs. `results_json` still reads it. Under `flatten` it errs too, and under `untagged` it silently
-# became a later catch-all variant.
+# errs. `results_json` still reads it. Under `flatten` and `untagged` it errs too.
 [ -n "${BUILD_IN:-}" ] || { echo "This compiles a program. Set BUILD_IN to a folder for that."; exit 2; }
 src=$(realpath "$(dirname "$0")/../.."); d=$(mktemp -d); trap '[ "$up" ] && kill $up && wait $up; rm -rf $d' EXIT
 export CARGO_TARGET_DIR=$BUILD_IN; cd $d && mkdir src && cp $src/Cargo.lock . || exit 2

@@ -8,6 +8,7 @@
 mod finite;
 mod lost;
 mod sorted;
+mod unreadable;
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -23,6 +24,7 @@ use serde::de::{self, DeserializeOwned};
 use self::finite::{Doubts, Finite, noting_doubts};
 use self::lost::Loss;
 use self::sorted::sorted;
+use self::unreadable::Unreadable;
 use crate::shape::{Fit, Layout, layout_of};
 use crate::survey::Survey;
 use crate::table::{OpenPassage, for_comparison, with_tables};
@@ -147,9 +149,13 @@ pub(crate) fn misread<T: Task>() -> Error {
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
+    let survey = Survey::of(result);
+    if survey.is_some_and(|it| it.is_wide) {
+        unreadable::mark_as_wide(&mut payload);
+    }
     check_size(&payload, &tables)?;
     append_origins(&mut payload, &tables);
-    match Survey::of(result).ok_or_else(|| encoding("it can be serialized only once"))? {
+    match survey.ok_or_else(|| encoding("it can be serialized only once"))? {
         it if it.is_cut || it.levels as usize > MAX_RESULT_LEVELS => {
             Err(Error::OverLimit(Limit::ResultLevels))
         }
@@ -168,11 +174,20 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     mut tables: Handles,
 ) -> Result<T, Error> {
     let payload = take_origins(payload, &tables);
-    let (result, doubts) = noting_doubts(|| decode_cbor(payload, &mut tables));
+    let wide = unreadable::unmarked(payload);
+    let payload = wide.as_deref().unwrap_or(payload);
+    let ((result, doubts), unreadable) =
+        Unreadable::during(|| noting_doubts(|| decode_cbor(payload, &mut tables)));
+    let is_unreadable = unreadable.is_in(|| Named::Cbor.read(payload, &mut tables), wide.is_some());
     let result = result.map_err(|error| match error {
-        Error::Encoding(cause) if doubts.has_copied => encoding(format!("{cause}. {BUFFERED}")),
+        Error::Encoding(cause) if doubts.has_copied || is_unreadable => {
+            encoding(format!("{cause}. {BUFFERED}"))
+        }
         other => other,
     })?;
+    if is_unreadable {
+        return Err(encoding(format!("it may be of a variant that cannot be read. {BUFFERED}")));
+    }
     Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
     Ok(result)
 }

@@ -32,6 +32,8 @@ pub(crate) struct Survey {
     pub has_some_null: bool,
     /// Whether it has plain data that a reader would take for a table reference.
     pub has_bare_mention: bool,
+    /// Whether it has a `u128` or an `i128`.
+    pub is_wide: bool,
     is_null: bool,
 }
 
@@ -56,6 +58,7 @@ impl Survey {
     fn note(&mut self, part: &Survey) {
         self.levels = self.levels.max(part.levels);
         self.is_cut |= part.is_cut;
+        self.is_wide |= part.is_wide;
         self.has_some_null |= part.has_some_null;
         self.has_bare_mention |= part.has_bare_mention;
     }
@@ -211,15 +214,21 @@ impl Serializer for Surveyor {
         serialize_u16 "u16" |it: u16| it.into();
         serialize_u32 "u32" |it: u32| it.into();
         serialize_u64 "u64" |it: u64| it;
-        serialize_u128 "u128" |it: u128| hash(it);
         serialize_i8 "i8" |it: i8| it as u64;
         serialize_i16 "i16" |it: i16| it as u64;
         serialize_i32 "i32" |it: i32| it as u64;
         serialize_i64 "i64" |it: i64| it as u64;
-        serialize_i128 "i128" |it: i128| hash(it);
         serialize_f32 "f32" |it: f32| it.to_bits().into();
         serialize_f64 "f64" |it: f64| it.to_bits();
         serialize_char "char" |it: char| it.into();
+    }
+
+    fn serialize_u128(self, it: u128) -> Result<Survey, Error> {
+        Ok(Survey { is_wide: true, ..Survey::leaf("u128", hash(it)) })
+    }
+
+    fn serialize_i128(self, it: i128) -> Result<Survey, Error> {
+        Ok(Survey { is_wide: true, ..Survey::leaf("i128", hash(it)) })
     }
 
     fn serialize_str(self, text: &str) -> Result<Survey, Error> {

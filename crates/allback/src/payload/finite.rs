@@ -12,6 +12,7 @@ use serde::de::{
 };
 
 use super::lost::Loss;
+use super::unreadable::{Noted, Unreadable};
 
 /// Wraps a value, its deserializer, and then each of serde's helpers on the way down to a number.
 pub(super) struct Finite<T>(pub T);
@@ -44,9 +45,15 @@ fn is_copy<T>() -> bool {
     name.starts_with("serde") && name.contains("Content")
 }
 
+fn note_integer<Reader>() {
+    if is_copy::<Reader>() {
+        Unreadable::note(|it| it.has_copied_integer = true);
+    }
+}
+
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Finite<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        T::deserialize(Finite(deserializer)).map(Finite)
+        T::deserialize(Finite(deserializer)).map(Finite).map_err(|Noted(it)| it)
     }
 }
 
@@ -57,7 +64,7 @@ type Names = &'static [Name];
 macro_rules! with_visitor {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.0.$method($($name,)* Finite(visitor))
+            self.0.$method($($name,)* Finite(visitor)).map_err(Noted)
         }
     )*};
 }
@@ -83,7 +90,7 @@ macro_rules! texts {
 macro_rules! with_parts {
     ($($method:ident($parts:ident))*) => {$(
         fn $method<P: $parts<'de>>(self, parts: P) -> Result<Self::Value, P::Error> {
-            self.0.$method(Finite(parts))
+            self.0.$method(Finite(parts)).map_err(|Noted(it)| it)
         }
     )*};
 }
@@ -108,10 +115,20 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
         self.0.visit_f64(float)
     }
 
+    fn visit_u64<E: Error>(self, integer: u64) -> Result<T::Value, E> {
+        note_integer::<T::Value>();
+        self.0.visit_u64(integer)
+    }
+
+    fn visit_i64<E: Error>(self, integer: i64) -> Result<T::Value, E> {
+        note_integer::<T::Value>();
+        self.0.visit_i64(integer)
+    }
+
     unchanged! {
         visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32)
-        visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
-        visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
+        visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i128(it: i128)
+        visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u128(it: u128)
         visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
     }
 
@@ -140,7 +157,7 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Identifier<T> {
 }
 
 impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     with_visitor! {
         deserialize_any()
@@ -169,7 +186,7 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
 
     /// Nothing inside is read, and so nothing in it is a field that the type lacks.
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        self.0.deserialize_ignored_any(visitor)
+        self.0.deserialize_ignored_any(visitor).map_err(Noted)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -184,13 +201,13 @@ impl<'de, T: DeserializeSeed<'de>> DeserializeSeed<'de> for Finite<T> {
 }
 
 impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, Self::Error> {
-        self.0.next_element_seed(Finite(seed))
+        self.0.next_element_seed(Finite(seed)).map_err(Noted)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -199,13 +216,13 @@ impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, Self::Error> {
-        self.0.next_key_seed(Finite(seed))
+        self.0.next_key_seed(Finite(seed)).map_err(Noted)
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(
@@ -218,7 +235,7 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
         } else if is_copy::<S::Value>() {
             DOUBTS.with_borrow_mut(|it| it.has_copied = true);
         }
-        self.0.next_value_seed(Finite(seed))
+        self.0.next_value_seed(Finite(seed)).map_err(Noted)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -227,29 +244,29 @@ impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
 }
 
 impl<'de, T: EnumAccess<'de>> EnumAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
     type Variant = Finite<T::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), Self::Error> {
-        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant)))
+        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant))).map_err(Noted)
     }
 }
 
 impl<'de, T: VariantAccess<'de>> VariantAccess<'de> for Finite<T> {
-    type Error = T::Error;
+    type Error = Noted<T::Error>;
 
     fn unit_variant(self) -> Result<(), Self::Error> {
-        self.0.unit_variant()
+        self.0.unit_variant().map_err(Noted)
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
     ) -> Result<S::Value, Self::Error> {
-        self.0.newtype_variant_seed(Finite(seed))
+        self.0.newtype_variant_seed(Finite(seed)).map_err(Noted)
     }
 
     with_visitor! { tuple_variant(len: usize) struct_variant(fields: Names) }

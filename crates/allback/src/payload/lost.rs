@@ -288,7 +288,7 @@ fn not_finite(value: &Value) -> usize {
         .map_or_else(|| parts(value).map(not_finite).sum(), |it| usize::from(!it.is_finite()))
 }
 
-fn parts(value: &Value) -> impl Iterator<Item = &Value> {
+pub(super) fn parts(value: &Value) -> impl Iterator<Item = &Value> {
     let entries = value.as_map().into_iter().flatten().flat_map(|(key, value)| [key, value]);
     entries.chain(value.as_array().into_iter().flatten()).chain(value.as_tag().map(|it| it.1))
 }

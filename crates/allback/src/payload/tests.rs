@@ -137,6 +137,63 @@ fn a_tagged_result_keeps_its_score_and_says_how_to_read_what_serde_cannot() {
     assert_eq!(read::<Plain<(u128, IpAddr)>>(&Tagged::Found { value }).unwrap().value, value);
 }
 
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum OrAny<T> {
+    Named { value: T },
+    Bare(T),
+    Any(serde_json::Value),
+}
+
+#[test]
+fn what_serde_cannot_read_from_its_copy_never_becomes_a_later_variant() {
+    use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
+
+    fn check<T: Copy + std::fmt::Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+        fn refused<R: std::fmt::Debug + Serialize + DeserializeOwned>(result: R) {
+            let error = read::<R>(&result).unwrap_err();
+            assert!(error.to_string().contains("as a plain struct"), "{error}");
+        }
+        refused(OrAny::Bare(value));
+        refused(OrAny::Named { value: Some(vec![value]) });
+        refused((0.5, value, vec![OrAny::Any(json!("a")), OrAny::Bare(value)]));
+        for other in [json!("a"), json!(7), json!({ "value": "a", "n": 1 }), json!([1, 2, 3, 4, 5])]
+        {
+            let other = OrAny::<T>::Any(other);
+            assert_eq!(read::<OrAny<T>>(&other).unwrap(), other);
+        }
+        let beside = (value, OrAny::<T>::Any(json!("a")));
+        assert_eq!(read::<(T, OrAny<T>)>(&beside).unwrap(), beside);
+        assert!(matches!(read::<OrAny<String>>(&value), Ok(OrAny::Any(_))));
+    }
+    [0, 23, 24, 300, 70_000, 1 << 40, u64::MAX.into()].into_iter().for_each(check::<u128>);
+    [-1, 5, i64::MIN.into()].into_iter().for_each(check::<i128>);
+    let (v4, v6) = (Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST);
+    check(v4);
+    check(v6);
+    check(SocketAddrV4::new(v4, 80));
+    check(SocketAddrV6::new(v6, 80, 0, 0));
+    for address in [IpAddr::V4(v4), IpAddr::V6(v6)] {
+        check(address);
+        check(SocketAddr::new(address, 80));
+    }
+}
+
+#[test]
+fn the_mark_of_a_wide_integer_changes_nothing_for_any_decoder() {
+    // The last two are lists of unknown length, and one has constants and floats before its integer.
+    let floats = b"\x9f\xf6\xf9\x3c\x1b\xfb\x3f\xf1\x1b\0\0\0\0\x01\x9f\xff\x21\xff";
+    let short = [&b"\x17"[..], b"\x19\x01\x2c", b"\xa1\x61n\x05", b"\x9f\x18\x18\xff", floats];
+    for plain in short {
+        let mut marked = plain.to_vec();
+        unreadable::mark_as_wide(&mut marked);
+        let value = |bytes: &[u8]| ciborium::from_reader::<Value, _>(bytes).unwrap();
+        assert_eq!(value(&marked), value(plain));
+        assert_eq!(unreadable::unmarked(&marked).as_deref(), Some(plain));
+        assert_eq!(unreadable::unmarked(plain), None);
+    }
+}
+
 #[test]
 fn a_task_is_refused_if_it_would_get_other_numbers() {
     #[derive(Serialize, Deserialize)]
