@@ -1,4 +1,4 @@
-# Placeholders need access times in /dev/shm (prover/src/placeholders.rs). Without those a shipped task is excused, and waits for another worker.
+# Placeholders need access times in /dev/shm or another tmpfs (prover/src/placeholders.rs). Without those a shipped task is excused, and waits for another worker.
 # CONTROL=1 leaves the mount as it is.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
@@ -18,6 +18,7 @@ if __name__ == "__main__":
             print("the job waits")
 END
 [ "${CONTROL:-}" = 1 ] && times=relatime || times=noatime
-said=$(unshare --mount sh -c "mount -t tmpfs -o $times tmpfs /dev/shm && python main.py 2>/dev/null") || exit 2
+others="for it in /run/lock /run /tmp /dev; do mount -o remount,bind,$times \$it; done 2>/dev/null"
+said=$(unshare --mount sh -c "$others; mount -t tmpfs -o $times tmpfs /dev/shm && python main.py 2>/dev/null") || exit 2
 echo "$said"
 [ "$said" = "the job is done" ]

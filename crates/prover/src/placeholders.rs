@@ -30,6 +30,9 @@ use crate::scratch::Scratch;
 
 /// Where wires are. A program's own folder may be on a disk that is mounted with `noatime`, or on NFS.
 pub(crate) const WIRES: &str = "/dev/shm";
+/// Where they are if that keeps no times of access, and one of these is in memory too. A disk would miss those
+/// accesses that come while it is frozen for a snapshot.
+const OTHER_WIRES: [&str; 4] = ["/run/lock", "/run", "/tmp", "/dev"];
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
 pub(crate) const SIGN: u32 = libc::S_ISVTX;
 
@@ -186,11 +189,11 @@ impl Witness {
 
 /// Makes a placeholder that is a link, for the copy in `folder`.
 pub(crate) fn link_to_wire(folder: &Path, link: &Path) -> io::Result<()> {
-    symlink(wires_folder(folder).join(WIRE), link).and_then(|()| arm(link, 0))
+    symlink(wires_folder(WIRES, folder).join(WIRE), link).and_then(|()| arm(link, 0))
 }
 
-fn wires_folder(copy: &Path) -> PathBuf {
-    Path::new(WIRES).join(format!("{}-wire", copy.file_name().unwrap_or_default().display()))
+fn wires_folder(place: &str, copy: &Path) -> PathBuf {
+    Path::new(place).join(format!("{}-wire", copy.file_name().unwrap_or_default().display()))
 }
 
 /// Whether this is a file or folder in a worker's copy of a program, which would fail a task if it were opened.
@@ -209,30 +212,56 @@ struct Wire {
     /// The latest stamp whose use has been noted.
     noted: AtomicI64,
     _folder: Scratch,
+    /// If it is not in [`WIRES`], the link there that leads to it, and that one's folder.
+    lead: Option<(OwnedFd, Scratch)>,
 }
 
 impl Wire {
     fn of(copy: &Path) -> io::Result<Wire> {
-        let _folder = Scratch::shared(&wires_folder(copy))?;
+        if let Some(wire) = Wire::at(&wires_folder(WIRES, copy))? {
+            return Ok(wire);
+        }
+        let is_in_memory =
+            |place: &&str| rustix::fs::statfs(*place).is_ok_and(|it| it.f_type == TMPFS);
+        let mut others = OTHER_WIRES
+            .into_iter()
+            .filter(is_in_memory)
+            .inspect(|it| Scratch::remove_left_over(it.as_ref()));
+        let no_times = || io::Error::other("that is mounted with noatime");
+        let wire =
+            others.find_map(|it| Wire::at(&wires_folder(it, copy)).ok()?).ok_or_else(no_times)?;
+        // The placeholders cannot lead here themselves, since a worker with other mounts may have made them.
+        let folder = Scratch::shared(&wires_folder(WIRES, copy))?;
+        let lead = folder.path().join(WIRE);
+        _ = symlink(&wire.path, &lead);
+        if fs::read_link(&lead)? != wire.path {
+            return Err(no_times());
+        }
+        Ok(Wire { lead: Some((open_link(&lead)?, folder)), ..wire })
+    }
+
+    /// Gives none if that `folder` keeps no times of access.
+    fn at(folder: &Path) -> io::Result<Option<Wire>> {
+        let _folder = Scratch::shared(folder)?;
         let (path, drafts) = (_folder.path().join(WIRE), tempfile::tempdir_in(_folder.path())?);
         let draft = drafts.path().join(WIRE);
         symlink(WIRE, &draft).and_then(|()| arm(&draft, 0))?;
         _ = fs::metadata(&draft);
         if draft.symlink_metadata()?.atime() == 0 {
-            return Err(io::Error::other("that is mounted with noatime"));
+            return Ok(None);
         }
         arm(&draft, 0)?;
         // This fails if another worker has made it, and that one's then counts.
         _ = renameat_with(CWD, &draft, CWD, &path, RenameFlags::NOREPLACE);
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let link = rustix::fs::open(&path, flags, Mode::empty())?;
-        Ok(Wire { path, link, noted: AtomicI64::new(0), _folder })
+        let link = open_link(&path)?;
+        Ok(Some(Wire { path, link, noted: AtomicI64::new(0), _folder, lead: None }))
     }
 
     /// It fails if the wire has been deleted, since nobody can then tell that it was not followed.
     fn catch_up(&self, note_use: impl Fn()) -> io::Result<()> {
         let about = fstat(&self.link)?;
-        if about.st_nlink == 0 {
+        let lead = self.lead.as_ref().map(|(link, _)| fstat(link)).transpose()?;
+        if about.st_nlink == 0 || lead.is_some_and(|it| it.st_nlink == 0) {
             return Err(io::ErrorKind::NotFound.into());
         }
         let mut stamp = about.st_mtime * NANOS + about.st_mtime_nsec as i64;
@@ -250,6 +279,11 @@ impl Wire {
 }
 
 const NANOS: i64 = 1_000_000_000;
+const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+
+fn open_link(link: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(link, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
+}
 
 /// With `relatime` too, the next access then changes its time.
 fn arm(link: &Path, stamp: i64) -> io::Result<()> {

@@ -238,3 +238,28 @@ fn a_prover_does_not_take_what_has_stayed_behind_for_missing() {
     assert_ne!(read.code, Some(0));
     assert!((read.stdout + &read.stderr).contains(".axioms has not travelled"));
 }
+
+#[test]
+fn a_worker_whose_shared_memory_keeps_no_times_still_notices_a_look() {
+    let mounts =
+        "mount -t tmpfs -o noatime tmpfs /dev/shm && mount -t tmpfs tmpfs /run && exec \"$@\"";
+    let wrapper = ["unshare", "--mount", "sh", "-c", mounts, "-"];
+    if run(Command::new(wrapper[0]).args(&wrapper[1..]).arg("true")).code != Some(0) {
+        return eprintln!("skipped, since only root can mount");
+    }
+    let turn = Turn::take();
+    let worker = [&wrapper[..], &[env!("CARGO_BIN_EXE_allback"), "worker"]].concat();
+    let up = Up::with_program(&turn, "--allow-programs --workers 1 --banks 1", &worker);
+    let folder = write_tree(&turn, 1);
+    // So many names are not outlined, and their folder becomes a link.
+    fs::create_dir(folder.join(".many")).unwrap();
+    (0..3000).for_each(|n| fs::write(folder.join(format!(".many/{n}")), "").unwrap());
+    let look = |name, path| {
+        let task = format!("test -f {path}; echo $id emit : $?; echo $id done");
+        let prover = format!("echo allback 2 look; while read -r _ id _; do {task}; done");
+        ship(&up, &format!("{name} look 0"), &folder, &["sh", "-c", &prover]);
+        up.client().job(name).unwrap()
+    };
+    done(&look("sound", "tree.sh"));
+    assert!(failure(&look("misled", ".many/7")).contains("has not travelled"));
+}
