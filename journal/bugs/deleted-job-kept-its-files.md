@@ -8,4 +8,4 @@
 
 **Cost.** At most one more snapshot for each such loss, on a disk with little room.
 
-**Test.** That one, and `blobs_that_go_hasten_one_snapshot_whatever_the_stale_files_do` for the rule alone.
+**Test.** `a_job_that_goes_just_as_a_snapshot_frees_the_log_hastens_another` plays those two looks, and fails without the fix.

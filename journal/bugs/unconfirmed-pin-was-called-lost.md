@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only that scenario, which rarely hits the moment. Two tests of our own passed without the fix, so we dropped them: twenty threads that submit while the home is killed, and one `submit` while the first bank is paused. So the cause comes from reading: no other code gives a `pin` that refusal.
+**Test.** `a_pin_whose_home_is_lost_between_its_reply_and_its_confirmation_is_made_anew`, which runs two banks in turns. Two earlier ones passed without the fix: twenty threads that submit while the home is killed, and one `submit` while the first bank is paused.

@@ -114,14 +114,23 @@ impl Room {
             return None;
         }
         let (disk, bank) = (*lock(&self.disk), server.bank());
-        let free = disk.free;
-        let state = bank.bytes() as u64;
+        let sizes = Sizes { memory: bank.bytes() as u64, blobs: bank.blob_bytes() };
+        let unsaved = || server.blobs().iter().map(|it| it.unsaved_bytes() as u64).sum();
+        self.judge(disk, sizes, unsaved, now)
+    }
+
+    fn judge(
+        &mut self,
+        disk: Disk,
+        sizes: Sizes,
+        unsaved: impl FnOnce() -> u64,
+        now: Time,
+    ) -> Option<Request> {
+        let (free, state) = (disk.free, sizes.memory);
         if self.has_shed(state) {
             return Some(Request::HastenSnapshot);
         }
-        let sizes = Sizes { memory: state, blobs: bank.blob_bytes() };
         let near = 2 * (RESERVE_BYTES + RESERVE_SNAPSHOTS * state);
-        let unsaved = || server.blobs().iter().map(|it| it.unsaved_bytes() as u64).sum::<u64>();
         let unsaved = if free < near + sizes.blobs { unsaved() } else { 0 };
         let Standing { stale, spare, is_short, is_out } = disk.standing(sizes, unsaved);
         lock(&self.disk).counts_below = near + unsaved;
@@ -240,4 +249,17 @@ fn blobs_that_go_hasten_one_snapshot_whatever_the_stale_files_do() {
     let mut room = Room::watch(std::env::temp_dir()).unwrap();
     let has_lost = |mb: u64| room.has_lost_blobs(Sizes { memory: 0, blobs: mb << 20 });
     assert_eq!([190, 180, 143, 143, 200].map(has_lost), [false, false, true, false, false]);
+}
+
+#[test]
+fn a_job_that_goes_just_as_a_snapshot_frees_the_log_hastens_another() {
+    let mut room = Room::watch(std::env::temp_dir()).unwrap();
+    let hastens = |(log_mb, blobs_mb): (u64, u64)| {
+        let files = Some(Sizes { memory: log_mb << 20, blobs: 190 << 20 });
+        let disk = Disk { free: 900 << 20, files, counts_below: 0 };
+        let request =
+            room.judge(disk, Sizes { memory: 0, blobs: blobs_mb << 20 }, || 0, Time::ZERO);
+        matches!(request, Some(Request::HastenSnapshot))
+    };
+    assert_eq!([(50, 190), (50, 190), (0, 143), (0, 143)].map(hastens), [true, false, true, false]);
 }

@@ -217,6 +217,30 @@ fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
 }
 
 #[test]
+fn a_pin_whose_home_is_lost_between_its_reply_and_its_confirmation_is_made_anew() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, THREE_BANKS);
+    let client = up.client();
+    let (name, table) = (name_at(&client, 1, "pin"), client.put(pattern(10)).unwrap());
+    let banks = up.pids("bank");
+    let pin = std::thread::scope(|scope| {
+        signal(banks[0], libc::SIGSTOP);
+        let pin = scope.spawn(|| client.pin(&name, &table));
+        // The two banks run in turns: the home is found, bank 0 passes the request on, the home replies, and bank 0
+        // tells the client. On a busy machine the home may stop at an earlier step, which must end in the same way.
+        for (stops, goes) in [(1, 0), (0, 1), (1, 0)] {
+            std::thread::sleep(Duration::from_millis(200));
+            signal(banks[stops], libc::SIGSTOP);
+            signal(banks[goes], libc::SIGCONT);
+        }
+        eventually("it is written off", || up.run("write-off bank 1").code == Some(0));
+        pin.join().unwrap()
+    });
+    pin.unwrap();
+    assert_eq!(client.pinned(&name).unwrap().id(), table.id());
+}
+
+#[test]
 fn a_job_that_its_home_confirmed_alone_is_not_called_unknown_after_a_write_off() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 3);
