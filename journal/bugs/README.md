@@ -500,3 +500,7 @@ Each says what happened, what found it, and what fixed it.
 - [A deleted job now and then kept its files](deleted-job-kept-its-files.md).
 - [A disk that was full for a moment refused jobs](full-disk-refused-at-once.md).
 - [A spare that died as it took a seat stopped its bank for good](spare-died-during-a-hand-over.md).
+- [An untagged result became a later variant](untagged-result-became-a-later-variant.md).
+- [`write-off` reported success for a mistyped id](write-off-took-any-id.md).
+- [A resume made other jobs wait for a larger worker](resume-delayed-other-jobs.md).
+- [A shipped job waited where `/dev/shm` had `noatime`](shared-memory-without-times.md).

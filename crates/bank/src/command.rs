@@ -217,7 +217,12 @@ pub(crate) enum Command<'a> {
     /// The next [`Command::Clock`] is the first of a new leader.
     NewClock,
     /// No worker has had the memory for these tasks for a while.
-    FailOutgrown(Class),
+    FailOutgrown {
+        /// Which tasks.
+        class: Class,
+        /// Whether it has been so long that no job need expect one any more.
+        is_overdue: bool,
+    },
     /// A replica is short of room, and the cuts of jobs that are being suspended take some.
     DropCuts,
     /// Whether new jobs are refused from now on, for want of room on the disks.

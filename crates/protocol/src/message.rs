@@ -13,7 +13,7 @@ use crate::kind::{Kind, TaskTypes};
 use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
-use crate::membership::Membership;
+use crate::membership::{Membership, WrittenOff};
 use crate::names::{Matter, Name};
 use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
@@ -539,6 +539,8 @@ pub enum Query {
     Drain(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<WorkerId>),
     /// What this bank's tables would lose with these disks.
     Reliance(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<DiskId>),
+    /// Which of these tables, and of these disks' copies, this bank is sure to have no record of.
+    Unrecorded(WrittenOff),
     /// One page of a bank's part of a cut.
     CutPage {
         /// Which cut.
@@ -593,6 +595,8 @@ pub enum Answer {
     Draining(Vec<(WorkerId, Option<DiskId>)>),
     /// What its tables would lose, if it can tell.
     Reliance(Option<Reliance>),
+    /// The disks and tables that it has no record of.
+    Unrecorded(WrittenOff),
     /// The caller may not ask that.
     Refused(Refusal),
     /// A page of a cut.

@@ -95,6 +95,22 @@ impl Client {
         self.order(Order::WriteOffBytes(lost))
     }
 
+    /// Those of these `ids` that name no open table and no disk with a copy of one, and were never written off.
+    /// It gives none while a bank does not answer, since that one might know them.
+    pub fn unrecorded(&self, mut ids: WrittenOff) -> Result<WrittenOff, Error> {
+        if ids.disks.len() + ids.tables.len() > MAX_WRITTEN_OFF {
+            return Err(Refusal::TooMuchWrittenOff.into());
+        }
+        for (_, answer) in self.query_every_bank(Query::Unrecorded(ids.clone()))? {
+            let Some(Answer::Unrecorded(there)) = answer else { return Ok(WrittenOff::default()) };
+            ids = WrittenOff {
+                disks: &ids.disks & &there.disks,
+                tables: &ids.tables & &there.tables,
+            };
+        }
+        Ok(ids)
+    }
+
     /// Has every node turn away the holders of a credential, while jobs run. **This cannot be undone.**
     ///
     /// Their workers are fenced, and their tasks run again elsewhere. Their jobs carry on.

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::WorkerId;
 use allback_protocol::commit::Hindrance;
 use allback_protocol::message::Profile;
 use allback_protocol::size::{Class, Needs, Outgrowth, Size};
 use allback_protocol::standing::{Blame, FailedRun};
+use allback_protocol::{JobId, WorkerId};
 
 use super::Bank;
 use super::held_tasks::HeldTasks;
@@ -84,13 +84,25 @@ impl Bank {
         }
     }
 
-    pub(super) fn fail_outgrown(&mut self, class: Class) {
-        let tasks =
-            self.queues.of_class(class).filter(|_| self.queues.outgrown().any(|it| it == class));
-        let jobs = Vec::from_iter(
-            tasks.into_iter().flat_map(|it| it.jobs(&self.parts)).map(|(job, _)| job),
-        );
-        for job in jobs.repeat(FAILED_AT_ONCE) {
+    /// The jobs with outgrown tasks of this class, but for those that may expect a larger worker until that `is_overdue`.
+    pub(crate) fn hopeless_jobs(&self, class: Class, is_overdue: bool) -> Vec<JobId> {
+        let may_expect = |job| {
+            let resumed = self.jobs.get(job).and_then(|it| it.resumed());
+            resumed.zip(class.size).is_some_and(|(it, size)| size.memory_mib <= it.memory_mib)
+        };
+        let tasks = self
+            .queues
+            .of_class(class)
+            .filter(|_| is_overdue || !self.queues.has_ever_fitted(class));
+        let jobs = tasks.into_iter().flat_map(|it| it.jobs(&self.parts)).map(|(job, _)| job);
+        jobs.filter(|&job| is_overdue || !may_expect(job)).collect()
+    }
+
+    pub(super) fn fail_outgrown(&mut self, class: Class, is_overdue: bool) {
+        if !self.queues.outgrown().any(|it| it == class) {
+            return;
+        }
+        for job in self.hopeless_jobs(class, is_overdue).repeat(FAILED_AT_ONCE) {
             let Some(mut task) = self.queues.pop_of_class(&mut self.parts, class, job) else {
                 continue;
             };

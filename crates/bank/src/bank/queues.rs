@@ -111,11 +111,6 @@ impl Queues {
         })
     }
 
-    /// A resumed task has outgrown some worker. The larger one that it ran on, or waited for, may be the last to join.
-    pub(super) fn expect_a_fit(&mut self, Class { kind, size }: Class) {
-        self.sizes_ever = self.sizes_ever.iter().chain(size.map(|it| (kind, it))).collect();
-    }
-
     /// Whether the cluster has workers that differ in their types.
     pub fn is_mixed(&self, directory: &Directory) -> bool {
         let others = other_banks(directory).map(|route| &route.types);

@@ -12,7 +12,7 @@ use crate::command::Command;
 
 /// A larger worker may only be restarting, or its bank may have yet to tell of it.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// If the cluster has once had a worker that large, it may well come back.
+/// If the cluster or a resumed job has once had a worker that large, it may well come back.
 const PATIENCE_FOR_A_RETURN: Duration = Duration::from_secs(600);
 
 /// Since when each class has been without a worker.
@@ -25,9 +25,9 @@ impl Outgrown {
         let since = |class| (class, self.0.get(&class).copied().unwrap_or(now));
         self.0 = bank.queues.outgrown().map(since).collect();
         for (&class, &since) in &self.0 {
-            let has_fitted = bank.queues.has_ever_fitted(class);
-            if now >= since + if has_fitted { PATIENCE_FOR_A_RETURN } else { PATIENCE } {
-                proposals.push(&Command::FailOutgrown(class));
+            let is_overdue = now >= since + PATIENCE_FOR_A_RETURN;
+            if now >= since + PATIENCE && !bank.hopeless_jobs(class, is_overdue).is_empty() {
+                proposals.push(&Command::FailOutgrown { class, is_overdue });
             }
         }
     }

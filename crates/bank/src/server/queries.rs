@@ -7,6 +7,7 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::{LinkId, Time};
+use allback_protocol::membership::WrittenOff;
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
 use allback_protocol::names::Name;
 use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
@@ -107,7 +108,9 @@ impl Leader {
                 had_turns.insert(link);
             }
             let answer = match query {
-                Query::Drain(_) | Query::Reliance(_) if !role.may_remove() => {
+                Query::Drain(_) | Query::Reliance(_) | Query::Unrecorded(_)
+                    if !role.may_remove() =>
+                {
                     Some(Answer::Refused(Refusal::NotAllowed(role)))
                 }
                 _ => self.answer(state, query, now),
@@ -197,6 +200,7 @@ impl Leader {
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
             Query::Drain(workers) => self.workers.to_drain(state, workers)?,
             Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks, now)),
+            Query::Unrecorded(ids) => Answer::Unrecorded(unrecorded(bank, ids.clone())),
             Query::Request(_) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
@@ -384,6 +388,26 @@ fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
         }
         _ => Ok(()),
     }
+}
+
+/// Those of these `ids` whose write-off would change nothing here, and would be no repeat.
+fn unrecorded(bank: &crate::Bank, mut ids: WrittenOff) -> WrittenOff {
+    // Tables on their way to the first bank are in no catalog.
+    if bank.has_parted_with_tables() {
+        return WrittenOff::default();
+    }
+    let (catalog, earlier) = (&bank.catalog, &bank.directory.membership().written_off);
+    ids.tables.retain(|&it| {
+        !(catalog.contains(it) || catalog.is_orphan(it) || earlier.tables.contains(&it))
+    });
+    ids.disks.retain(|it| !earlier.disks.contains(it));
+    let mut disks = catalog.after(None).flat_map(|(_, record)| &record.disks);
+    while !ids.disks.is_empty()
+        && let Some(disk) = disks.next()
+    {
+        ids.disks.remove(disk);
+    }
+    ids
 }
 
 /// As many of `items` as make a page, and always the first.

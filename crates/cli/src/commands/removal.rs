@@ -75,16 +75,32 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
             client
         }
     };
-    let disks = lost.disks.iter().map(DiskId::to_string);
-    let names: Vec<_> = disks.chain(lost.tables.iter().map(TableId::to_string)).collect();
-    with_client(client, move |client| {
+    with_client(client, move |client| write_off_bytes(&lost, client, out))
+}
+
+fn write_off_bytes(named: &WrittenOff, client: &Client, out: Output) -> Result<Exit> {
+    let names = |ids: &WrittenOff| {
+        let disks = ids.disks.iter().map(DiskId::to_string);
+        Vec::from_iter(disks.chain(ids.tables.iter().map(TableId::to_string)))
+    };
+    let unknown = client.unrecorded(named.clone())?;
+    let lost = WrittenOff {
+        disks: &named.disks - &unknown.disks,
+        tables: &named.tables - &unknown.tables,
+    };
+    let (known, unknown) = (names(&lost), names(&unknown));
+    if !known.is_empty() {
         client.write_off(lost)?;
-        out.print(
-            json!({ "written_off": names }),
-            format_args!("Wrote off {}.", names.join(", ")),
-        )?;
-        Ok(Exit::Success)
-    })
+    }
+    ensure!(
+        unknown.is_empty(),
+        "there is nothing to write off under {}: no open table has such an id, or a copy on such a disk. \
+         `allback status` names what readers wait for{}",
+        unknown.join(", "),
+        if known.is_empty() { "" } else { ". The others are written off" },
+    );
+    out.print(json!({ "written_off": known }), format_args!("Wrote off {}.", known.join(", ")))?;
+    Ok(Exit::Success)
 }
 
 fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {

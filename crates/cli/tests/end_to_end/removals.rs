@@ -179,6 +179,28 @@ fn a_task_waits_for_lost_disks_until_they_are_written_off() {
     assert!(failure(&second).contains(&format!("table {} is lost", tables[1].id())));
 }
 
+#[test]
+fn a_write_off_fails_for_an_id_that_no_bank_knows_and_takes_the_others() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 4");
+    let client = up.client();
+    let (_job, table) = put_at_another_bank(&client);
+    let id = table.id();
+    for (order, wrong) in
+        [("disks".into(), "0123456789abcdef"), (format!("tables {id}"), "1.12345678")]
+    {
+        let said = up.run(&format!("write-off {order} {wrong}"));
+        assert!(said.code == Some(1) && said.stderr.contains(wrong), "{}", said.stderr);
+    }
+    let written_off = client.membership().unwrap().written_off;
+    assert_eq!((written_off.disks.len(), written_off.tables), (0, [id].into()));
+    up.run(&format!("write-off tables {id} --json")).json();
+
+    // A bank that is down may be the one that knows it.
+    signal(up.pids("bank")[1], libc::SIGSTOP);
+    up.run("write-off disks 0123456789abcdef --json").json();
+}
+
 fn away(task: Do) -> Do {
     Do::Away(task.into())
 }

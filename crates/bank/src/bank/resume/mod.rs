@@ -54,6 +54,9 @@ pub(super) struct Resumed {
     /// That of the program which it was resumed with, until it is given another.
     #[serde(default)]
     program: Option<Likeness>,
+    /// The most that a task in its copy was known to need. The worker that has so much may be the last to join.
+    #[serde(default)]
+    pub memory_mib: u32,
 }
 
 /// Why a load fails its job.
@@ -271,7 +274,7 @@ fn begin(
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.jobs.open(job, name, first, record.submitted_unix_ms);
     *bank.jobs.resumed_mut(job).expect("it is open") =
-        Some(Resumed { copy, is_whole: false, replaces, program });
+        Some(Resumed { copy, is_whole: false, replaces, program, memory_mib: 0 });
     bank.jobs.start_clock(job, bank.clock.now_ms(), record.age_ms);
     bank.jobs.count_shared(job, record.shared);
     bank.loads.by_job.insert(job, Load::new(share, owner, bank.clock.now_ms()).into());

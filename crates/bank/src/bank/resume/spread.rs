@@ -35,7 +35,9 @@ pub(super) fn place(
             shorten(&mut reason);
             bank.fail_for_good(task, reason);
         } else if task.needs().least.memory_mib > 0 && !bank.cancelled.covers(&task.label()) {
-            bank.queues.expect_a_fit(task.class());
+            if let Some(Some(resumed)) = bank.jobs.resumed_mut(maker.job()) {
+                resumed.memory_mib = resumed.memory_mib.max(task.needs().least.memory_mib);
+            }
             bank.keep(task);
         } else if to == bank.id || bank.cancelled.covers(&task.label()) {
             bank.keep(task);

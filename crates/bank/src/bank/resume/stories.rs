@@ -587,9 +587,11 @@ fn a_task_that_had_outgrown_a_worker_waits_for_a_larger_ones_return() {
     let Page::Tasks(tasks) = &mut pages[9] else { unreachable!() };
     tasks.iter_mut().for_each(|it| it.history.get_or_insert_default().needs.least.memory_mib = 101);
     cluster.resume(&pages);
-    let queues = cluster.banks.iter().map(|bank| &bank.queues);
-    let waits = queues.flat_map(|it| it.outgrown().map(|class| it.has_ever_fitted(class)));
-    assert_eq!(Vec::from_iter(waits), [true]);
+    let outgrown =
+        cluster.banks.iter().flat_map(|it| it.queues.outgrown().map(move |class| (it, class)));
+    let [(bank, class)] = Vec::from_iter(outgrown)[..] else { panic!("they wait at one bank") };
+    assert_eq!([false, true].map(|is_overdue| bank.hopeless_jobs(class, is_overdue).len()), [0, 1]);
+    assert!(!bank.queues.has_ever_fitted(class), "other jobs would wait too");
 }
 
 #[test]
