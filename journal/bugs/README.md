@@ -490,6 +490,11 @@ Each says what happened, what found it, and what fixed it.
 - [`put_object` is fenced by its client's move](put-object-is-fenced-by-a-move.md).
 - [A full cache still ended work unnoticed](full-cache-ends-a-coroutine.md).
 - [A lemma with a path in its statement was not found](lemma-of-a-path-was-not-found.md).
+- [A script's class has another `__module__` in its job](scripts-module-name.md).
+- [A view of a changed dictionary arrives as a copy](views-become-copies.md).
+- [A recursive definition of z3 stays behind](z3-recursive-definition.md).
+- [A function that is assigned inside a package stays behind](function-assigned-in-a-package.md).
+- [A variable that differs at each import fails though it was replaced](overridden-default-is-poisoned.md).
 - [A `LocalCluster` left read-only folders behind](local-cluster-left-read-only-folders.md).
 - [A set fails a sound repeat of a flush](set-fails-a-repeated-flush.md).
 - [`put_object` was fenced by its client's move](put-object-is-fenced-by-a-move.md).
