@@ -42,3 +42,12 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 | A draining worker stays for a table that a cancelled Rust run holds. | untried | |
 | Holding a Rust task for memory gives it `EINTR`. | untried | By reading it can: `SA_RESTART` does not cover `poll`. |
 | A result with [a key of over 4,096 bytes](bugs/long-text-in-a-result.md) under `serde(flatten)` cannot be read. | untried | |
+
+## Seen once at e709eb23, or read there
+
+By models that tested the clients, the operator's tools and the core. None has a script.
+
+- **Wrong in a shipped Python job:** `copyreg.pickle`, `time.tzset`, `mock.patch` and sympy's `distribute(False)` stay behind. A row of an `np.matrix` arrives detached. Interned texts lose their identity. `callable` accepts a number that did not travel.
+- **A sound job failed** that registered with a dispatcher through an alias, and one that changed an `mp.clone()`.
+- `credentials --add ../x` writes outside its folder. A job whose 20,000 tasks all err parked only 58 in 80 s. With two emptied seats, the first `disk-gone` took over 10 s.
+- **By reading:** a repeated `resume` of an old copy replaces a job that has since been suspended to another place, where its later results survive. A task that wraps one of a module that was imported late may take its type. A second `.options()` resets the first.

@@ -18,3 +18,6 @@ and the leader has heard. So a user who deleted jobs, as the error says, could b
 **Cost.** On disks that stay full, the error comes after 8 s.
 
 **Test.** `a_submit_outlasts_a_disk_that_is_full_for_a_moment`, which failed without it. `full-disks` then passed three runs of three.
+
+**What it caused.** A model that tested this fix found that Python's `submit` goes on trying after Ctrl-C, and starts the job if room comes within those 8 s. We kept the fix, since that loses nothing.
+It is open: `known/operator/interrupted_submit_waits_for_room.py`.
