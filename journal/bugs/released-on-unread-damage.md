@@ -1,6 +1,6 @@
 # Workers left on the strength of copies that were damaged where nobody had read
 
-**Found by** a model that read [an earlier fix](failed-sample-was-mended.md).
+**Found by** a model that read [an earlier fix](failed-sample-was-mended.md), and one that checked a record of requests against the promises.
 
 **How it showed.** The copies on one of three disks were damaged near their ends. The other two workers got notice, and exited with 0 while they had the only sound ones. `drain --wait` agreed.
 
@@ -18,5 +18,8 @@ At first `drain --wait` had copies read only once the samples had come. That too
 
 **Cost.** A worker without a successor waits until the disks that stay have read their copies of its tables, which on a slow one can outlast `--drain-timeout`. A new leader has them read again.
 Damage that comes after that read, or to the other two of three copies, is left to the samples and the scrub.
+
+**Still open.** A model that tested this fix found that `drain --wait` [asks for no proof](../../known/operator/drain_of_down_workers_needs_no_proof.py) for the disks of workers that were down already. It cannot tell those from disks that went long ago,
+so we had left them out lest every drain read most of the catalog. To call `note_going` for them too is untried.
 
 **Tests.** `no_worker_leaves_on_the_strength_of_copies_that_are_damaged_where_nobody_has_read` and `an_operator_hears_that_disks_are_needed_for_one_copy_that_is_damaged_at_its_end`.
