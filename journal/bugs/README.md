@@ -350,6 +350,7 @@ Each says what happened, what found it, and what fixed it.
 - [`stop` with an address of bank 1 said that bank 0 did not answer](stop-through-a-second-bank.md).
 - [`stop` waited for ever for one hung disk, with every bank frozen](stop-waited-for-a-hung-disk.md).
 - [With two domains, two copies stayed on one machine](two-copies-on-one-machine.md).
+- [With two domains, a put was confirmed on two machines of three](put-confirmed-on-two-machines.md).
 - [A bank that could not start under a new release could not go back either](upgrade-without-a-majority-could-not-go-back.md).
 - [A backup failed its job](backup-failed-its-job.md).
 - [A copy was open to all users, and closed to its own](copy-was-open-to-all.md).

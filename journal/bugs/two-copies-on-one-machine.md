@@ -10,8 +10,4 @@
 
 **Tests.** `readers_get_no_copy_on_the_putters_machine_while_another_has_none` and `copies_that_share_a_machine_spread_to_one_that_comes`.
 
-**Cost.** A fourth copy of such tables. A put whose third machine is full or slow still ends with two copies on one, and the repair follows it.
-
-**Still open.** If that machine is full, the repair has no room either, and [the table is lost](../../known/operator/put_confirmed_on_two_machines.py) with the other two. A model that checked a record of requests found that.
-A trial gave `Redundancy` a count of machines for puts, so that such a put waits or is refused. It cured that scene and passed the tests of tables, but came too late for a tester, and is not in the code.
-To change only the disks that home offers would not do: a copy that lags and its spare on the same machine could both arrive, and count as two.
+**Cost.** A fourth copy of such tables. A put whose third machine is full or slow [still ended](put-confirmed-on-two-machines.md) with two copies on one.
