@@ -510,3 +510,4 @@ Each says what happened, what found it, and what fixed it.
 - [`write-off` reported success for a mistyped id](write-off-took-any-id.md).
 - [A resume made other jobs wait for a larger worker](resume-delayed-other-jobs.md).
 - [A shipped job waited where `/dev/shm` had `noatime`](shared-memory-without-times.md).
+- [`ready` counts a worker that has just died](ready-counts-a-dead-worker.md).
