@@ -392,3 +392,13 @@ written them [reviewed that](black-box-check.md#a-new-scenario-that-failed). [Th
   full disks, were not tried there. The network's MTU was 60,000.
 - The rules for scopes, goals, shared results, bounds and time limits are seen to fail only on spoiled records: no bug in those was planted for this check.
 - [Some promises](../check/PROMISES.md#not-checked-here) are not checked from outside.
+
+## The whole run at 33aabc14
+
+With seed 228339038, nine at a time on 32 quiet cores, 161 of 164 scenarios passed.
+
+| failed | why |
+|---|---|
+| `full-disks` | A `submit` was refused for lack of room on a replica's disk, as the manual says. The check expects it to wait. |
+| `links-shared-faults` | Two jobs ran nothing for 6.0 and 7.3 s, while 16 workers filled one link of 10 MB/s. |
+| `links-between-banks` | Two verdicts took 5.2 and 6.0 s, on links of 0.5 MB/s. That is below [P5's floor](promises.md). |
