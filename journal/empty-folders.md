@@ -33,3 +33,5 @@ We could have let no outdated log answer, but each seat that misses a stop would
 `models/src/moved_seats.rs` has five addresses and up to six entries. It is a model of its own, since `restart.rs` takes half an hour with one more entry or restart.
 
 `crates/replica/tests/power_loss.rs` hung under this rule, since its state machine took no snapshots, and an emptied replica is now filled from one. It takes them now. Its faults and its demands are as they were.
+
+[The twin after a restore](../known/operator/images_of_a_restore_roll_back.py) has a test too. In both, the folders and the commands are those of a sound first start, so no rule on the folders can refuse one and allow the other. A restart token would tell them apart on a machine that has not rebooted. That is untried.

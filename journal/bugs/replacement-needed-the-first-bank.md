@@ -11,3 +11,5 @@
 **Cost.** A thief with two revoked replicas' credentials can get into an empty replica that reaches nobody else. If the other seats share one credential that the empty one lacks, it still needs `--peers` or the first bank.
 
 **Test.** `an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it`.
+
+**The hole is open,** and has [a test](../../known/operator/two_revoked_replicas_fill_an_empty_one.py). A replica that reaches nobody else sees the same of two revoked callers as of two sound ones. So only undoing this fix would close it, and we have not done that.

@@ -1,5 +1,5 @@
 # A replica that has outlived a backup gives the restored ones its later revocations, for good: the word on who is
-# revoked names no cluster (replica/src/revocations.rs: ask, learn). 
+# revoked names no cluster (replica/src/revocations.rs: ask, learn).
 # CONTROL=1: that replica is not running when the restored ones start.
 import os
 import shutil
