@@ -29,7 +29,7 @@ with allback.Client() as client:
 """
 
 
-@pytest.mark.parametrize("release", ["6b514bc1"])
+@pytest.mark.parametrize("release", ["6b514bc1", "d30d071b"])
 def test_python_jobs_results_and_copies_outlast_an_upgrade(release: str, tmp_path: Path) -> None:
     archive = Path(__file__).with_name("stopped") / f"{release}.tar.xz"
     subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)

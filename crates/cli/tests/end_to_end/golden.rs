@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::stops::expect_voters;
-use crate::{annex, estate, wing};
+use crate::{annex, attic, estate, wing};
 
 /// The replica whose folder is as the old release left it, without a stop.
 pub const UNSTOPPED: &str = "bank-1-2";
@@ -19,6 +19,8 @@ pub const UNSTOPPED: &str = "bank-1-2";
 const FORMAT_1: &str = "fac8da89.tar.xz";
 /// Its release had none of what the wing uses.
 const FORMAT_2: &str = "6d647472.tar.xz";
+/// Its release had none of what the attic uses.
+const FIRST_OF_FORMAT_3: &str = "6b514bc1.tar.xz";
 
 #[test]
 fn the_jobs_of_every_earlier_release_finish_exactly() {
@@ -66,11 +68,15 @@ fn finish(archive: &Path, turn: &Turn) {
     let up = Up::with_test_tasks(turn, "--slots 4");
     let client = up.client();
     expect_voters(&client, 6);
-    if !archive.ends_with(FORMAT_1) {
+    let is_none_of = |names: &[&str]| !names.iter().any(|it| archive.ends_with(it));
+    if is_none_of(&[FORMAT_1]) {
         annex::check(&client);
     }
-    if !archive.ends_with(FORMAT_1) && !archive.ends_with(FORMAT_2) {
+    if is_none_of(&[FORMAT_1, FORMAT_2]) {
         wing::check(&client);
+    }
+    if is_none_of(&[FORMAT_1, FORMAT_2, FIRST_OF_FORMAT_3]) {
+        attic::check(&client);
     }
     estate::check(&client);
     up.expect_no_tables(&client);

@@ -3,6 +3,7 @@
 mod absent_homes;
 mod annex;
 mod api;
+mod attic;
 mod bad_input;
 mod bounds;
 mod browser;

@@ -37,6 +37,7 @@ fn worker_program() {
             .task::<crate::estate::Estate>()
             .task::<crate::annex::Annex>()
             .task::<crate::wing::Wing>()
+            .task::<crate::attic::Attic>()
             .task::<crate::table_ids::Census>()
             .task::<crate::absent_homes::Bidder>()
             .task::<crate::hard_suspends::Hoard>()

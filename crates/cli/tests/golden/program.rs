@@ -4,6 +4,9 @@
 #[path = "../end_to_end/annex.rs"]
 mod annex;
 #[allow(dead_code, reason = "a later release checks the outcomes")]
+#[path = "../end_to_end/attic.rs"]
+mod attic;
+#[allow(dead_code, reason = "a later release checks the outcomes")]
 #[path = "../end_to_end/estate.rs"]
 mod estate;
 #[allow(dead_code, reason = "a later release checks the outcomes")]
@@ -17,10 +20,11 @@ use allback::{Client, ClientOptions, Worker};
 fn main() -> ExitCode {
     let Some(join) = std::env::args().nth(1) else {
         let worker = Worker::new().task::<estate::Estate>().task::<annex::Annex>();
-        return worker.task::<wing::Wing>().main();
+        return worker.task::<wing::Wing>().task::<attic::Attic>().main();
     };
     let client = Client::connect(ClientOptions::new(join.split(','))).unwrap();
     wing::fill(&client, &std::env::current_dir().unwrap().join("place"));
+    attic::fill(&client);
     annex::fill(&client);
     estate::fill(&client);
     client.leave();
