@@ -58,10 +58,22 @@ And the followers of such a leader exit, though they are the sound ones.
 
 ## Encodings
 
-Workers and clients need not have a replica's sources, so the protocol keeps a number. A test records the definition of every type that
-serde encodes, and fails if one changes under the same number. Golden bytes would cover only the variants that someone thought of, and
+Workers and clients need not have a replica's sources, so the protocol has a version of its own. A test records the definition of every type that
+serde encodes, and the version is a hash of that record. Golden bytes would cover only the variants that someone thought of, and
 `serde-reflection` takes neither generic types nor two of one name, of which we have several. So the test parses the sources. It also
-trips on a type that is never sent, which costs only a number. It does not see a layout that is written by hand, or a type alias.
+trips on a type that is never sent, which costs only a new version. It does not see a layout that is written by hand, or a type alias.
+
+At first the version was a number that the test raised. It rose 23 times in 193 commits, and any two branches that touched a message met in that line.
+Worse, both raised it to the same number, which git merges in silence.
+
+| | |
+|---|---|
+| The protocol's build script hashes the ten crates' sources | Each edit of the bank would compile every crate again, and a packaged crate has no siblings. |
+| Each crate hashes its own encodings | The handshake is in `net`, below most of them. It would need a version for each service, handed down to every listener. |
+| **A hash of the record,** computed by the compiler | chosen |
+
+The record has one sorted line for each type, and git merges it as a union, so it never conflicts. After a merge the test says whether it must be written again.
+The price is that an error no longer tells which of two nodes is the older.
 
 ## Sizes
 

@@ -120,7 +120,7 @@ async fn strangers_are_turned_away_with_the_reason() {
 
 #[tokio::test]
 async fn another_version_is_turned_away_by_both_sides() {
-    let newer = Hello { version: VERSION + 1, tls: false, service: Service::Bank as u8 }.encode();
+    let newer = Hello { version: VERSION ^ 1, tls: false, service: Service::Bank as u8 }.encode();
     let mut stream = TcpStream::connect(echo(Security::default()).await).await.unwrap();
     stream.write_all(&newer).await.unwrap();
     let mut reply = Vec::new();

@@ -1,13 +1,12 @@
-//! Fails if what nodes send each other has changed, and the protocol's version has not.
+//! Fails if what nodes send each other is not what the protocol's version is a hash of.
 //!
 //! Messages have no field names, so two nodes that differ in one type would misread each other.
-//! `encodings.txt` has the definition of every type that serde encodes, in the crates that talk to other nodes.
+//! `src/encodings.txt` has the definition of every type that serde encodes, in the crates that talk to other nodes.
 //! They are found in the sources, so that a new one cannot be forgotten.
 
 use std::fs;
 use std::path::Path;
 
-use allback_protocol::VERSION;
 use quote::ToTokens;
 use syn::visit_mut::{self, VisitMut};
 
@@ -23,7 +22,7 @@ const CRATES: [&str; 10] = [
     "store",
     "worker",
 ];
-const RAISE: &str = "ALLBACK_RAISE_VERSION";
+const RECORD: &str = "ALLBACK_RECORD_ENCODINGS";
 
 #[test]
 fn no_encoding_changes_under_the_same_version() {
@@ -32,21 +31,18 @@ fn no_encoding_changes_under_the_same_version() {
     CRATES.iter().for_each(|name| definitions.find(&here.with_file_name(name).join("src")));
     // Moving a type to another file changes nothing.
     definitions.0.sort();
-    let record = |version| format!("version {version}\n{}\n", definitions.0.join("\n"));
-    let (path, lib) = (here.join("tests/encodings.txt"), here.join("src/lib.rs"));
-    let (old, new) = (fs::read_to_string(&path).unwrap(), record(VERSION));
-    if old != new && std::env::var_os(RAISE).is_some() {
-        let [from, to] = [VERSION, VERSION + 1].map(|it| format!("VERSION: u32 = {it};"));
-        fs::write(&lib, fs::read_to_string(&lib).unwrap().replace(&from, &to)).unwrap();
-        return fs::write(path, record(VERSION + 1)).unwrap();
+    let path = here.join("src/encodings.txt");
+    let (old, new) = (fs::read_to_string(&path).unwrap(), definitions.0.join("\n") + "\n");
+    if old != new && std::env::var_os(RECORD).is_some() {
+        return fs::write(path, new).unwrap();
     }
     let only_in = |one: &str, other: &str| {
         Vec::from_iter(one.lines().filter(|it| !other.contains(it))).join("\n")
     };
     assert!(
         old == new,
-        "Encodings have changed. To raise the version and record them, run\n\n    \
-         {RAISE}=1 cargo test --workspace --test encodings\n\nBefore:\n{}\n\nNow:\n{}",
+        "Encodings have changed. To record them, which gives a new version, run\n\n    \
+         {RECORD}=1 cargo test --workspace --test encodings\n\nBefore:\n{}\n\nNow:\n{}",
         only_in(&old, &new),
         only_in(&new, &old),
     );
