@@ -22,6 +22,7 @@ from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
 from ._local import LocalCluster
 from ._native import PendingTable, TableRef
+from ._program import Program, setup
 from ._tables import TableWriter
 from ._task import Task, task
 from .errors import (
@@ -58,6 +59,7 @@ __all__ = [
     "NotFound",
     "Outcome",
     "PendingTable",
+    "Program",
     "Refused",
     "TableRef",
     "TableWriter",
@@ -65,5 +67,6 @@ __all__ = [
     "Task",
     "UncountedReference",
     "Unreachable",
+    "setup",
     "task",
 ]

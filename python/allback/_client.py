@@ -19,7 +19,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
-from . import _modules, _native, _pickling, _shipping, _unshipped
+from . import _modules, _native, _pickling, _program, _shipping, _unshipped
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
@@ -49,6 +49,8 @@ ENDING = signal.SIGTERM, signal.SIGHUP
 LOOK_EVERY = 5.0
 # That of a first task in JSON, which a worker has for each of its types.
 ANY_SHAPE = "\0JSON"
+# Before a pickle, this tells a worker's process that the client hashes texts in another way.
+OTHER_HASHES = b"\x80\x02"
 
 
 class Client(Tables):
@@ -288,7 +290,10 @@ class Client(Tables):
         may_repeat: bool = False,
         is_for_a_running_job: bool = False,
     ) -> Call:
+        if isinstance(task, _program.FirstTask):
+            return self._call_in_program(task, args, kwargs)
         task, named = checked(task)._newest(), list[object]()
+        _program.refuse_setup(task)
         hashes = self._hashes()
 
         def note(it: object) -> None:
@@ -322,11 +327,24 @@ class Client(Tables):
                 )
         return type, arguments, tables, task._priority, task._key, task._slots
 
+    def _call_in_program(
+        self, task: _program.FirstTask, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Call:
+        if self._ship is not True:
+            raise AllbackError("a `Program` travels with its folder: leave out the client's `ship`")
+        arguments, tables = task.program._dumps((args, kwargs), self._native.likeness)
+        program = task.program._gather(self._data)
+        digest, kind = bytes.fromhex(program.digest(False)), (task.name, _program.ANY_SHAPE)
+        type, tables = self._native.ship(program, digest, kind, list(tables))
+        return type, OTHER_HASHES + arguments, tables, task._priority, task._key, task._slots
+
     def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
         """Ships the program of a `first` task anew, if there is one, and has its table used."""
         if first is None:
             return use(None)
-        if not (self._ship and checked(first)._is_defined):
+        if not (
+            isinstance(first, _program.FirstTask) or (self._ship and checked(first)._is_defined)
+        ):
             raise AllbackError("only a client that ships its tasks can replace a job's program")
         while True:
             # A fence voids the program's table, which can be put anew.

@@ -24,6 +24,7 @@ from . import (
     _packages,
     _paths,
     _poison,
+    _program,
     _settings,
 )
 from ._sending import State
@@ -39,7 +40,7 @@ LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
 FORMAT, READABLE = 7, (2, 3, 4, 5, 6, 7)
-DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?(task|setup)\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
 failure: str | None = None
@@ -205,6 +206,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
         )
     _modules.load(modules, _modules.Finder(copy, origin))
     _copy.make_copies_writable()
+    _program.set_up(copy)
     if not TASKS:
         sys.exit("error: the program defines no task")
 

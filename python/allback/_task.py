@@ -11,7 +11,7 @@ import sys
 import traceback
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from types import CodeType, FrameType, FunctionType
+from types import CodeType, EllipsisType, FrameType, FunctionType
 from typing import (
     TYPE_CHECKING,
     Any,
@@ -125,6 +125,9 @@ class Task(Generic[P]):
         self, function: Callable[Concatenate[Context, P], object], name: str, version: int | str = 0
     ) -> None:
         functools.update_wrapper(self, function)
+        # A function that wraps another task has that one's attributes, and so what that has worked out.
+        for cached in "_type", "_origin":
+            vars(self).pop(cached, None)
         self.function = function
         self.name = name
         self.version = version
@@ -135,17 +138,25 @@ class Task(Generic[P]):
         self._module = function.__module__
 
     def options(
-        self, *, priority: float = 0, key: int | str | bytes | None = None, slots: int = 1
+        self,
+        *,
+        priority: float | None = None,
+        key: int | str | bytes | EllipsisType | None = ...,
+        slots: int | None = None,
     ) -> Task[P]:
-        """The same task, to be spawned with these options.
+        """The same task, to be spawned with these options. Those that you leave out stay as they are.
 
         Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
         keys go to the same worker, unless that one is gone or swamped. A task that keeps several
         cores busy should take as many `slots`.
         """
         other = copy.copy(self)
-        other._priority, other._key = priority, None if key is None else _number(key)
-        other._slots = slots
+        if priority is not None:
+            other._priority = priority
+        if key is not ...:
+            other._key = None if key is None else _number(key)
+        if slots is not None:
+            other._slots = slots
         return other
 
     def _replaces(self, old: Task[...]) -> bool:
@@ -190,7 +201,7 @@ class Task(Generic[P]):
         return self.function(cx, *args, **kwargs)
 
     def __copy__(self) -> Task[P]:
-        other = object.__new__(Task)
+        other = object.__new__(type(self))
         other.__dict__.update(self.__dict__)
         return other
 

@@ -24,6 +24,12 @@ impl Program {
         Program(Arc::new(program.into()))
     }
 
+    #[staticmethod]
+    fn at(py: Python, path: PathBuf, data: Vec<PathBuf>) -> PyResult<Self> {
+        let program = exit::detach(py, || allback_prover::Program::at_with(&path, &data));
+        Ok(Program(Arc::new(program.map_err(refuse)?.into())))
+    }
+
     fn add_file(&self, name: PathBuf, bytes: &[u8]) {
         self.0.lock().add_file(name, bytes.into());
     }

@@ -16,7 +16,7 @@ use crate::message::Types;
 
 /// Comes between a task's name and its shape. That has no space, and a digest may follow after one.
 const SHAPE_MARK: &str = "@=";
-/// What a first task in JSON demands.
+/// What a first task demands whose submitter does not know its shape: one in JSON, or one of an `allback.Program`.
 const ANY_SHAPE: &str = "*";
 
 /// A pickle may name its protocol twice, and is then read as usual. No pickler does so.
@@ -159,7 +159,10 @@ pub(crate) fn keep_to_version(
 
 fn demand(task: &DynamicTask) -> String {
     match task.name.rsplit_once(SHAPE_MARK) {
-        Some((_, rest)) => shaped("", rest.split(' ').next().unwrap_or(rest)),
+        Some((_, rest)) => match rest.split(' ').next().unwrap_or(rest) {
+            ANY_SHAPE => ANY_SHAPE.into(),
+            shape => shaped("", shape),
+        },
         None if task.name.contains('@') && !is_pickle(task) => ANY_SHAPE.into(),
         None => shaped("", ""),
     }

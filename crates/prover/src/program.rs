@@ -112,6 +112,11 @@ impl Program {
 
     /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).
     pub fn at(path: &Path) -> Result<Program, Error> {
+        Program::at_with(path, &[])
+    }
+
+    /// The same, with more `data` for a Python file: paths in its folder that travel however large that is.
+    pub fn at_with(path: &Path, data: &[PathBuf]) -> Result<Program, Error> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let mut program = Program::new(Start::Python(Vec::new()));
         if path.is_dir() {
@@ -123,6 +128,7 @@ impl Program {
         if name.ends_with(".py") {
             program.start = Start::Python(vec![name.into()]);
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
+            data.iter().try_for_each(|name| program.add(&folder.join(name), name))?;
             program.add_surroundings(folder, Path::new(""))?;
             program.outline()?;
             program.note_origin(folder)?;

@@ -1,0 +1,133 @@
+"""A program that is named by its file. It is `submit --program` from Python, so nothing of the client's process travels."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
+
+from . import _modules, _native, _pickling
+from ._hashes import KeptHashes
+from ._task import Task
+from .errors import AllbackError
+
+if TYPE_CHECKING:
+    from _typeshed import StrPath
+
+F = TypeVar("F", bound=Callable[..., object])
+
+# The file of a program that has the arguments of its set-up, if there are any.
+ARGUMENTS = ".allback-arguments"
+# The shape of a first task whose signature its client does not know. See `crates/prover/src/mending.rs`.
+ANY_SHAPE = "*"
+
+# The set-up of each module that has one.
+SETUPS: dict[str, Callable[..., object]] = {}
+_is_set_up = False
+
+
+class Program:
+    """A Python file with tasks, and the arguments of its `@allback.setup` function.
+
+    Each of a job's processes runs the file, in a copy of its folder, and then that function. None of your
+    variables or settings travel. `program.solve` stands for the task `solve`, and each `submit` reads the files anew.
+    """
+
+    def __init__(self, file: StrPath, /, *args: object, **kwargs: object) -> None:
+        self._file = os.path.abspath(file)
+        if not self._file.endswith(".py"):
+            raise ValueError(f"a program is a Python file, and {file} does not end in .py")
+        os.stat(self._file)
+        self._arguments, tables = self._dumps((args, kwargs)) if args or kwargs else (b"", ())
+        if tables:
+            raise TypeError("a set-up cannot be given a table: pass it to the first task")
+
+    def __getattr__(self, name: str) -> Task[...]:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return FirstTask(self, name)
+
+    def __repr__(self) -> str:
+        return f"<program {self._file}>"
+
+    def _gather(self, data: Sequence[StrPath]) -> _native.Program:
+        """Its digest is its identity: equal files and arguments give the same in every client."""
+        names = [os.path.relpath(it, os.path.dirname(self._file)) for it in data]
+        for outside in (it for it in names if Path(it).parts[:1] == ("..",)):
+            raise AllbackError(
+                f"`data` names {outside}, which is not in the folder of {self._file}"
+            )
+        program = _native.Program.at(self._file, [it if it != "." else "" for it in names])
+        if self._arguments:
+            program.add_file(ARGUMENTS, self._arguments)
+        return program
+
+    def _dumps(
+        self, value: object, likeness: _pickling.Likeness = lambda _: None
+    ) -> tuple[bytes, Sequence[_native.TableRef]]:
+        hashes = KeptHashes(texts_hash_alike=False)
+        is_main = (script := _modules.script()) and os.path.samefile(script, self._file)
+
+        def check(it: Any) -> None:
+            hashes.check(it)
+            # In the job, `__main__` is the program's file, which may have something else of that name.
+            if callable(it) and getattr(it, "__module__", "") == "__main__" and not is_main:
+                raise AllbackError(
+                    f"{it!r} belongs to your script or notebook, which does not travel with a "
+                    f"`Program`: define it in {self._file}, and import it from there"
+                )
+
+        _pickling.dumps_noting(value, check)
+        return _pickling.dumps_in_order(value, likeness)
+
+
+class FirstTask(Task[...]):
+    """It stands for a task of a program, whose code this process need not have."""
+
+    def __init__(self, program: Program, name: str) -> None:
+        super().__init__(lambda cx, *args, **kwargs: self._refuse(), name)
+        self.program = program
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise TypeError(f"{self.name} of {self.program} can only be the first task of a job")
+
+    __reduce__ = _type_now = _refuse
+
+
+def setup(function: F, /) -> F:
+    """Has each of a `Program`'s processes call this function before any task, with the program's arguments.
+
+    Set variables and configure packages there. A program has at most one.
+    """
+    old = SETUPS.get(function.__module__)
+    if _is_set_up or (old and _modules.is_loading and old is not function):
+        raise AllbackError("a program has one `@allback.setup`, at the top of a module")
+    SETUPS[function.__module__] = function
+    return function
+
+
+def set_up(folder: str | None) -> None:
+    """In a worker's process, after its imports. A shipped program has its files in that `folder`."""
+    global _is_set_up
+    _is_set_up = True
+    is_given = folder is not None and (file := Path(folder, ARGUMENTS)).exists()
+    if len(SETUPS) > 1:
+        sys.exit(f"error: a program has one `@allback.setup`, but {' and '.join(SETUPS)} have one")
+    if is_given and not SETUPS:
+        sys.exit("error: the program has been given arguments, but has no `@allback.setup`")
+    args, kwargs = pickle.loads(file.read_bytes()) if is_given else ((), {})
+    for function in SETUPS.values():
+        function(*args, **kwargs)
+
+
+def refuse_setup(task: Task[...]) -> None:
+    """For a task that is submitted without a `Program`. Its set-up would not run."""
+    if task._module in SETUPS:
+        file = getattr(sys.modules.get(task._module), "__file__", "prover.py")
+        raise AllbackError(
+            f"the module of {task.name} has an `@allback.setup`, which only a `Program` runs: "
+            f"submit `allback.Program({file!r}, ...).{task.name}`"
+        )

@@ -1,0 +1,205 @@
+"""`allback.Program` names a file, and nothing of the client's process travels."""
+
+# ruff: noqa: F811
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from support import within
+from test_right_code import bare, client, output, put  # noqa: F401
+from test_same_when_shipped import join_env
+
+import allback
+
+PROVER = """
+    import os, time, allback
+    DEPTH, RUNS = 1, 0
+
+    @allback.setup
+    def configure(depth=2, **_):
+        global DEPTH, RUNS
+        DEPTH, RUNS = depth, RUNS + 1
+
+    @allback.task
+    def solve(cx, goal, level=0, gate=None):
+        while gate and not os.path.exists(gate):
+            open(gate + " reached", "w").close()
+            time.sleep(0.02)
+        if level == DEPTH:
+            return goal, DEPTH, RUNS
+        for _ in range(2):
+            cx.spawn(solve, goal, level + 1)
+
+    @allback.task
+    def read(cx, name):
+        return open(name).read()
+"""
+
+
+@pytest.fixture(autouse=True)
+def prover():
+    put({"src/prover.py": PROVER})
+
+
+def test_each_process_runs_the_set_up_once_with_the_programs_arguments(bare):
+    for arguments, depth in ({"depth": 3}, 3), ({}, 2):
+        program = allback.Program("src/prover.py", **arguments)
+        assert bare.run(program.solve, "a").results == [("a", depth, 1)] * 2**depth
+    assert "prover" not in sys.modules
+
+
+def test_the_command_runs_the_set_up_too(bare):
+    words = ["submit", "cli", "solve", '["a"]', "--program", "src/prover.py", "--wait"]
+    subprocess.run([sys.executable, "-m", "allback", *words], env=join_env(bare), check=True)
+    assert len([*bare.job("cli").results()]) == 4
+
+
+def test_nothing_of_a_notebook_travels(bare):
+    code = """
+        import sys; sys.path.append("src")
+        import prover
+        prover.RUNS = 7
+        print(client.run(allback.Program("src/prover.py", 0).solve, "a").results)
+    """
+    assert client(bare, code) == "[('a', 0, 1)]"
+
+
+def test_a_script_may_be_its_own_program_and_gets_its_own_classes(bare):
+    script = """
+        import allback, dataclasses, z3
+        @dataclasses.dataclass(frozen=True)
+        class Goal: n: int
+        fac, n = z3.RecFunction("fac", z3.IntSort(), z3.IntSort()), z3.Int("n")
+        @allback.setup
+        def define(base): z3.RecAddDefinition(fac, n, z3.If(n <= 0, base.n, n * fac(n - 1)))
+        @allback.task
+        def look(cx, goal):
+            s = z3.Solver(); s.add(fac(3) != goal.n); return goal, str(s.check())
+        if __name__ == "__main__":
+            [it] = allback.Client().run(allback.Program(__file__, Goal(1)).look, Goal(6)).results
+            print(it == (Goal(6), "unsat"))
+    """
+    put({"main.py": script})
+    assert output("main.py", env=join_env(bare)) == "True"
+
+
+def test_its_identity_is_that_of_its_files_and_arguments():
+    code = "import allback; print(allback.Program('src/prover.py', {})._gather([]).digest(True))"
+    first, again, other = (output("-c", code.format(it)) for it in ("{*'abc'}", "{*'cba'}", "9"))
+    put({"src/axioms.txt": ""})
+    assert first == again and len({first, other, output("-c", code.format(9))}) == 3
+
+
+def test_a_repeat_needs_the_same_code_and_arguments(bare):
+    def submit(depth):
+        return bare.submit("again", allback.Program("src/prover.py", depth=depth).solve, "a")
+
+    assert submit(1).wait().tasks == submit(1).wait().tasks == 3
+    with pytest.raises(allback.Refused):
+        submit(2)
+    put({"src/prover.py": PROVER + "# edited"})
+    with pytest.raises(allback.Refused):
+        submit(1)
+
+
+def test_retry_gives_a_first_task_new_files_and_arguments(bare):
+    put({"src/prover.py": PROVER.replace("return goal, DEPTH", "return typo, DEPTH")})
+    job = bare.submit("mend", allback.Program("src/prover.py", 0).solve, "a", on_failure="park")
+    with pytest.raises(allback.JobStalled):
+        job.wait()
+    put({"src/prover.py": PROVER})
+    job.retry(allback.Program("src/prover.py", 1).solve)
+    assert [*job.results()] == [("a", 1, 1)] * 2
+
+
+@pytest.mark.parametrize("depth", [None, 1])
+def test_a_resumed_job_has_its_arguments_or_new_ones(bare, tmp_path, depth):
+    gate, name = tmp_path / "gate", f"paused {depth}"
+    bare.submit(name, allback.Program("src/prover.py", 3).solve, "a", gate=str(gate))
+    within(30, Path(f"{gate} reached").exists)
+    bare.suspend(name, tmp_path / "copy", grace=0)
+    gate.touch()
+    program = depth and allback.Program("src/prover.py", depth).solve
+    with allback.LocalCluster(1) as other:
+        resumed = other.resume(tmp_path / "copy", program=program)
+        assert [*resumed.results()] == [("a", depth or 3, 1)] * 2 ** (depth or 3)
+
+
+def test_data_travels_from_a_large_folder():
+    put({"src/in/a.txt": "a", "src/in/b.txt": "b"})
+    with open("src/large", "wb") as file:
+        file.truncate(40 << 20)
+    program = allback.Program("src/prover.py")
+    with allback.LocalCluster(1, data="src/in/a.txt") as cluster:
+        assert cluster.run(program.read, "in/a.txt").results == ["a"]
+        with pytest.raises(allback.JobFailed, match="b.txt"):
+            cluster.run(program.read, "in/b.txt")
+        with pytest.raises(allback.AllbackError, match="not in the folder"):
+            put({"other/prover.py": PROVER})
+            cluster.run(allback.Program("other/prover.py").solve)
+
+
+@pytest.mark.parametrize(
+    ("text", "task", "error"),
+    [
+        (PROVER, "slove", "slove"),
+        (PROVER.replace("@allback.setup", ""), "solve", "has no `@allback.setup`"),
+        (PROVER.replace("depth=2, **_", ""), "solve", "unexpected keyword argument 'depth'"),
+        (PROVER.replace("@allback.task", "@allback.setup", 1), "read", "one `@allback.setup`"),
+    ],
+    ids=["task", "no set-up", "parameter", "two set-ups"],
+)
+def test_a_mistake_fails_the_job_by_name(bare, text, task, error):
+    put({"src/prover.py": text})
+    with pytest.raises(allback.JobFailed, match=error):
+        bare.run(getattr(allback.Program("src/prover.py", depth=1), task), "a")
+
+
+@pytest.mark.parametrize(
+    ("line", "error"),
+    [
+        ("client.run(program.solve, Own())", "belongs to your script"),
+        ("allback.Program('src/prover.py', Own)", "belongs to your script"),
+        ("client.run(program.solve, program.read)", "only be the first task"),
+        ("allback.Program('src/prover.py', client.put(b''))", "cannot be given a table"),
+        ("sys.path.append('src'); import prover; client.run(prover.solve)", "only a `Program`"),
+    ],
+)
+def test_what_would_not_arrive_is_refused(bare, line, error):
+    code = f"""
+        import sys
+        class Own: pass
+        program = allback.Program("src/prover.py")
+        try: {line}
+        except Exception as error: print(error)
+    """
+    assert error in client(bare, code)
+
+
+def test_a_second_options_keeps_the_first():
+    task = allback.Program(Path("src/prover.py")).solve.options(priority=5, key=7).options(slots=2)
+    assert (task._priority, task._key, task._slots) == (5, 7, 2)
+    assert task.options(key=None)._key is None
+
+
+def test_a_task_that_wraps_another_has_its_own_type(bare):
+    outer = """
+        import functools, allback, inner
+        @allback.task(name="outer")
+        @functools.wraps(inner.work)
+        def outer(cx): return "outer"
+    """
+    first = """
+        import allback
+        @allback.task
+        def first(cx):
+            import inner
+            cx.spawn(inner.work)
+            import outer
+            cx.spawn(outer.outer)
+    """
+    inner = "import allback\n@allback.task\ndef work(cx): return 'inner'"
+    put({"first.py": first, "inner.py": inner, "outer.py": outer})
+    assert sorted(bare.run(allback.Program("first.py").first).results) == ["inner", "outer"]
