@@ -110,6 +110,12 @@ impl Child {
         look().unwrap_or(false)
     }
 
+    /// Whether it has a `ulimit -t`.
+    pub fn has_cpu_limit(&self) -> bool {
+        let limits = Process::new(self.pid as i32).and_then(|it| it.limits());
+        limits.is_ok_and(|it| matches!(it.max_cpu_time.soft_limit, LimitValue::Value(_)))
+    }
+
     /// Ends all that it has started, and says how the prover itself ended.
     pub fn kill(&mut self) -> io::Result<ExitStatus> {
         match &mut self.origin {

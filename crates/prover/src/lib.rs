@@ -296,8 +296,10 @@ pub enum Error {
 /// Who has killed a prover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Killer {
-    /// It has exited, crashed or met its own limit.
+    /// It has exited or crashed.
     Nobody,
+    /// The kernel has, for its `ulimit -t`.
+    OwnLimit,
     /// Another process has, or the kernel for lack of memory.
     Outsider,
     /// A script has passed the signal on as its exit code, and may have sent it itself.

@@ -3,6 +3,7 @@
 //! Each task has a number, with which every line about it begins. So it does not matter when a line comes, or which
 //! of the prover's threads or children wrote it.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -116,6 +117,8 @@ pub(crate) struct Process {
     looked_at: Instant,
     /// The most memory that it may have.
     memory: Option<u64>,
+    /// Looked up once it has greeted, since a script may set that on the way.
+    has_cpu_limit: OnceCell<bool>,
 }
 
 /// Says whether to stop waiting for the prover.
@@ -124,6 +127,11 @@ pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 impl Process {
     pub fn pid(&self) -> u32 {
         self.child.pid
+    }
+
+    /// Whether it is killed once its tasks together have used some amount of memory or processor time.
+    pub fn is_capped(&self) -> bool {
+        self.memory.is_some() || *self.has_cpu_limit.get_or_init(|| self.child.has_cpu_limit())
     }
 
     /// Has the copies on disk that it still maps watched, while the result lives. If one can no longer be,
@@ -388,6 +396,7 @@ impl Process {
             earlier_types: Vec::new(),
             looked_at,
             memory: launch.memory,
+            has_cpu_limit: OnceCell::new(),
         })
     }
 
@@ -466,7 +475,8 @@ impl Process {
         };
         let signal = own.or(passed_on);
         let killer = match signal {
-            Some(libc::SIGKILL) if has_run_out => Killer::Nobody,
+            Some(libc::SIGKILL) if has_run_out => Killer::OwnLimit,
+            Some(libc::SIGXCPU) => Killer::OwnLimit,
             Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP) => {
                 if passed_on.is_some() { Killer::Unknown } else { Killer::Outsider }
             }

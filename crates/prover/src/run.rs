@@ -18,7 +18,7 @@ use crate::output::{Body, Output};
 use crate::process::{Process, breach};
 use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
-use crate::{Error, mending, own_folder, program};
+use crate::{Error, Killer, mending, own_folder, program};
 
 /// Runs a task in an idle prover, or else in one that it starts. `program` ends in the table that it came in, if any.
 ///
@@ -38,6 +38,8 @@ pub(crate) fn in_prover(
             return (Err(error), None);
         }
     };
+    // Only a new prover shows whether this task goes over a cap by itself.
+    idle.take_if(|it| it.is_capped() && cx.excused_runs() > 0);
     loop {
         let is_new = idle.is_none();
         let started = idle.take().map_or_else(|| start(cx), Ok);
@@ -59,6 +61,13 @@ pub(crate) fn in_prover(
             {
                 tracing::debug!("{error}; it is replaced");
                 continue;
+            }
+            // What earlier tasks have used counts toward the cap too.
+            Err(
+                error @ (Error::OutOfMemory(_) | Error::Ended { killer: Killer::OwnLimit, .. }),
+            ) if !is_new && process.is_capped() => {
+                cx.excuse();
+                (Err(error), None)
             }
             Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
             Err(error) => {

@@ -232,6 +232,64 @@ fn a_task_that_its_provers_own_limit_always_kills_is_given_up() {
 }
 
 #[test]
+fn no_task_is_replaced_for_the_memory_that_earlier_ones_have_left_in_its_prover() {
+    const SHELL: &str = r#"echo allback 2 goals easy give_up
+        while read -r _ id type _; do
+            case $type in
+            goals) for _ in $(seq 20); do echo "$id spawn easy : 0"; done ;;
+            easy)
+                echo "$id limit inf give_up : 0"
+                head -c 20000000 /dev/zero | tail | sleep 600 &
+                sleep 0.3; echo "$id add proved 1"; echo "$id emit : $$" ;;
+            give_up) echo "$id add given_up 1" ;;
+            esac
+            echo "$id done"
+        done"#;
+    let (turn, flags) =
+        (Turn::take(), "--workers 1 --banks 1 --slots 1 ALLBACK_PROVER_MEMORY=100MiB");
+    let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", SHELL]);
+    let job = up.client().submit_json("job", "goals", "0").unwrap();
+    assert_eq!(format!("{:?}", done(&job).counters), r#"{"proved": 20}"#);
+    let provers = std::collections::BTreeSet::from_iter(job.results::<u32>().map(Result::unwrap));
+    assert!(provers.len() > 1, "no prover has met its cap");
+}
+
+#[test]
+fn a_task_that_finds_its_provers_processor_time_used_up_gets_a_new_one() {
+    // `warm` leaves its prover a third of a second, and `easy` needs two thirds.
+    const SHELL: &str = r#"echo allback 2 goals warm easy
+        used() { read -r stat </proc/$$/stat; set -- $stat; ticks=$((${14} + ${15})); }
+        burn_to() { while used; [ $ticks -lt $1 ]; do :; done; }
+        while read -r _ id type _; do
+            case $type in
+            goals) for it in "scope easy : 0" "spawn warm : 0" "spawn warm : 1" end; do echo "$id $it"; done ;;
+            warm) burn_to 167 ;;
+            easy) echo >>"$0"; echo "$id add proved 1"; used; burn_to $((ticks + 67)) ;;
+            esac
+            echo "$id done"
+        done"#;
+    let (turn, wrapper) = (Turn::take(), r#"ulimit -t 2; exec "$@""#);
+    let runs = turn.path("runs");
+    let worker = [
+        ALLBACK,
+        "worker",
+        "--",
+        "sh",
+        "-c",
+        wrapper,
+        "-",
+        "sh",
+        "-c",
+        SHELL,
+        runs.to_str().unwrap(),
+    ];
+    let up = Up::with_program(&turn, "--workers 1 --banks 1 --slots 2", &worker);
+    let status = done(&up.client().submit_json("job", "goals", "0").unwrap());
+    assert_eq!(status.counters["proved"], 1);
+    assert!(std::fs::read_to_string(runs).unwrap().lines().count() <= 2);
+}
+
+#[test]
 fn a_small_prover_is_not_charged_for_the_buffers_of_its_large_puts() {
     const SHELL: &str = r#"echo allback 2 make
         while read -r _ id _; do
