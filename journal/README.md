@@ -76,6 +76,7 @@ All the decisions follow by subject.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [Serde](serde.md): tasks are checked against their shape as they are written, and results by writing them again.
+- [Results in their readable form](readable-results.md), since serde's copy asks for no other.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
 - [Going on without a task](parking.md): parked at its job's home, or replaced in one last run.

@@ -16,4 +16,4 @@ An address shows by its form. A small `u128` does not, so a result with any has 
 
 **Cost.** Up to 8 bytes for such a result. A type with a variant that can never be read is also refused for another variant, if the result has such a value elsewhere.
 
-**[What is left.](../../known/rust/compact_form_under_untagged.sh)** The error of any other type with two forms looks like that of a variant which does not fit. And nothing shows a `u128` in a result of an earlier release or another language.
+**What was left.** The error of any other type with two forms looks like that of a variant which does not fit. So results now have [their readable form](../readable-results.md), and this fix serves only stored ones.

@@ -1,5 +1,5 @@
 # Breaks a promise (every result can be read). `emit` accepts a `#[serde(tag)]` enum with
-# a `u128` or an `IpAddr` in it. The job is `done`, and `results::<the same type>()`
+# a `u128` in it. The job is `done`, and `results::<the same type>()`
 # errs. `results_json` still reads it. Under `flatten` and `untagged` it errs too.
 [ -n "${BUILD_IN:-}" ] || { echo "This compiles a program. Set BUILD_IN to a folder for that."; exit 2; }
 src=$(realpath "$(dirname "$0")/../.."); d=$(mktemp -d); trap '[ "$up" ] && kill $up && wait $up; rm -rf $d' EXIT
@@ -24,12 +24,12 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 #[derive(Serialize, Deserialize, Debug)] #[serde(tag = "kind")]
-enum Found { Plain { n: u64 }, Count { n: u128 }, Host { at: std::net::IpAddr } }
+enum Found { Plain { n: u64 }, Count { n: u128 } }
 #[derive(Serialize, Deserialize)] struct T(bool);
 impl Task for T {
     const NAME: &'static str = "t";
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let odd = [Found::Count { n: 5 }, Found::Host { at: [127, 0, 0, 1].into() }];
+        let odd = [Found::Count { n: 5 }];
         if !self.0 { for it in odd { _ = cx.emit(&it) } } // A refusal would be fine.
         Ok(cx.emit(&Found::Plain { n: 1 })?)
     }

@@ -12,8 +12,8 @@ const MOST_OPEN_SCOPES: usize = 100;
 const SCOPE_BYTES: usize = 4 * MIB;
 const JOB_BYTES: usize = 256 * MIB;
 const CHILDREN_BYTES: usize = 1024 * MIB;
-/// What CBOR adds to a text of 64 KiB or more.
-const TEXT_HEADER: usize = 5;
+/// What a result's encoding adds to a text of 64 KiB or more.
+const TEXT_HEADER: usize = 6;
 
 /// A hostile task.
 #[derive(Serialize, Deserialize, Clone, Debug)]

@@ -1,12 +1,13 @@
 //! How the user's values are encoded.
 //!
 //! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
-//! read by anyone, the command line included, so they use CBOR, which describes itself.
+//! read by anyone, the command line included, so they use CBOR, which describes itself, after one byte for their form.
 //!
 //! A task arrives as its own `Deserialize` reads what its `Serialize` wrote. A result's reader loses none of its fields.
 
 mod finite;
 mod lost;
+mod readable;
 mod sorted;
 mod unreadable;
 
@@ -21,8 +22,9 @@ use ciborium::Value;
 use serde::Serialize;
 use serde::de::{self, DeserializeOwned};
 
-use self::finite::{Doubts, Finite, noting_doubts};
+use self::finite::{Doubts, Finite, noting_doubts, reading_readably};
 use self::lost::Loss;
+use self::readable::Readable;
 use self::sorted::sorted;
 use self::unreadable::Unreadable;
 use crate::shape::{Fit, Layout, layout_of};
@@ -36,8 +38,12 @@ const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
-const BUFFERED: &str = "Under `tag`, `flatten` or `untagged`, serde reads no 128-bit integer, and no value that has \
-    a compact form, such as an `IpAddr`: read such a result as a plain struct, or as JSON";
+/// A result's first byte, with which no CBOR begins. Those of d30d071b and earlier have none, and serde's compact forms.
+const READABLE: u8 = 0xfc;
+/// The same for a result that has a 128-bit integer, which CBOR writes like any other if it is small.
+const READABLE_AND_WIDE: u8 = 0xfd;
+const BUFFERED: &str = "Under `tag`, `flatten` or `untagged`, serde reads no 128-bit integer, and no compact form that \
+    an earlier release has stored, such as that of an `IpAddr`: read such a result as a plain struct, or as JSON";
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
 pub(crate) fn encode_task<T: Task>(
@@ -147,11 +153,11 @@ pub(crate) fn misread<T: Task>() -> Error {
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
-    let (mut payload, mut tables) = (Vec::new(), Handles::new());
+    let (result, mut payload, mut tables) = (&Readable(result), vec![READABLE], Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     let survey = Survey::of(result);
     if survey.is_some_and(|it| it.is_wide) {
-        unreadable::mark_as_wide(&mut payload);
+        payload[0] = READABLE_AND_WIDE;
     }
     check_size(&payload, &tables)?;
     append_origins(&mut payload, &tables);
@@ -174,11 +180,20 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     mut tables: Handles,
 ) -> Result<T, Error> {
     let payload = take_origins(payload, &tables);
-    let wide = unreadable::unmarked(payload);
-    let payload = wide.as_deref().unwrap_or(payload);
+    let unmarked;
+    let (form, payload, is_wide) = match payload {
+        [READABLE, rest @ ..] => (Named::Cbor, rest, false),
+        [READABLE_AND_WIDE, rest @ ..] => (Named::Cbor, rest, true),
+        _ => {
+            unmarked = unreadable::unmarked(payload);
+            (Named::CompactCbor, unmarked.as_deref().unwrap_or(payload), unmarked.is_some())
+        }
+    };
     let ((result, doubts), unreadable) =
-        Unreadable::during(|| noting_doubts(|| decode_cbor(payload, &mut tables)));
-    let is_unreadable = unreadable.is_in(|| Named::Cbor.read(payload, &mut tables), wide.is_some());
+        Unreadable::during(|| noting_doubts(|| form.decode_cbor(payload, &mut tables)));
+    let is_unreadable = is_wide && unreadable.wants_a_copied_integer()
+        || form == Named::CompactCbor
+            && unreadable.wants_an_address(|| form.read(payload, &mut tables));
     let result = result.map_err(|error| match error {
         Error::Encoding(cause) if doubts.has_copied || is_unreadable => {
             encoding(format!("{cause}. {BUFFERED}"))
@@ -188,7 +203,7 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     if is_unreadable {
         return Err(encoding(format!("it may be of a variant that cannot be read. {BUFFERED}")));
     }
-    Named::Cbor.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
+    form.check(&result, doubts, payload, &mut tables).map_err(encoding)?;
     Ok(result)
 }
 
@@ -202,9 +217,10 @@ pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(json: &[u8]) -> serde
 
 /// An encoding that names its fields. Serde skips those that a type lacks, and so takes an optional field that was
 /// renamed for one that is not there.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Named {
     Cbor,
+    CompactCbor,
     Json,
 }
 
@@ -240,7 +256,8 @@ impl Named {
     fn write(self, value: &impl Serialize) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
         for_comparison(|| match self {
-            Named::Cbor => ciborium::into_writer(value, &mut bytes).ok(),
+            Named::Cbor => ciborium::into_writer(&Readable(value), &mut bytes).ok(),
+            Named::CompactCbor => ciborium::into_writer(value, &mut bytes).ok(),
             Named::Json => serde_json::to_writer(&mut bytes, value).ok(),
         })?;
         Some(bytes)
@@ -248,19 +265,26 @@ impl Named {
 
     fn read<T: DeserializeOwned>(self, bytes: &[u8], tables: &mut Handles) -> Option<T> {
         let (value, _) = noting_doubts(|| match self {
-            Named::Cbor => decode_cbor(bytes, tables).ok(),
+            Named::Cbor | Named::CompactCbor => self.decode_cbor(bytes, tables).ok(),
             Named::Json => serde_json::from_slice(bytes).ok(),
         });
         value
     }
-}
 
-fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Result<T, Error> {
-    // A variant without fields counts as a level when it is read.
-    let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
-    let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
-    let Finite(result) = with_tables(tables, read).map_err(encoding)?;
-    rest.is_empty().then_some(result).ok_or_else(|| encoding("the result has more than the type"))
+    fn decode_cbor<T: DeserializeOwned>(
+        self,
+        payload: &[u8],
+        tables: &mut Handles,
+    ) -> Result<T, Error> {
+        // A variant without fields counts as a level when it is read.
+        let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
+        let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
+        let read = || reading_readably(self == Named::Cbor, read);
+        let Finite(result) = with_tables(tables, read).map_err(encoding)?;
+        rest.is_empty()
+            .then_some(result)
+            .ok_or_else(|| encoding("the result has more than the type"))
+    }
 }
 
 /// A result, for a reader that does not know its type.

@@ -2,7 +2,7 @@
 //! On its way it notes the fields that a type skips, and what serde copies.
 
 use std::any::{TypeId, type_name};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fmt;
 
@@ -30,6 +30,7 @@ thread_local! {
     static DOUBTS: RefCell<Doubts> = const { RefCell::new(Doubts { skipped: BTreeSet::new(), has_copied: false }) };
     /// The start of the last text that was read. Before a field's value, that is its name.
     static LAST_TEXT: RefCell<String> = const { RefCell::new(String::new()) };
+    static IS_READABLE: Cell<bool> = const { Cell::new(false) };
 }
 
 const NAME_BYTES: usize = 100;
@@ -37,6 +38,12 @@ const NAME_BYTES: usize = 100;
 pub(super) fn noting_doubts<T>(read: impl FnOnce() -> T) -> (T, Doubts) {
     let outer = DOUBTS.take();
     (read(), DOUBTS.replace(outer))
+}
+
+/// Says which of their forms the types are to expect during `read`.
+pub(super) fn reading_readably<T>(is_readable: bool, read: impl FnOnce() -> T) -> T {
+    let outer = IS_READABLE.replace(is_readable);
+    (read(), IS_READABLE.set(outer)).0
 }
 
 /// Serde's type for its copy is private, so only its name tells.
@@ -190,7 +197,7 @@ impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
     }
 
     fn is_human_readable(&self) -> bool {
-        self.0.is_human_readable()
+        self.0.is_human_readable() || IS_READABLE.get()
     }
 }
 

@@ -145,51 +145,111 @@ enum OrAny<T> {
     Any(serde_json::Value),
 }
 
+/// Reads a result as d30d071b stored it, if that had no 128-bit integer.
+fn read_compact<T: Serialize + DeserializeOwned>(result: &impl Serialize) -> Result<T, Error> {
+    let mut payload = Vec::new();
+    ciborium::into_writer(result, &mut payload).unwrap();
+    decode_result(&payload, Handles::new())
+}
+
+/// Checks an address or a wide integer under `untagged`, as one of the two functions writes and reads it.
+macro_rules! never_becomes_a_later_variant {
+    ($read:ident: $($value:expr),*) => {{
+        fn check<T: Copy + std::fmt::Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+            fn refused<R: std::fmt::Debug + Serialize + DeserializeOwned>(result: R) {
+                let error = $read::<R>(&result).unwrap_err();
+                assert!(error.to_string().contains("as a plain struct"), "{error}");
+            }
+            refused(OrAny::Bare(value));
+            refused(OrAny::Named { value: Some(vec![value]) });
+            refused((0.5, value, vec![OrAny::Any(json!("a")), OrAny::Bare(value)]));
+            for other in [json!("a"), json!(7), json!({ "value": "a", "n": 1 }), json!([1, 2, 3, 4, 5])] {
+                let other = OrAny::<T>::Any(other);
+                assert_eq!($read::<OrAny<T>>(&other).unwrap(), other);
+            }
+            let beside = (value, OrAny::<T>::Any(json!("a")));
+            assert_eq!($read::<(T, OrAny<T>)>(&beside).unwrap(), beside);
+            assert!(matches!($read::<OrAny<String>>(&value), Ok(OrAny::Any(_))));
+        }
+        $(check($value);)*
+    }};
+}
+
 #[test]
 fn what_serde_cannot_read_from_its_copy_never_becomes_a_later_variant() {
     use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
 
-    fn check<T: Copy + std::fmt::Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
-        fn refused<R: std::fmt::Debug + Serialize + DeserializeOwned>(result: R) {
-            let error = read::<R>(&result).unwrap_err();
-            assert!(error.to_string().contains("as a plain struct"), "{error}");
-        }
-        refused(OrAny::Bare(value));
-        refused(OrAny::Named { value: Some(vec![value]) });
-        refused((0.5, value, vec![OrAny::Any(json!("a")), OrAny::Bare(value)]));
-        for other in [json!("a"), json!(7), json!({ "value": "a", "n": 1 }), json!([1, 2, 3, 4, 5])]
-        {
-            let other = OrAny::<T>::Any(other);
-            assert_eq!(read::<OrAny<T>>(&other).unwrap(), other);
-        }
-        let beside = (value, OrAny::<T>::Any(json!("a")));
-        assert_eq!(read::<(T, OrAny<T>)>(&beside).unwrap(), beside);
-        assert!(matches!(read::<OrAny<String>>(&value), Ok(OrAny::Any(_))));
+    for wide in [0, 23, 24, 300, 70_000, 1 << 40, u128::from(u64::MAX)] {
+        never_becomes_a_later_variant!(read: wide);
     }
-    [0, 23, 24, 300, 70_000, 1 << 40, u64::MAX.into()].into_iter().for_each(check::<u128>);
-    [-1, 5, i64::MIN.into()].into_iter().for_each(check::<i128>);
+    never_becomes_a_later_variant!(read: -1_i128, 5_i128, i128::from(i64::MIN));
     let (v4, v6) = (Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST);
-    check(v4);
-    check(v6);
-    check(SocketAddrV4::new(v4, 80));
-    check(SocketAddrV6::new(v6, 80, 0, 0));
+    never_becomes_a_later_variant!(read_compact: v4, v6, SocketAddrV4::new(v4, 80), SocketAddrV6::new(v6, 80, 0, 0));
     for address in [IpAddr::V4(v4), IpAddr::V6(v6)] {
-        check(address);
-        check(SocketAddr::new(address, 80));
+        never_becomes_a_later_variant!(read_compact: address, SocketAddr::new(address, 80));
     }
 }
 
 #[test]
-fn the_mark_of_a_wide_integer_changes_nothing_for_any_decoder() {
-    // The last two are lists of unknown length, and one has constants and floats before its integer.
-    let floats = b"\x9f\xf6\xf9\x3c\x1b\xfb\x3f\xf1\x1b\0\0\0\0\x01\x9f\xff\x21\xff";
-    let short = [&b"\x17"[..], b"\x19\x01\x2c", b"\xa1\x61n\x05", b"\x9f\x18\x18\xff", floats];
-    for plain in short {
-        let mut marked = plain.to_vec();
-        unreadable::mark_as_wide(&mut marked);
-        let value = |bytes: &[u8]| ciborium::from_reader::<Value, _>(bytes).unwrap();
-        assert_eq!(value(&marked), value(plain));
-        assert_eq!(unreadable::unmarked(&marked).as_deref(), Some(plain));
+fn a_type_with_two_forms_is_read_as_it_was_emitted_wherever_it_lies() {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+    struct Id(u32);
+    impl Serialize for Id {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            if to.is_human_readable() { to.collect_str(&self.0) } else { to.serialize_u32(self.0) }
+        }
+    }
+    impl<'de> Deserialize<'de> for Id {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Id, D::Error> {
+            match from.is_human_readable() {
+                true => String::deserialize(from)?.parse().map(Id).map_err(de::Error::custom),
+                false => u32::deserialize(from).map(Id),
+            }
+        }
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged<T> {
+        Found { value: T },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Plain<T> {
+        One(T),
+        Two(T, T),
+        Named { value: T },
+    }
+    fn arrives<R: std::fmt::Debug + PartialEq + Serialize + DeserializeOwned>(result: R) {
+        assert_eq!(read::<R>(&result).unwrap(), result);
+    }
+    fn check<T: Copy + std::fmt::Debug + Ord + Serialize + DeserializeOwned>(value: T) {
+        arrives(value);
+        arrives(OrAny::Bare(value));
+        arrives(OrAny::Named { value: Some(vec![value]) });
+        arrives(OrAny::<T>::Any(json!(5)));
+        arrives((value, Tagged::Found { value }));
+        arrives(OrAny::Bare(BTreeMap::from([(value, Pair(value, value))])));
+        arrives(OrAny::Bare([Plain::One(value), Plain::Two(value, value), Plain::Named { value }]));
+        assert_eq!(read_compact::<T>(&value).unwrap(), value);
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Pair<T>(T, T);
+    check(Id(5));
+    check(std::net::IpAddr::from([10, 0, 0, 1]));
+    check(std::net::SocketAddr::from(([10, 0, 0, 1], 80)));
+}
+
+#[test]
+fn the_mark_that_d30d071b_gave_a_wide_integer_is_still_seen() {
+    let marked = b"\x1b\0\0\0\0\0\0\0\x17";
+    assert_eq!(decode_result::<u128>(marked, Handles::new()).unwrap(), 23);
+    assert!(decode_result::<OrAny<u128>>(marked, Handles::new()).is_err());
+    // The last is a list of unknown length, with a constant and a float before its integer.
+    for (marked, plain) in [
+        (&marked[..], &b"\x17"[..]),
+        (b"\xbb\0\0\0\0\0\0\0\x01\x61n\x05", b"\xa1\x61n\x05"),
+        (b"\x9f\xf6\xf9\x3c\x1b\x3b\0\0\0\0\0\0\0\x01\xff", b"\x9f\xf6\xf9\x3c\x1b\x21\xff"),
+    ] {
+        assert_eq!(unreadable::unmarked(marked).as_deref(), Some(plain));
         assert_eq!(unreadable::unmarked(plain), None);
     }
 }

@@ -1,7 +1,7 @@
 //! Notices when `untagged` has passed over a variant only because serde's copy cannot give it its value.
 //!
-//! That copy has no 128-bit integers, and calls itself human-readable, so an address wants its text and finds its
-//! compact form. `untagged` drops those errors and tries the next variant. But they are of our type, so we see them made.
+//! That copy has no 128-bit integers, and calls itself human-readable, so an address wants its text. An earlier
+//! release has stored its compact form. `untagged` drops those errors and tries the next variant. But they are of our type, so we see them made.
 
 use std::cell::Cell;
 use std::fmt::Display;
@@ -48,10 +48,14 @@ impl Unreadable {
         NOTED.set(noted);
     }
 
-    /// Whether the value that was `given` has what the type has asked for in vain.
-    pub fn is_in(self, given: impl FnOnce() -> Option<Value>, is_wide: bool) -> bool {
-        self.wants_wide_integer && is_wide && self.has_copied_integer
-            || self.wants_address.contains(&true) && given().is_none_or(|it| self.has_address(&it))
+    /// Whether the type has asked in vain for a 128-bit integer, and the copy had any integer.
+    pub fn wants_a_copied_integer(self) -> bool {
+        self.wants_wide_integer && self.has_copied_integer
+    }
+
+    /// Whether the value that was `given` has the compact form of an address that the type has asked for in vain.
+    pub fn wants_an_address(self, given: impl FnOnce() -> Option<Value>) -> bool {
+        self.wants_address.contains(&true) && given().is_none_or(|it| self.has_address(&it))
     }
 
     fn has_address(self, value: &Value) -> bool {
@@ -65,19 +69,9 @@ fn is<T: DeserializeOwned + serde::Serialize>(value: &Value) -> bool {
     value.deserialized::<T>().is_ok_and(|it| Value::serialized(&it).is_ok_and(|it| it == *value))
 }
 
-/// Shows that a result has a 128-bit integer, which CBOR writes like any other if it is small.
+/// The payload in its shortest form, if d30d071b has marked it as having a 128-bit integer.
 ///
-/// Its first length or integer takes its longest form, which means the same to every decoder.
-pub(super) fn mark_as_wide(payload: &mut Vec<u8>) {
-    let Some(at) = first_argument(payload) else { return };
-    let (kind, form) = (payload[at] & KIND, payload[at] & !KIND);
-    let end = at + 1 + form.checked_sub(ONE_BYTE).map_or(0, |it| 1 << it);
-    let bytes = payload[at + 1..end].iter().map(|&it| u64::from(it));
-    let argument = bytes.reduce(|sum, it| sum << 8 | it).unwrap_or(form.into());
-    payload.splice(at..end, [kind | EIGHT_BYTES].into_iter().chain(argument.to_be_bytes()));
-}
-
-/// The payload as it was before [`mark_as_wide`], if it has that form.
+/// That release gave the first length or integer its longest form.
 pub(super) fn unmarked(payload: &[u8]) -> Option<Vec<u8>> {
     let at = first_argument(payload).filter(|&at| payload[at] & !KIND == EIGHT_BYTES)?;
     let (&argument, rest) = payload[at + 1..].split_first_chunk()?;
