@@ -10,7 +10,6 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 | A short outage has a clean-up given up. | shown | `known/tables/outage_drops_a_clean_up.sh`. 5 s were enough. With `excuse` it outlasted them. |
 | A job with unique tasks waits for an unused bank that has just failed. | shown | `known/user/keys_at_a_bank_that_just_failed.py`. One that began 10 s later was done. |
 | A task that kills its process group kills the banks of its `up`. | shown | `known/operator/task_kills_the_banks_of_its_up.sh`. A prover sent the signal in a Rust task's place. |
-| Many small jobs pass `--frontier-mb`. | shown | `known/banks/frontier_of_many_jobs.sh`. 400 jobs did, and ten with the same tasks did not. |
 | Parked tasks all count at one bank. | shown | `known/user/parked_tasks_fill_one_bank.py`. 12 MB fitted in three banks of 8 MiB, without room on disk, until they erred. |
 | A long `--join` file is cut. | shown | `known/operator/long_join_file_is_cut.sh`. At 64 KiB. |
 | A refused `suspend` makes its folder. | harmless | It did with a worker's credential, but not a watcher's. No promise says otherwise. |

@@ -13,7 +13,7 @@ so it counts as the earlier one. The results that the graph has gathered are the
 
 **Cost.** Snapshots have another encoding. A job that does go over the limit fails a round trip later, or when the home of that scope is back.
 
-## What is left
+## Answers that stayed under the limit
 
-If the answers stay under the limit, and only the cancelling task's results take the scope over it, the graph cannot tell who was first. To drop the answers then would hide every such mistake in a program, so the job fails as the limit says.
-If an answer has decided the scope meanwhile, that task's results are left out unless they fit.
+Five answers of 1 MB thus gave way, but four failed the job if the cancelling task emitted 1 MB too. We had kept that so as not to hide a program's mistake. But no task can learn that a wait of its own scope has been answered,
+so no program can rely on the answers having been first. The rule is now the same at any size: what the graph has gathered makes way for the first canceller's results. The same test has the case.

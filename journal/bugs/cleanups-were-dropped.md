@@ -18,5 +18,11 @@ moves to a job of its own, and is given up only if that is cancelled too. Clean-
 What a clean-up had spawned was still dropped with the job. Now only clean-ups of one type share a job, so code that runs away harms no other code's clean-ups. The test is `cleanups_that_fall_due_together_share_a_job_only…`.
 It costs a job for each type that an entry frees.
 
-**Still open** among clean-ups of one type: `known/tables/clean_up_without_end.sh`. A commit does not say whose child a task is, so a bank cannot drop one clean-up's descendants alone. A job for each clean-up would
+**Among clean-ups of one type this stays a [limit](../../docs/limits.md#the-cluster),** and the event says what was dropped. A commit does not say whose child a task is, so a bank cannot drop one clean-up's descendants alone. A job for each clean-up would
 [starve the users' jobs](../scopes.md), and to keep each until its job has ended, so as to run it again, would keep its tables for as long as any neighbour waits.
+
+## Clean-ups that could not be dropped
+
+One of an old version waited for ever once the last old worker had gone, kept its tables, and counted toward the 2 GiB. To run it on a newer version would break the promise that no task is decoded by another type, and to drop it after
+some time would lose objects whenever a worker is merely away. So it still waits, and `allback write-off clean-ups` ends that, as `status` says. The order names a type and not a job, since each entry that frees objects makes a job.
+Each bank displaces that type's queue and drops only the clean-ups in it. The test is in `end_to_end/cleanups.rs`.

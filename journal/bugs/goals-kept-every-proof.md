@@ -9,8 +9,19 @@
 **Fix.** A goal, or a scope that waits, keeps the results of only the first task that cancels it, as is all that `cancel_scope` promises. A part's home drops those of later ones, and what follows a cancellation in
 one worker's commit. It tells the graph which results came with the first, so that the graph can do the same among the parts of one goal.
 
-Other late results are still kept if they fit. Every wait must get the same results, so a waiter cannot drop them. And the graph cannot tell them from what the goal's own task emitted long before.
-
 **Test.** `a_goal_keeps_the_results_of_only_the_first_task_that_cancels_it`, among the stories of shared results.
 
 **Cost.** The protocol between banks and the snapshots have changed. A task that ends in the same commit as a later canceller, on the same worker, has its results left out with that one's.
+
+## Late results of tasks that do not cancel
+
+Those were still kept if they fitted. Five goals with 900 KB of them each failed the scope that waited for all five.
+
+| option | |
+|---|---|
+| The waiter drops them | Every wait must get the same results. |
+| The goal drops all that arrives late | A task may emit the proof, and leave the cancelling to a child at another bank, whose news is quicker. A failed job would become a wrong "no proof". |
+| **The goal drops those of which no cancellation can have come** | Chosen. |
+
+The bank that takes a commit can tell: either it knows of the cancellation already, or the commit leaves no descendant in that scope. What remains was committed at a bank that had not heard, so it is no later than the cancellation in any order that a program can see.
+The tests are `a_goal_keeps_no_results_that_come_after_its_cancellation` and `results_that_a_cancellation_has_overtaken_are_kept_only_if_it_may_have_come_of_their_task`.

@@ -20,3 +20,10 @@ replace. What it has found lapses after 30 s, plus 64 usual runs so that a slow 
 
 **Cost.** A trial of a worker that is still slow takes two runs, and it took one. With spells from 0.25 s, a simulated line of 20 s then took 26.6, which failed its story.
 So the first spell now lasts 16 usual runs. After half a minute without tasks such a worker is trusted again, until two of its runs have ended.
+
+## Again, among short jobs
+
+The same scenario later kept a healthy worker out for five spells. In each trial, runs were stopped as late of jobs that had finished at most three tasks. Each such stop counted against it, while a run that ends counts only
+once 32 of its job are known. So among short jobs the sum could again only rise.
+
+A stopped run now counts only where a finished one would, and for less the more its job's times vary. The test is `late_runs_speak_against_a_worker_only_if_...`.

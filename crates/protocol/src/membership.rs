@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Credential;
+use crate::kind::Kind;
 use crate::link::Address;
 use crate::tables::DiskId;
 use crate::{BankId, TableId};
@@ -96,6 +97,8 @@ pub enum Order {
     WriteOffBytes(WrittenOff),
     /// Turn away whoever has this credential, for good.
     Revoke(Credential),
+    /// Drop the clean-ups of this type that wait because no worker can run them.
+    WriteOffCleanups(Kind),
 }
 
 impl Removal {

@@ -333,11 +333,11 @@ impl Wait {
                 "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
                     .into()
             }
-            Need::Worker(_) => {
-                "start a worker that matches or, unless it is an object's clean-up that waits, run \
-                 `allback cancel JOB`"
-                    .into()
-            }
+            Need::Worker(tasks) => format!(
+                "start a worker that matches, or run `allback cancel JOB`, or for an object's \
+                 clean-up `allback write-off clean-ups {}`",
+                tasks.fingerprint
+            ),
             Need::LargerWorker { .. } => {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use allback_protocol::BankId;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Credential;
+use allback_protocol::kind::Kind;
 use allback_protocol::membership::{
     MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, WrittenOff,
 };
@@ -109,6 +110,12 @@ impl Client {
             };
         }
         Ok(ids)
+    }
+
+    /// Drops the clean-ups that wait because no worker has their type, which has this `fingerprint`. Their objects are left
+    /// behind, each with a `cleanup_failed` event. No job's task is dropped, nor a clean-up that falls due later.
+    pub fn write_off_cleanups(&self, fingerprint: u64) -> Result<(), Error> {
+        self.order(Order::WriteOffCleanups(Kind(fingerprint)))
     }
 
     /// Has every node turn away the holders of a credential, while jobs run. **This cannot be undone.**

@@ -15,12 +15,13 @@ use super::child_batch::ChildBatch;
 use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
+use super::expendable::Continued;
 use super::heirs::Heirs;
 use super::identities::{Identity, ShareSource, Staged};
 use super::opening::Opening;
 use super::retries::{Cost, Replacement};
 use super::task::{Origin, Task};
-use super::task_report::{Ending, TaskReport};
+use super::task_report::TaskReport;
 use super::vetting::{Breach, read_commit, spawns, vet};
 use super::{Bank, Effect, early_payloads, marks};
 
@@ -83,6 +84,7 @@ impl Bank {
         totals.commits += 1;
         totals.loans_taken_back += commit.taken_back;
         totals.tasks_logged += spawns(&commit).count() as u64;
+        let continued = Continued::by(&commit, identity);
 
         // Credit in.
         for (account, lender) in lenders {
@@ -118,7 +120,8 @@ impl Bank {
                 parts.add_unplaced(staged.children);
                 // The first cancellation that a scope hears of must bring the results of its task.
                 reports.extend(staged.reports.extract_if(.., |report| report.ending.is_some()));
-                deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
+                let results = staged.reports.into_iter().map(|it| continued.judge(it, cancelled));
+                deferred.add(results.chain(staged.end).map(Deferred::Send));
             }
         }
         commit.dropped.iter().for_each(|table| _ = identity.unfilled.remove(table));
@@ -142,7 +145,7 @@ impl Bank {
             let cancels = report.cancels;
             let mut report = TaskReport::accept(report, job, pool, ledger);
             let late = cancels.and_then(|len| report.split_off(len, ledger));
-            let late = late.map(|late| TaskReport { is_second: true, ..late });
+            let late = late.map(|late| TaskReport { is_expendable: true, ..late });
             reports.extend([report].into_iter().chain(late));
         }
         for table in commit.kept {
@@ -204,12 +207,8 @@ impl Bank {
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);
-        for mut report in reports {
-            // A task does not cancel a scope that is known to be cancelled. It would overrule a premise that has failed.
-            if self.cancelled.contains(&report.share.account()) {
-                report.is_second |= report.ending.take_if(|it| *it == Ending::Cancelled).is_some();
-            }
-            self.send_home(report);
+        for report in reports {
+            self.send_home(continued.judge(report, &self.cancelled));
         }
 
         self.serve(worker, role, commit.requests);

@@ -1201,3 +1201,41 @@ fn workers_that_come_and_go_do_not_all_get_the_same_job_first() {
     }
     assert_eq!(unserved, []);
 }
+
+#[test]
+fn a_frontier_in_thousands_of_tiny_queues_goes_to_disk_and_comes_back() {
+    const LIMIT: usize = 4 << 20;
+    for (types, jobs) in [(1200, 1), (1, 1200)] {
+        let mut story = Story::new(Rules::default());
+        story.apply(Command::SpillAbove(Some(LIMIT / 4)));
+        story.apply(Command::FrontierLimit(Some(LIMIT)));
+        let kinds = Vec::from_iter((0..types).map(|n| Kind::of(&format!("t{n}"))));
+        let types = kinds.iter().map(|&kind| (kind, "t")).collect();
+        story.apply(Command::Join(Profile { types, ..stranger() }));
+        let (bank, born) = (&mut story.bank, story.worker);
+        let mut shares = Vec::from_iter((0..jobs).map(|_| bank.ledger.open()));
+        for (n, &kind) in kinds.iter().cycle().take(1200).enumerate() {
+            for _ in 0..4 {
+                let share = bank.ledger.split(&mut shares[n % jobs]);
+                bank.place_here(
+                    Place::Anywhere,
+                    Task::first(share, kind, vec![], &[0; 1000], born),
+                );
+            }
+            bank.apply(&[]);
+            assert!(
+                bank.frontier().bytes() < LIMIT,
+                "with {jobs} jobs it takes {}",
+                bank.frontier().bytes()
+            );
+        }
+        let on_disk: usize = bank.frontier().disk_sizes().map(|(_, bytes)| bytes).sum();
+        assert!(on_disk < 4 << 30, "its files count for {on_disk} bytes");
+
+        let mut found = bank.identities.live.values().map(|it| it.tasks.len()).sum::<usize>();
+        for queue in Vec::from_iter(bank.queues.waiting()) {
+            found += std::iter::from_fn(|| queue.pop_next(&mut bank.parts)).count();
+        }
+        assert_eq!(found, 4 * 1200);
+    }
+}

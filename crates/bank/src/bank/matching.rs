@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_protocol::kind::Unmatched;
 use allback_protocol::message::Lane;
 use allback_protocol::size::Class;
+use allback_protocol::status::EventKind;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, JobId};
@@ -193,7 +194,13 @@ impl Bank {
                 0
             };
             budget.spend(task.shares().count() + aim, task.payload.len());
-            self.keep(task);
+            if self.queues.is_written_off(&task) {
+                let error = format!("an operator wrote off the clean-ups of type {}", task.kind);
+                self.events.push(EventKind::CleanupFailed { error });
+                task.discard(&mut self.ledger);
+            } else {
+                self.keep(task);
+            }
         }
     }
 }

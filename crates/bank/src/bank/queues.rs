@@ -30,6 +30,8 @@ use crate::command::Vacancy;
 const SMALLEST_PART: usize = 64;
 /// Even those go to disk once half the limit on the frontier waits, down to this size. Each file takes memory too.
 const SMALLEST_BYTES: usize = 8 << 10;
+/// Below this size, a file's record would take about as much memory as the file frees.
+const TINIEST_BYTES: usize = 2 << 10;
 /// What it costs to make a file, besides its tasks.
 const FILE_UNITS: usize = 128;
 /// So many kinds that no worker knows are sure to have queues of their own.
@@ -65,6 +67,9 @@ pub(crate) struct Queues {
     unsorted: ReadyQueue,
     /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
     displaced: Vec<ReadyQueue>,
+    /// The kinds whose clean-ups among those are dropped as they move.
+    #[serde(default)]
+    written_off: BTreeSet<Kind>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
     /// How much the whole frontier may take in memory, if tasks go to disk.
@@ -217,6 +222,22 @@ impl Queues {
         self.displaced.splice(..0, self.set_aside.take_parked(job));
     }
 
+    /// Has the clean-ups of this kind sorted out of the queues in which tasks wait for a worker that matches.
+    pub(super) fn write_off_cleanups(&mut self, parts: &mut JobParts, kind: Kind) {
+        if !self.known_anywhere.contains(&kind) {
+            self.written_off.insert(kind);
+            self.displaced.extend(self.by_kind.remove(&kind));
+            self.displaced.push(std::mem::replace(&mut self.unsorted, ReadyQueue::new(parts)));
+        }
+    }
+
+    /// Whether a displaced task is one of those. A worker that has come meanwhile still gets it.
+    pub(super) fn is_written_off(&self, task: &Task) -> bool {
+        task.is_cleanup()
+            && self.written_off.contains(&task.kind)
+            && !self.can_run_anywhere(task.class())
+    }
+
     /// Displaces the tasks whose pause is over.
     pub(super) fn end_pauses(&mut self, now_ms: u64) {
         // The last moves first, so in a long outage the oldest would never move if these went there.
@@ -320,6 +341,9 @@ impl Queues {
         budget: &mut Budget,
     ) -> Option<Task> {
         while self.displaced.pop_if(|tasks| tasks.is_empty(parts)).is_some() {}
+        if self.displaced.is_empty() {
+            self.written_off.clear();
+        }
         self.displaced.last()?.pop_to_move(parts, budget)
     }
 
@@ -389,12 +413,21 @@ impl Queues {
                 all.extend((tasks.holdings().len() >= 2).then_some((tasks.bytes(), job, queue)));
             }
         }
-        let is_scarce = self.frontier_limit.is_some_and(|limit| total > limit / 2);
+        let limit = self.frontier_limit.unwrap_or(usize::MAX);
+        let is_scarce = total > limit / 2;
         match all.iter().max().filter(|_| total > most) {
             Some(&largest) if largest.0 >= most / SMALLEST_PART && !is_scarce => vec![largest],
             Some(_) if is_scarce => {
-                all.retain(|&(bytes, ..)| bytes >= SMALLEST_BYTES.min(most / SMALLEST_PART));
                 all.sort_unstable_by(|a, b| b.cmp(a));
+                // However small a file is, it counts 1 MiB on disk. So tiny queues go only while too much would stay.
+                let (smallest, may_stay) =
+                    (SMALLEST_BYTES.min(most / SMALLEST_PART), limit / 8 * 3);
+                let mut rest: usize = all.iter().map(|&(bytes, ..)| bytes).sum();
+                all.retain(|&(bytes, ..)| {
+                    let is_due = bytes >= smallest || bytes >= TINIEST_BYTES && rest > may_stay;
+                    rest -= bytes;
+                    is_due
+                });
                 all
             }
             _ => Vec::new(),

@@ -66,12 +66,12 @@ impl Bank {
         if self.cancelled.covers(&task.label()) {
             return self.drop_task(task);
         }
-        let (sort, now_ms) = (task.sort(), self.clock.now_ms());
+        let (sort, job, now_ms) = (task.sort(), task.job(), self.clock.now_ms());
         let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
         let history = task.history.get_or_insert_default();
         match blame {
             Blame::Nobody | Blame::Final | Blame::Leftovers => {}
-            Blame::Slowness => self.standings.note_late(site, sort, now_ms),
+            Blame::Slowness => self.standings.note_late(site, sort, job, now_ms),
             _ if history.tries.reflects_on(site) => {
                 self.standings.note_failure(site, sort, &line, now_ms)
             }

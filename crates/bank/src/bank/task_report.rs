@@ -33,9 +33,9 @@ pub(crate) struct TaskReport {
     pub failure: Option<Failure>,
     /// For a scope, or for a job whose tasks a bank has begun to drop.
     pub ending: Option<Ending>,
-    /// Whether it is from tasks that ended after a cancellation of their scope on their own worker, or from one
-    /// that would have cancelled it if its bank had not known better.
-    pub is_second: bool,
+    /// Whether its results are [expendable](super::expendable).
+    #[serde(alias = "is_second")]
+    pub is_expendable: bool,
     /// If it is not to be filed on arrival, because its run may yet turn out not to count.
     pub early: Option<Early>,
 }
@@ -77,7 +77,7 @@ impl TaskReport {
             has_overflowed: false,
             failure: None,
             ending: None,
-            is_second: false,
+            is_expendable: false,
             early: None,
         }
     }

@@ -826,14 +826,17 @@ fn finish(first: &mut Bank, second: &mut Bank, job: JobId) -> (Verdict, Vec<(boo
 
 #[test]
 fn results_that_are_too_large_fail_the_job_unless_they_have_overtaken_a_cancellation() {
-    for is_cancelled in [true, false] {
+    // Four answers fit, but not together with the results of the task that cancels.
+    for (is_cancelled, goals) in [(true, 5), (false, 5), (true, 4)] {
         let [mut first, mut second] = two_banks();
         let job = start(&mut first, &mut second, "job");
         let tasks = &second.identities.live[&identity(&second)].tasks;
         let finished = tasks.ids();
         let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
-        let waits = (0..5).map(|n| Place::Wait(GoalKey::of(&[n]), Role::Plain, 1));
-        let places = [Place::After(Members::new(6)), Place::Anywhere].into_iter().chain(waits);
+        let waits = (0..goals).map(|n| Place::Wait(GoalKey::of(&[n]), Role::Plain, 1));
+        let places = [Place::After(Members::new(u32::from(goals) + 1)), Place::Anywhere]
+            .into_iter()
+            .chain(waits);
         let spawn = |place| Spawn {
             label,
             mark: Default::default(),
@@ -972,4 +975,30 @@ fn a_pause_is_prolonged_by_its_own_jobs_cancellations_at_any_bank_but_not_by_ano
         })
     };
     assert_eq!([0, 1000, 5000].map(paused_ms), [Some(200), Some(1200), Some(2000)]);
+}
+
+#[test]
+fn results_that_a_cancellation_has_overtaken_are_kept_only_if_it_may_have_come_of_their_task() {
+    for has_child in [true, false] {
+        let [mut first, mut second] = two_banks();
+        let (job, waits) = search(&mut first, &mut second, "job", 1);
+        first.apply(&waits);
+        talk(&mut first, &mut second);
+        apply(&mut first, Command::Owe { to: second.id, tasks: 1 });
+        talk(&mut first, &mut second);
+        let tasks = &second.identities.live[&identity(&second)].tasks;
+        let finished = tasks.ids();
+        let label = tasks.get(&finished[0]).unwrap().label();
+        let (part, (mark, tables)) = (label.scope.unwrap(), Default::default());
+        let child = Spawn { label, mark, place: Place::Anywhere, tables, payload: &[] };
+        let outputs = vec![Output { tables: Default::default(), payload: vec![0], bound: None }];
+        let reports = vec![Report { outputs, ..Report::empty(part) }];
+        let sent = Vec::from_iter(has_child.then_some(child));
+        commit(&mut second, Commit { finished, sent, reports, ..Commit::default() });
+
+        let report = TaskReport::empty(first.ledger.issue(part).unwrap());
+        first.send_home(TaskReport { ending: Some(Ending::Cancelled), ..report });
+        let told = vec![(false, usize::from(has_child))];
+        assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, told));
+    }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use allback::membership::{Removal, WrittenOff};
 use allback::{BankId, Client, ClientOptions, DiskId, Name, TableId};
 use allback_protocol::text::one_line;
+use allback_protocol::wait::Need;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
@@ -48,6 +49,14 @@ pub enum WriteOff {
         #[command(flatten)]
         client: ClientOptions,
     },
+    /// Drop the clean-ups that wait for a type which no worker has. Their objects are left behind
+    CleanUps {
+        /// The type's fingerprint, as `allback status` gives it
+        #[arg(value_parser = fingerprint)]
+        fingerprint: u64,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
 }
 
 pub fn retire(RetireArgs { bank, client }: RetireArgs, out: Output) -> Result<Exit> {
@@ -65,6 +74,9 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
     let client = match what {
         WriteOff::Bank { bank, client } => {
             return with_client(client, move |client| write_off_bank(BankId(bank), client, out));
+        }
+        WriteOff::CleanUps { fingerprint, client } => {
+            return with_client(client, move |client| write_off_cleanups(fingerprint, client, out));
         }
         WriteOff::Disks { disks, client } => {
             lost.disks.extend(disks);
@@ -114,6 +126,20 @@ fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
     report(bank, follow(client, bank)?, &client.lost_with(bank)?, out)
 }
 
+fn write_off_cleanups(fingerprint: u64, client: &Client, out: Output) -> Result<Exit> {
+    let name = format!("{fingerprint:016x}");
+    let mut needs = client.status()?.waits.into_iter().map(|wait| wait.need);
+    ensure!(
+        needs.any(|need| matches!(need, Need::Worker(tasks) if tasks.fingerprint == name)),
+        "nothing waits for a worker with the type {name}: see `allback status`"
+    );
+    client.write_off_cleanups(fingerprint)?;
+    let text =
+        format!("Wrote off the clean-ups of type {name}. Any task of a job goes on waiting.");
+    out.print(json!({ "written_off": [name] }), text)?;
+    Ok(Exit::Success)
+}
+
 /// Waits until the removal is complete, and meanwhile says how far it is and what it may wait for.
 fn follow(client: &Client, bank: BankId) -> Result<Removal> {
     let (mut told, mut told_at) = (None, Instant::now());
@@ -152,6 +178,10 @@ fn report(bank: BankId, stage: Removal, lost: &[Name], out: Output) -> Result<Ex
 fn disk_id(text: &str) -> Result<DiskId, &'static str> {
     let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
     id.map(DiskId).ok_or("a disk's id has 16 hexadecimal digits")
+}
+
+fn fingerprint(text: &str) -> Result<u64, &'static str> {
+    disk_id(text).map(|id| id.0).or(Err("a fingerprint has 16 hexadecimal digits"))
 }
 
 fn table_id(text: &str) -> Result<TableId, &'static str> {

@@ -9,6 +9,7 @@ mod bounds;
 mod browser;
 mod bursts;
 mod checkpoints;
+mod cleanups;
 mod come_and_go;
 mod commands;
 mod containers;

@@ -163,12 +163,16 @@ impl Standings {
         }
     }
 
-    /// A run at `site` was stopped for being late.
-    pub fn note_late(&mut self, site: Site, sort: Sort, now_ms: u64) {
+    /// A run of `job` at `site` was stopped for being late.
+    pub fn note_late(&mut self, site: Site, sort: Sort, job: JobId, now_ms: u64) {
         let mut overall = self.by_site.remove(&site).unwrap_or_default();
-        let record = self.record(site, sort, now_ms);
-        record.slowness.note_late();
-        overall.note_late();
+        let Field { records, usual, .. } = self.field(sort, now_ms);
+        let record = records.entry(site).or_default();
+        record.heard_ms = now_ms;
+        if let Some(usual) = usual.get(&job) {
+            record.slowness.note_late(usual);
+            overall.note_late(usual);
+        }
         if record.find_slow(&mut overall, record.found_slow.map_or(0, |it| it.usual_ms), now_ms) {
             self.unsettle(sort);
         }

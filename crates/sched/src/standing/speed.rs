@@ -18,6 +18,9 @@ const NAT: i64 = 16;
 const PROOF: i64 = NAT * SLOW_EVIDENCE;
 /// The weight of the runs after which the usual time is known.
 const KNOWN: i64 = USUAL_RUNS * WHOLE_RUN;
+/// After this weight it is known well enough for a trial. A line of tasks would otherwise lose seconds to a worker that
+/// has been proven slow, before any of that counted.
+const ROUGHLY_KNOWN: i64 = KNOWN / 4;
 
 /// How long the tasks of one job and type have lately taken on the workers that are not slow.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -81,17 +84,26 @@ impl Usual {
     fn mean(&self) -> Option<i64> {
         (self.runs >= KNOWN).then(|| self.logs / self.runs)
     }
+
+    fn rough_mean_and_variance(&self) -> Option<(i64, i64)> {
+        let mean = (self.runs >= ROUGHLY_KNOWN).then(|| self.logs / self.runs)?;
+        // Tasks that have all taken the same time so far may not go on doing so.
+        Some((mean, (self.squares / self.runs - mean * mean).max((3 * DOUBLING / 2).pow(2))))
+    }
 }
 
 impl Slowness {
     /// Weighs the runs of a worker with so many `slots`, and says whether they were slow.
     pub fn weigh(&mut self, successes: Successes, usual: &Usual, slots: u32) -> bool {
-        let Some(mean) = usual.mean() else { return false };
-        // Tasks that have all taken the same time so far may not go on doing so.
-        let variance = (usual.squares / usual.runs - mean * mean).max((3 * DOUBLING / 2).pow(2));
+        let Some((mean, variance)) = usual.rough_mean_and_variance() else { return false };
         let (excess, shift) = (successes.mean_log_and_square().0 - mean, SLOW_DOUBLINGS * DOUBLING);
         let each = NAT * shift * (excess - shift / 2) / variance;
         let each = each.clamp(-NAT * RUN_EVIDENCE, NAT * RUN_EVIDENCE);
+        // Against a rough mean, a run that ends can only speak for its worker.
+        if usual.mean().is_none() {
+            self.evidence = (self.evidence + each.min(0) * successes.weight() / WHOLE_RUN).max(0);
+            return false;
+        }
         // Every slot has one slow run when its process is paused, its prover starts or its cache is cold.
         let most = if self.runs < slots { self.evidence.max(PROOF / 2) } else { PROOF };
         self.evidence = (self.evidence + each * successes.weight() / WHOLE_RUN).clamp(0, most);
@@ -107,8 +119,14 @@ impl Slowness {
     }
 
     /// A run was stopped for being late. Without this, only a slow worker's shortest runs would be weighed.
-    pub fn note_late(&mut self) {
-        self.evidence = (self.evidence + 2 * NAT).min(PROOF);
+    ///
+    /// It counts only where a run that ends in time would count too, and for less the more the job's times vary.
+    /// Otherwise a healthy worker's long tasks would speak against it, and nothing would speak for it.
+    pub fn note_late(&mut self, usual: &Usual) {
+        // Nearly the logarithm of how much likelier a slow machine's run is to get that far.
+        let weigh = |variance: i64| 4 * NAT * SLOW_DOUBLINGS * DOUBLING / (5 * variance.isqrt());
+        let more = usual.rough_mean_and_variance().map_or(0, |(_, variance)| weigh(variance));
+        self.evidence = (self.evidence + more).min(PROOF);
     }
 
     /// A spell uses evidence up. Otherwise old runs would begin the next one, with the help of any long task.

@@ -146,3 +146,29 @@ fn a_few_runs_of_the_usual_time_clear_a_worker_as_soon_as_its_spell_is_over() {
     let (out, named) = recovery_ms(0, |_, _| Some(50));
     assert!(out <= SPELLS_MS.1 && named < out + 1000, "{out} and {named} ms");
 }
+
+/// Whether a worker that was proven slow is still named two minutes later, if two runs of `job` are stopped as late
+/// in each of its trials.
+fn stays_named_for_late_runs(job: JobId) -> bool {
+    let sites: [Site; WORKERS] = std::array::from_fn(|n| site(0, n as u32, 0));
+    let (mut standings, sort) = (Standings::default(), Sort::of(JOB, KIND));
+    let run = |job, ms| Successes::new(job, KIND, 1, Duration::from_millis(ms));
+    for n in (0..WORKERS).cycle().take(20 * WORKERS) {
+        standings.note_successes(sites[n], run(JOB, if n == 0 { 300 } else { 10 }), 4, 0);
+    }
+    standings.note_successes(sites[1], run(job, 10), 4, 0);
+    for now in (100..120_000).step_by(100) {
+        standings.review(|_| sites.into(), now);
+        assert!(now > 1000 || standings.flaws(sites[0]).next().is_some());
+        if standings.rations(sites[0]) == [(sort, Ration::Trial)] {
+            (0..2).for_each(|_| standings.note_late(sites[0], sort, job, now));
+        }
+    }
+    standings.flaws(sites[0]).next().is_some()
+}
+
+#[test]
+fn late_runs_speak_against_a_worker_only_if_it_is_known_how_long_their_jobs_tasks_take() {
+    assert!(stays_named_for_late_runs(JOB));
+    assert!(!stays_named_for_late_runs(JobId::new(BankId::FIRST, 1)));
+}

@@ -22,6 +22,7 @@ use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
 use allback_protocol::tables::DiskId;
+use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +78,8 @@ pub(super) enum RemovalMessage {
     Loss(Loss, Vec<BankId>),
     /// From the first bank: of a removed bank's scopes, just these are still being cancelled.
     Cancelled { home: BankId, scopes: Vec<AccountId> },
+    /// From the first bank: an operator has given up the clean-ups of this type.
+    WriteOffCleanups(Kind),
 }
 
 impl Removals {
@@ -119,6 +122,7 @@ impl Removals {
                 directory.has_room_to_write_off(more.disks.len() + more.tables.len())?
             }
             Order::Revoke(_) => directory.has_room_to_write_off(1)?,
+            Order::WriteOffCleanups(_) => {}
         }
         self.orders.push(order);
         Ok(Reply::Ok)
@@ -215,6 +219,10 @@ impl Bank {
                 let mut membership = self.directory.next_membership();
                 membership.revoked.insert(credential);
                 self.adopt(membership);
+            }
+            Order::WriteOffCleanups(kind) => {
+                self.broadcast(&RemovalMessage::WriteOffCleanups(kind).into());
+                self.queues.write_off_cleanups(&mut self.parts, kind);
             }
             Order::Retire(_) | Order::WriteOffBank(_) => {}
         }
@@ -366,6 +374,9 @@ impl Bank {
             }
             RemovalMessage::Count { number, part } => {
                 self.removals.recount.handle_report(number, from, part)
+            }
+            RemovalMessage::WriteOffCleanups(kind) => {
+                self.queues.write_off_cleanups(&mut self.parts, kind)
             }
             RemovalMessage::Loss(loss, banks) => self.bear(loss, &banks),
             RemovalMessage::Cancelled { home, scopes } => {

@@ -1,0 +1,43 @@
+//! Finds the results that a cancelled goal can do without.
+//!
+//! Whatever a goal keeps counts again for each scope that waits for it, so results that reach it after its
+//! cancellation could fail the job. But it cannot drop them all. A task may emit a proof and leave the cancelling to
+//! a descendant, whose news may then be quicker. Results are **expendable** if no cancellation can come of their tasks.
+
+use allback_protocol::ScopeId;
+use allback_protocol::commit::Commit;
+use rustc_hash::FxHashSet;
+
+use super::cancelled::Cancelled;
+use super::identities::Identity;
+use super::task_report::{Ending, TaskReport};
+use super::vetting::spawns;
+
+/// The scopes in which the tasks of one commit leave descendants.
+#[derive(Default)]
+pub(super) struct Continued(FxHashSet<ScopeId>);
+
+impl Continued {
+    pub fn by(commit: &Commit, identity: &Identity) -> Continued {
+        let emits = commit.reports.iter().any(|it| it.cancels.is_none() && !it.outputs.is_empty());
+        if !emits && identity.staged.is_empty() {
+            return Continued::default();
+        }
+        let staged = identity.staged.iter();
+        let parents = staged.filter(|(_, it)| it.children.iter().any(|batch| batch.len() > 0));
+        let earlier = parents.filter_map(|(id, _)| identity.tasks.get(id)?.scope());
+        Continued(spawns(commit).filter_map(|it| it.label.scope).chain(earlier).collect())
+    }
+
+    /// Notes in a report of that commit whether its results are expendable.
+    pub fn judge(&self, mut report: TaskReport, cancelled: &Cancelled) -> TaskReport {
+        let scope = report.share.account();
+        if cancelled.contains(&scope) {
+            // A task does not cancel a scope that is known to be cancelled. It would overrule a premise that has failed.
+            report.ending.take_if(|it| *it == Ending::Cancelled);
+            report.is_expendable = true;
+        }
+        report.is_expendable |= report.ending.is_none() && !self.0.contains(&scope);
+        report
+    }
+}
